@@ -50,6 +50,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Remembering where moved streams are](route-cache.md)
 - [The process around the core](node-process.md)
 - [TLS and tokens](security.md)
+- [A lease on the tokens](token-lease.md)
 - [Tails that may not create their stream](waiting-tails.md)
 - [Serving stock KurrentDB clients](grpc.md)
 - [Sharing a port's connections and memory among callers](port-budgets.md)

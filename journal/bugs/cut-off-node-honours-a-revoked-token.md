@@ -12,8 +12,8 @@
 
 **Cost.** While the registry is down, each secured node keeps one request open, and opens connections to its peers for that. A revocation takes some seconds to reach a node in this way, and not half a second.
 
-**Still open.** Nodes that reach neither the registry nor any node that does still honour the token (`bin/known-issues cut-off-node-honours-a-revoked-token`). No fix is possible while streams must serve without the registry.
-Such nodes receive exactly the same in two histories: in one the registry is down and the token is good, and in the other they are cut off and it has been revoked. They must serve it in the first, so they do in the second.
+**What stayed open, and was wrongly called impossible.** Nodes that reached neither the registry nor any node that does still honoured the token. The argument was that they see the same in an outage of the registry,
+which they must serve through. They do not: in an outage they still reach most other nodes. [A lease](../token-lease.md) now ends it within 60 s (`TokenLeaseTest`, `TokenGossipTest`).
 
 **Later.** It [now asks sooner](revocation-is-slow-beside-a-cut.md), and takes [a peer's own copy](node-lacks-a-token-that-its-peers-have.md) too.
 The script passed for a while, because a node that has been paused fetches the tokens over a link that the fault file does not cut. It now freezes the registry too.

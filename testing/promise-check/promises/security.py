@@ -8,6 +8,7 @@ from operating import page
 
 ONE = {"events": [{"data": 1}]}
 REVOKED_WITHIN_SECONDS = 1.5  # for "about half a second"
+LEASE_SECONDS = 60
 
 
 def bearing(token):
@@ -101,6 +102,32 @@ async def revoking_beside_a_cut(o):
             await o.c.cut([node], o.c.members)
             node.leave()
         await revoke(o, [node], cut)
+
+
+@carve_out
+async def revoking_beside_an_isolated_node(o):
+    """One node reaches nobody, and after a revocation the others lose the registry. It must stop, and they must not."""
+    async with o.aside(secure=True) as o:
+        c, doomed, kept = o.c, await o.c.new_token("doomed", "--read", "chat/"), await o.c.new_token("kept", "--read", "chat/")
+        isolated, others = c.nodes[0], c.nodes[1:]
+
+        async def served(node, made):
+            return (await node.http("GET", "/metrics", headers=bearing(made["token"])))[0] == 200
+        for node in c.nodes:
+            o.finding(58, await served(node, doomed) and await served(node, kept), "a good token was not served")
+        await c.cut([isolated], others + c.members)
+        isolated.leave()
+        o.finding(59, (await c.command("token", "revoke", doomed["id"]))[0] == 0, "a token could not be revoked while one node was cut off")
+        due = now() + LEASE_SECONDS
+        await c.cut(others, c.members)
+        await sleep(due - now())
+        for node in c.nodes:
+            o.finding(59, not await served(node, doomed), f"{node} served a token {LEASE_SECONDS} s after it was revoked")
+        await sleep(5)
+        for node in others:
+            o.finding(29, await served(node, kept), f"{node} refused a good token though it reached most nodes")
+        await c.heal()
+        o.finding(31, await c.until(lambda: served(isolated, kept), 30), "a node that had been cut off did not take a good token again")
 
 
 @episode

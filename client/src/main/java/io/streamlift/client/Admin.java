@@ -126,7 +126,10 @@ public final class Admin {
         return send(new AdminRequest.ListTokens(0), RegistryReply.Tokens.class).thenApply(RegistryReply.Tokens::tokens);
     }
 
-    /** Each node acts on it at its next heartbeat, about half a second later, and ends the token's tails. */
+    /**
+     * Completes once at least half of the nodes hold the revocation. The others end the token's connections and tails within
+     * about half a second, or within 60 s if they are cut off. After {@code UNKNOWN}, repeat it.
+     */
     public CompletableFuture<TokenInfo> revokeToken(long id) {
         return send(new AdminRequest.RevokeToken(id), RegistryReply.Tokens.class)
                 .thenApply(reply -> reply.tokens().get(0));

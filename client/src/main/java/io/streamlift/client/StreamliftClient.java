@@ -245,6 +245,14 @@ public final class StreamliftClient implements AutoCloseable {
                         answer -> Answers.expect(Response.Inspected.class, answer)));
     }
 
+    /** Asks the node of that id for its tokens. Nodes use it among themselves. See {@link Request.SyncTokens}. */
+    public CompletableFuture<Response.TokensSynced> syncTokens(int node, int from, long version) {
+        return viewThat(view -> view.node(node) != null)
+                .thenCompose(view -> call(
+                        (core, timeout, to) -> core.syncTokens(node, from, version, timeout, to),
+                        answer -> Answers.expect(Response.TokensSynced.class, answer)));
+    }
+
     /** Fetches the nodes and the slot table, as some node has them now. Needs no registry. */
     public CompletableFuture<ClusterView> view() {
         return call(

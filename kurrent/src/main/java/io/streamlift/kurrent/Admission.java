@@ -63,7 +63,9 @@ final class Admission implements Receiver {
     }
 
     private void watch(Pass pass) {
-        call.whenGone(pass.onRevoked(() -> call.thread().execute(() -> call.fail(Problem.unidentified()))));
+        call.whenGone(pass.onLostAccess(
+                () -> call.thread().execute(() -> call.fail(Problem.unidentified())),
+                reason -> call.thread().execute(() -> call.fail(Problem.unknown(reason)))));
     }
 
     private void handOver(Receiver started) {

@@ -2,6 +2,7 @@ package io.streamlift.kurrent;
 
 import io.streamlift.protocol.access.Right;
 import java.net.SocketAddress;
+import java.util.function.Consumer;
 
 /** What the caller of one call may do. The client that serves it may do anything, so this is asked first. */
 public interface Pass {
@@ -10,6 +11,9 @@ public interface Pass {
     /** Whom a budget charges for a call from that address. */
     Object identity(SocketAddress from);
 
-    /** Runs the action, on any thread, if the token is or gets revoked. Returns what to run to stop watching. */
-    Runnable onRevoked(Runnable action);
+    /**
+     * Calls one of the two, on any thread, if the token is or gets revoked, or if the node can no longer tell, with the reason.
+     * Returns what to run to stop watching.
+     */
+    Runnable onLostAccess(Runnable revoked, Consumer<String> unsure);
 }

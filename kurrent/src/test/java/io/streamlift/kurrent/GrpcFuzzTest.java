@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -148,7 +149,7 @@ class GrpcFuzzTest {
             }
 
             @Override
-            public Runnable onRevoked(Runnable action) {
+            public Runnable onLostAccess(Runnable revoked, Consumer<String> unsure) {
                 return () -> {};
             }
         };

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** A cluster of one node whose answers about streams are the test's, and a client of it with every right. */
@@ -63,7 +64,7 @@ final class ScriptedNode implements AutoCloseable, Pass {
     }
 
     @Override
-    public Runnable onRevoked(Runnable action) {
+    public Runnable onLostAccess(Runnable revoked, Consumer<String> unsure) {
         return () -> {};
     }
 

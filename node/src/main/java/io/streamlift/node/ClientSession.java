@@ -110,6 +110,8 @@ public final class ClientSession {
                 case Request.ForStream about -> shard.serve(caller, about);
                 case Request.Ping(var id) ->
                     caller.send(new Response.Pong(id, context.membership.view().version()));
+                case Request.SyncTokens sync ->
+                    caller.send(new Response.Failure(sync.id(), ErrorCode.INVALID, "this node checks no tokens"));
                 case Request.Deadline _ -> caller.send(new Response.Clock(clockMillis));
                 case Request.FetchView(var id) -> caller.send(new Response.View(id, context.membership.view()));
                 case Request.Administer administer -> shard.forward(caller, administer);

@@ -8,7 +8,6 @@ import io.streamlift.registry.link.RegistryLink;
 import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.loop.Loop;
 import io.streamlift.server.net.PeerLinks;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** One shard's world, for real. */
@@ -50,12 +49,6 @@ record LoopHost(Loop loop, PeerLinks peers, RegistryLink registry, Authenticator
 
     @Override
     public void ask(RegistryRequest request, Consumer<RegistryReply> reply) {
-        var _ = gate.answerFromMemory(request)
-                .map(CompletableFuture::completedFuture)
-                .orElseGet(() -> registry.ask(request))
-                .thenAccept(answer -> {
-                    gate.overhear(answer);
-                    loop.execute(() -> reply.accept(answer));
-                });
+        var _ = gate.askRegistry(request).thenAccept(answer -> loop.execute(() -> reply.accept(answer)));
     }
 }

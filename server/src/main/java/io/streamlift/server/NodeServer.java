@@ -12,7 +12,6 @@ import io.streamlift.node.host.Host;
 import io.streamlift.node.host.LocalWatermark;
 import io.streamlift.node.host.NodeSettings;
 import io.streamlift.protocol.registry.Fitness;
-import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.registry.link.MembersFile;
 import io.streamlift.registry.link.RegistryLink;
 import io.streamlift.server.access.Authenticator;
@@ -207,12 +206,6 @@ public final class NodeServer {
         LOG.info("Stopped");
     }
 
-    private void checkTokens() {
-        if (isServing()) {
-            gate.askPeersIfCutOff(request -> ownClient().admin().send(request, RegistryReply.Tokens.class));
-        }
-    }
-
     private boolean isServing() {
         return serving.isDone() && !stopping;
     }
@@ -253,9 +246,10 @@ public final class NodeServer {
         @Override
         public void serving(int id, UUID cluster) {
             Endpoint endpoint = new Serving(id, cluster, node);
+            acceptor.repeat(
+                    TOKEN_CHECK_MILLIS, gate.join(new ClientTokenPeers(id, node::view, NodeServer.this::ownClient)));
             port.serve(endpoint);
             serving.complete(endpoint);
-            acceptor.repeat(TOKEN_CHECK_MILLIS, NodeServer.this::checkTokens);
             Warnings warnings = new Warnings(LOG::warn, LOG::info);
             acceptor.repeat(Warnings.CHECK_MILLIS, () -> warnings.check(stats().values()));
             LOG.info(

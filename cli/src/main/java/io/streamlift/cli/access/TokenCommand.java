@@ -4,10 +4,12 @@ import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
 import io.streamlift.client.BlockingClient;
+import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.access.Token;
 import io.streamlift.protocol.access.TokenInfo;
+import io.streamlift.protocol.client.ErrorCode;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,7 +99,9 @@ public final class TokenCommand {
 
     @Command(
             header = "Revoke a token for good.",
-            description = "Each node that can reach the registry ends its connections and tails within a second or so.")
+            description =
+                    "It succeeds once at least half of the nodes hold the revocation. The token's connections and tails"
+                            + " end within a second, or within 60 s on a node that is cut off.")
     void revoke(
             @Parameters(paramLabel = "ID", description = "From 'token list'; also the number in the token.") long id,
             @Mixin Target target,
@@ -105,6 +109,12 @@ public final class TokenCommand {
         try (Session session = target.connect()) {
             TokenInfo token = BlockingClient.await(session.client().admin().revokeToken(id));
             output.print(Listed.of(token), "Token " + id + " (" + token.name() + ") is revoked.");
+        } catch (StreamliftException e) {
+            if (e.code() == ErrorCode.UNKNOWN) {
+                output.warn(
+                        "Nodes that are cut off may still accept the token. Repeat this until it succeeds, or stop them.");
+            }
+            throw e;
         }
     }
 }

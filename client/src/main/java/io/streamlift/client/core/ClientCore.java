@@ -149,6 +149,12 @@ public final class ClientCore {
                 to));
     }
 
+    /** Answers that node's {@code TokensSynced}, or {@code Failure}. */
+    public void syncTokens(int node, int from, long version, long timeoutMillis, Consumer<Response> to) {
+        dispatcher.dispatch(
+                new NodeCall(node, id -> new Request.SyncTokens(id, from, version), deadline(timeoutMillis), to));
+    }
+
     /** Answers some node's {@code View}, or {@code Failure}. */
     public void fetchView(long timeoutMillis, Consumer<Response> to) {
         dispatcher.dispatch(new NodeCall(NodeList.NOBODY, Request.FetchView::new, deadline(timeoutMillis), to));

@@ -183,6 +183,14 @@ public sealed interface Request {
         }
     }
 
+    /**
+     * One node's question for another's tokens. Answered by {@code TokensSynced}.
+     *
+     * @param from the node that asks
+     * @param version that of the asker's token table
+     */
+    record SyncTokens(long id, int from, long version) implements Request {}
+
     /** Answered by {@code Pong}; shows that the node is alive. */
     record Ping(long id) implements Request {}
 

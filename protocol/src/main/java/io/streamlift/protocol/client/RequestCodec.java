@@ -27,6 +27,7 @@ final class RequestCodec {
     private static final int RETAIN = 11;
     private static final int READ_COPY = 12;
     private static final int DEADLINE = 13;
+    private static final int SYNC_TOKENS = 32;
 
     private static final int INSIST = 1;
     private static final int HAS_POSITION = 2;
@@ -102,6 +103,10 @@ final class RequestCodec {
         } else if (request instanceof Request.Administer administer) {
             writeHead(ADMINISTER, administer, out);
             RegistryCodec.writeRequest(administer.request(), out);
+        } else if (request instanceof Request.SyncTokens sync) {
+            writeHead(SYNC_TOKENS, sync, out);
+            out.varint(sync.from());
+            out.varint(sync.version());
         } else if (request instanceof Request.Deadline deadline) {
             writeHead(DEADLINE, deadline, out);
             out.varint(deadline.nodeMillis());
@@ -130,6 +135,7 @@ final class RequestCodec {
                 long from = in.varlong();
                 yield new Request.ReadCopy(id, name(id, name), from);
             }
+            case SYNC_TOKENS -> new Request.SyncTokens(id, in.varint(), in.varlong());
             case PING -> new Request.Ping(id);
             case DEADLINE -> new Request.Deadline(in.varlong());
             case FETCH_VIEW -> new Request.FetchView(id);

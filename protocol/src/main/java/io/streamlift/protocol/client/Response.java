@@ -1,10 +1,12 @@
 package io.streamlift.protocol.client;
 
+import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.EventBlock;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A node's answer to the request with the same id. */
@@ -168,6 +170,15 @@ public sealed interface Response {
             return 0;
         }
     }
+
+    /**
+     * A node's token table, and how recently it is known to have been current.
+     *
+     * @param tokens empty unless {@code version} is above the asker's
+     * @param ages for the registry and then for each node by its id, how long ago it had no newer table, in unsigned quarters of a
+     *     second; 255 means longer, or never
+     */
+    record TokensSynced(long id, long version, List<TokenInfo> tokens, byte[] ages) implements Response {}
 
     record Pong(long id, long viewVersion) implements Response {}
 

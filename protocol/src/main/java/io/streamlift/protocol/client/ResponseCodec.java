@@ -1,5 +1,6 @@
 package io.streamlift.protocol.client;
 
+import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -27,6 +28,7 @@ final class ResponseCodec {
     private static final int DEFERRED = 14;
     private static final int COPY_PART = 15;
     private static final int CLOCK = 16;
+    private static final int TOKENS_SYNCED = 32;
 
     private static final ErrorCode[] CODES = ErrorCode.values();
 
@@ -112,6 +114,11 @@ final class ResponseCodec {
         } else if (response instanceof Response.Pong pong) {
             writeHead(PONG, response, out);
             out.varint(pong.viewVersion());
+        } else if (response instanceof Response.TokensSynced synced) {
+            writeHead(TOKENS_SYNCED, response, out);
+            out.varint(synced.version());
+            out.list(synced.tokens(), TokenInfo::write);
+            out.bytes(synced.ages());
         } else if (response instanceof Response.Clock clock) {
             writeHead(CLOCK, response, out);
             out.varint(clock.nodeMillis());
@@ -172,6 +179,7 @@ final class ResponseCodec {
             case RETAINED -> new Response.Retained(id, StreamRecord.read(in), in.varlong(), in.varlong(), in.bool());
             case WINDOW -> new Response.Window(in.varint(), in.varint(), in.bool());
             case DEFERRED -> new Response.Deferred(id, in.bool());
+            case TOKENS_SYNCED -> new Response.TokensSynced(id, in.varlong(), in.list(TokenInfo::read), in.bytes());
             case PONG -> new Response.Pong(id, in.varlong());
             case CLOCK -> new Response.Clock(in.varlong());
             case VIEW -> new Response.View(id, ClusterView.read(in));

@@ -164,13 +164,8 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Answered {@code Tokens} with that one alone, or {@code NotFound}. */
     record RevokeToken(long id) implements AdminRequest {}
 
-    /** Answered {@code Tokens}: all of them, or none if the sender's version, which may be 0, is still current.
-     * With {@code anyNewer}, a node that is asked to pass this on answers from its own copy if that is newer, current or not. */
-    record ListTokens(long knownVersion, boolean anyNewer) implements AdminRequest {
-        public ListTokens(long knownVersion) {
-            this(knownVersion, false);
-        }
-    }
+    /** Answered {@code Tokens}: all of them, or none if the sender's version, which may be 0, is still current. */
+    record ListTokens(long knownVersion) implements AdminRequest {}
 
     /** Whether answering it may take a walk over many streams. */
     default boolean scans() {

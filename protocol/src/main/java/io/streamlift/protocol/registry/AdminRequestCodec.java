@@ -208,10 +208,17 @@ final class AdminRequestCodec {
                 });
         codec.add(
                 97, RevokeToken.class, in -> new RevokeToken(in.fixed64()), (revoke, out) -> out.fixed64(revoke.id()));
-        codec.add(98, ListTokens.class, in -> new ListTokens(in.fixed64(), in.bool()), (list, out) -> {
+        codec.add(98, ListTokens.class, AdminRequestCodec::readListTokens, (list, out) -> {
             out.fixed64(list.knownVersion());
-            out.bool(list.anyNewer());
+            out.bool(false);
         });
+    }
+
+    /** Its last byte is a flag that is no longer used. */
+    private static ListTokens readListTokens(WireReader in) {
+        long knownVersion = in.fixed64();
+        in.bool();
+        return new ListTokens(knownVersion);
     }
 
     private static Recover readRecover(WireReader in) {

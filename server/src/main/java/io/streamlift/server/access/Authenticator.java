@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -38,6 +39,10 @@ public final class Authenticator {
     private final @Nullable Tls tls;
     private final KnownTokens tokens;
     private final AdminProxy errands;
+    private final Function<RegistryRequest, CompletableFuture<RegistryReply>> registry;
+
+    /** Null on a node that is not secured, or does not serve yet. */
+    private volatile @Nullable TokenGossip gossip;
 
     /**
      * Asks the registry nothing yet.
@@ -46,6 +51,7 @@ public final class Authenticator {
      */
     public Authenticator(@Nullable Tls tls, Function<RegistryRequest, CompletableFuture<RegistryReply>> registry) {
         this.tls = tls;
+        this.registry = registry;
         tokens = new KnownTokens(registry);
         errands = new AdminProxy(registry);
     }
@@ -89,11 +95,15 @@ public final class Authenticator {
                         token.isEmpty() ? "this cluster needs a token" : "that is not a token; they begin with slt_")));
     }
 
-    /** To be shown the registry's answers to the node, among which those to heartbeats tell of revocations. */
-    public void overhear(RegistryReply reply) {
-        if (isSecured() && reply instanceof RegistryReply.Pulse pulse) {
-            tokens.heardOf(pulse.tokensVersion());
-        }
+    /** Asks the registry for the node's core. The answers to heartbeats tell of revocations, and renew the lease. */
+    public CompletableFuture<RegistryReply> askRegistry(RegistryRequest request) {
+        long askedMillis = tokens.nowMillis();
+        return registry.apply(request).thenApply(reply -> {
+            if (isSecured() && reply instanceof RegistryReply.Pulse pulse) {
+                tokens.heardOf(pulse.tokensVersion(), askedMillis);
+            }
+            return reply;
+        });
     }
 
     /** To be put before the handlers that write to a caller who may hold a token. */
@@ -101,18 +111,14 @@ public final class Authenticator {
         return isSecured() ? Optional.of(new HeldAfterPause(tokens)) : Optional.empty();
     }
 
-    /** Answers a peer that has lost the registry, and lacks a change of the tokens that this node has. */
-    public Optional<RegistryReply> answerFromMemory(RegistryRequest request) {
-        return request instanceof AdminRequest.ListTokens list && list.anyNewer()
-                ? tokens.newerThan(list.knownVersion())
-                : Optional.empty();
-    }
-
-    /** To be called every so often while the node serves, with a way to ask the registry through any node of the cluster. */
-    public void askPeersIfCutOff(Function<AdminRequest, CompletableFuture<RegistryReply.Tokens>> anyNode) {
-        if (isSecured()) {
-            tokens.askPeersIfCutOff(anyNode);
+    /** To be called once, before the node serves. Returns what one thread must then run about ten times a second. */
+    public Runnable join(TokenPeers peers) {
+        if (!isSecured()) {
+            return () -> {};
         }
+        TokenGossip joined = new TokenGossip(tokens, peers, new SplittableRandom());
+        gossip = joined;
+        return joined::tick;
     }
 
     /**
@@ -120,9 +126,68 @@ public final class Authenticator {
      * consumer, on any thread. A subscription creates its stream only if the caller could have done so by appending.
      */
     public List<Request> screen(Caller caller, List<Request> requests, Consumer<List<Response>> answers) {
-        if (caller.isClusterAdmin()) {
-            return requests;
+        TokenGossip joined = gossip;
+        if (joined != null && !caller.equals(Caller.UNLIMITED) && !tokens.isLeased()) {
+            return refuseUnleased(caller, requests, answers);
         }
+        if (caller.isClusterAdmin()) {
+            return joined == null || !concernTokens(requests)
+                    ? requests
+                    : takeTokenRequests(joined, caller, requests, answers);
+        }
+        return screenByGrants(caller, requests, answers);
+    }
+
+    /** Requests that only keep a connection or a tail going pass, since the lease may be renewed before those are closed. */
+    private List<Request> refuseUnleased(Caller caller, List<Request> requests, Consumer<List<Response>> answers) {
+        String reason = Denial.unleased().reason();
+        List<Request> upkeep = new ArrayList<>();
+        List<Response> refused = new ArrayList<>();
+        for (Request request : requests) {
+            if (rightFor(request) == null
+                    || request instanceof Request.Credit
+                    || request instanceof Request.Unsubscribe) {
+                upkeep.add(request);
+            } else if (request instanceof Request.Administer) {
+                refused.add(new Response.Administered(request.id(), new RegistryReply.Unavailable(reason)));
+            } else {
+                refused.add(new Response.Failure(request.id(), ErrorCode.REFUSED, reason));
+            }
+        }
+        answers.accept(refused);
+        return screenByGrants(caller, upkeep, answers);
+    }
+
+    private static boolean concernTokens(List<Request> requests) {
+        for (Request request : requests) {
+            if (request instanceof Request.SyncTokens || request instanceof Request.Administer) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Answers the requests that concern the nodes' copies of the tokens, of which the core knows nothing, and returns the rest. */
+    private List<Request> takeTokenRequests(
+            TokenGossip joined, Caller caller, List<Request> requests, Consumer<List<Response>> answers) {
+        List<Request> rest = new ArrayList<>(requests.size());
+        for (Request request : requests) {
+            switch (request) {
+                case Request.SyncTokens sync -> answers.accept(List.of(joined.answer(sync)));
+                case Request.Administer(long id, AdminRequest.RevokeToken revoke) ->
+                    caller.revokes(
+                            revoke.id(),
+                            registry.apply(revoke)
+                                    .thenCompose(joined::spread)
+                                    .thenAccept(
+                                            reply -> answers.accept(List.of(new Response.Administered(id, reply)))));
+                default -> rest.add(request);
+            }
+        }
+        return rest;
+    }
+
+    private List<Request> screenByGrants(Caller caller, List<Request> requests, Consumer<List<Response>> answers) {
         List<Request> allowed = new ArrayList<>(requests.size());
         List<Response> denied = new ArrayList<>();
         for (Request request : requests) {

@@ -13,7 +13,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The holder of one token, and what it may do. All of its connections share this, and lose their rights together. */
@@ -28,8 +30,12 @@ public final class Caller {
     /** The grants' prefixes as UTF-8, so that checking an append makes no garbage. */
     private final byte[][] prefixes;
 
-    private final Map<Object, Runnable> watchers = new ConcurrentHashMap<>();
+    private final Map<Object, Consumer<Denial>> watchers = new ConcurrentHashMap<>();
     private volatile boolean revoked;
+    private volatile CompletableFuture<?> ownRevocation = CompletableFuture.completedFuture(null);
+
+    /** Whether the node's {@link TokenLease} has ended. */
+    private volatile boolean suspended;
 
     Caller(String name, List<Grant> grants) {
         this(0, name, grants);
@@ -109,26 +115,32 @@ public final class Caller {
     }
 
     /**
-     * Runs the action once, on any thread, when the token is revoked; at once if it has been. It must not block.
-     * Whatever outlasts one request must end this way.
+     * Runs the action once, on any thread, when the token is revoked or the node's lease ends; at once if that has happened.
+     * It must not block. Whatever outlasts one request must end this way.
      *
      * @return what to run when the action is no longer wanted
      */
-    public Runnable onRevoked(Runnable action) {
+    public Runnable onLostAccess(Consumer<Denial> action) {
         Object watch = new Object();
         watchers.put(watch, action);
-        if (revoked) {
-            notifyWatchers();
+        if (hasLostAccess()) {
+            notifyWatchers(revoked ? revocation() : Denial.unleased());
         }
         return () -> watchers.remove(watch);
     }
 
-    public boolean isRevoked() {
-        return revoked;
+    public boolean hasLostAccess() {
+        return revoked || suspended;
     }
 
-    /** What to tell a caller whose token has been revoked. */
-    public Denial revocation() {
+    /** If the token is this caller's own, its connections stay open, without rights, until it has been told that it revoked it. */
+    void revokes(long token, CompletableFuture<?> answered) {
+        if (token == tokenId) {
+            ownRevocation = answered;
+        }
+    }
+
+    private Denial revocation() {
         return new Denial(Denial.Kind.UNIDENTIFIED, name + " has been revoked");
     }
 
@@ -142,7 +154,14 @@ public final class Caller {
 
     void revoke() {
         revoked = true;
-        notifyWatchers();
+        var _ = ownRevocation.whenComplete((_, _) -> notifyWatchers(revocation()));
+    }
+
+    void setSuspended(boolean suspended) {
+        this.suspended = suspended;
+        if (suspended) {
+            notifyWatchers(Denial.unleased());
+        }
     }
 
     private boolean may(Right right, byte[] stream) {
@@ -171,11 +190,11 @@ public final class Caller {
         return revoked ? revocation() : new Denial(Denial.Kind.FORBIDDEN, name + " " + reason);
     }
 
-    private void notifyWatchers() {
+    private void notifyWatchers(Denial reason) {
         for (Object watch : List.copyOf(watchers.keySet())) {
-            Runnable action = watchers.remove(watch);
+            Consumer<Denial> action = watchers.remove(watch);
             if (action != null) {
-                action.run();
+                action.accept(reason);
             }
         }
     }

@@ -12,7 +12,7 @@ public final class Denial extends RuntimeException {
         UNIDENTIFIED,
         /** The token is good, but not for this. */
         FORBIDDEN,
-        /** The token is newer than what this node knows, and the registry is silent. Retry. */
+        /** This node cannot tell: the token is newer than what it knows, or its lease has ended. Retry, at best elsewhere. */
         UNSURE
     }
 
@@ -21,6 +21,14 @@ public final class Denial extends RuntimeException {
     Denial(Kind kind, String message) {
         super(message, null, false, false);
         this.kind = kind;
+    }
+
+    /** For a token that was good when the node's {@link TokenLease} ended. */
+    static Denial unleased() {
+        return new Denial(
+                Kind.UNSURE,
+                "this node has reached neither the registry nor most other nodes for " + TokenLease.MILLIS / 1_000
+                        + " s, so it cannot tell which tokens have been revoked");
     }
 
     /** The denial that a future failed with, however it was wrapped. */

@@ -7,6 +7,7 @@ import java.net.SocketAddress;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 
 /** The gate, as the gRPC API asks it. */
 public record GrpcDoorkeeper(Authenticator gate) implements Doorkeeper {
@@ -36,8 +37,14 @@ public record GrpcDoorkeeper(Authenticator gate) implements Doorkeeper {
         }
 
         @Override
-        public Runnable onRevoked(Runnable action) {
-            return caller.onRevoked(action);
+        public Runnable onLostAccess(Runnable revoked, Consumer<String> unsure) {
+            return caller.onLostAccess(denial -> {
+                if (denial.kind() == Denial.Kind.UNSURE) {
+                    unsure.accept(denial.reason());
+                } else {
+                    revoked.run();
+                }
+            });
         }
     }
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds what a connection is sent while the process, having been paused, finds out whether tokens were revoked meanwhile.
- * If any was, the connection is closed instead: bytes do not show whom they are for, and a caller that still has its rights connects again.
+ * If any was, or the lease on the tokens has ended, the connection is closed instead: bytes do not show whom they are for, and a caller that still has its rights connects again.
  */
 final class HeldAfterPause extends ChannelOutboundHandlerAdapter {
     private final KnownTokens tokens;
@@ -30,8 +30,8 @@ final class HeldAfterPause extends ChannelOutboundHandlerAdapter {
                 return;
             }
             held = new PendingWriteQueue(context);
-            var _ = caughtUp.thenRun(() ->
-                    context.executor().execute(() -> release(context, tokens.revocations() == revocations)));
+            var _ = caughtUp.thenRun(() -> context.executor()
+                    .execute(() -> release(context, tokens.revocations() == revocations && tokens.isLeased())));
         }
         held.add(message, promise);
     }

@@ -2,26 +2,32 @@ package io.streamlift.server.access;
 
 import io.streamlift.protocol.access.Token;
 import io.streamlift.protocol.access.TokenInfo;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * This node's copy of the registry's tokens. It is fetched again when a heartbeat's answer shows a newer version, or a
- * client shows a newer token; and kept, however old, while the registry is silent. A node that has lost the registry asks through its peers, and takes their copies if those are newer.
+ * client shows a newer token. It is trusted only under a {@link TokenLease}: once that has ended, every token is told to try
+ * again, and its connections and tails are closed.
  */
 final class KnownTokens {
+    private static final Logger LOG = LoggerFactory.getLogger(KnownTokens.class);
+
     /** Anyone can claim to have a newer token, so fetches are spaced, and those who wait share one. */
     private static final long FETCH_GAP_MILLIS = 200;
 
@@ -29,9 +35,9 @@ final class KnownTokens {
     private static final int MAX_WAITING = 20_000;
 
     /** One missed heartbeat. */
-    private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+    private static final long SILENCE_MILLIS = 700;
 
-    private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long PAUSE_MILLIS = 1_000;
 
     /** How long a caller waits for a fetch. A node must serve through an outage of the registry, and answer within two seconds. */
     private static final long PATIENCE_MILLIS = 1_200;
@@ -49,9 +55,21 @@ final class KnownTokens {
 
     private long lastFetchNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(FETCH_GAP_MILLIS);
     private int waiting;
-    private volatile long heardNanos = System.nanoTime();
+    private volatile long heardMillis;
     private final AtomicLong revocations = new AtomicLong();
-    private final AtomicBoolean askingPeers = new AtomicBoolean();
+
+    /** Guarded by this object's lock. */
+    private final TokenLease lease;
+
+    private volatile long renewedMillis = TokenLease.NEVER;
+
+    /** Whether the callers have been told that the lease has ended. */
+    private boolean suspended;
+
+    /** How much the time of day has gained on the monotonic clock in all pauses, and in the last. */
+    private volatile long skippedMillis;
+
+    private long lastSkipMillis;
 
     private final LongSupplier nanoTime;
     private final LongSupplier wallMillis;
@@ -70,7 +88,7 @@ final class KnownTokens {
         this(registry, System::nanoTime, System::currentTimeMillis, PATIENCE_MILLIS);
     }
 
-    /** Only pauses are measured by those clocks. */
+    /** Those clocks time the lease and pauses, but not fetches. */
     KnownTokens(
             Function<RegistryRequest, CompletableFuture<RegistryReply>> registry,
             LongSupplier nanoTime,
@@ -80,37 +98,89 @@ final class KnownTokens {
         this.nanoTime = nanoTime;
         this.wallMillis = wallMillis;
         this.registry = registry;
+        heardMillis = nowMillis();
+        lease = new TokenLease(heardMillis);
     }
 
-    /** Does nothing while heartbeats are answered, or the last such question is open. */
-    void askPeersIfCutOff(Function<AdminRequest, CompletableFuture<RegistryReply.Tokens>> anyNode) {
-        noteAwake();
-        if (isCutOff() && askingPeers.compareAndSet(false, true)) {
-            var _ = anyNode.apply(new AdminRequest.ListTokens(table.version(), true))
-                    .thenAccept(tokens -> adopt(tokens).forEach(Caller::revoke))
-                    .whenComplete((_, _) -> askingPeers.set(false));
-        }
+    /** The lease's clock: monotonic, but counting the time for which the machine seems to have been suspended. */
+    long nowMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(nanoTime.getAsLong()) + skippedMillis;
     }
 
-    private boolean isCutOff() {
-        return System.nanoTime() - heardNanos >= SILENCE_NANOS;
+    long version() {
+        return table.version();
     }
 
-    /** What to tell a node that has that version, unless the registry is to be asked. It may be this one, and must not wait for a link that is cut. */
-    Optional<RegistryReply> newerThan(long version) {
-        Table known = table;
-        if (known.version() > version) {
-            return Optional.of(new RegistryReply.Tokens(known.version(), known.all()));
-        }
-        return isCutOff()
-                ? Optional.of(new RegistryReply.Unavailable("this node has lost the registry too"))
-                : Optional.empty();
+    boolean isCutOff() {
+        return nowMillis() - heardMillis >= SILENCE_MILLIS;
     }
 
-    void heardOf(long version) {
-        heardNanos = System.nanoTime();
+    long leaseAgeMillis() {
+        return nowMillis() - renewedMillis;
+    }
+
+    boolean isLeased() {
+        return leaseAgeMillis() < TokenLease.MILLIS;
+    }
+
+    /** Notices pauses, and the end of the lease. Takes the ids of the nodes that are not retired, in order. */
+    synchronized void tick(int self, List<Integer> members) {
+        var _ = catchUp();
+        markAwake();
+        lease.setMembers(self, members);
+        reviewLease();
+    }
+
+    /** Takes the version in the answer to a heartbeat that was sent at that time. */
+    void heardOf(long version, long askedMillis) {
+        heardMillis = nowMillis();
         if (version > table.version()) {
             var _ = fetch();
+        } else {
+            confirmByRegistry(askedMillis);
+        }
+    }
+
+    /** Asks the registry unless the table has that version already. Completes with false if there was no answer in time. */
+    CompletableFuture<Boolean> reach(long version) {
+        return version > table.version() ? fetch() : CompletableFuture.completedFuture(true);
+    }
+
+    synchronized Response.TokensSynced share(Request.SyncTokens request) {
+        // After a suspension, the ages are too low until it has been noticed.
+        var _ = catchUp();
+        List<TokenInfo> news = table.version() > request.version() ? table.all() : List.of();
+        return new Response.TokensSynced(request.id(), table.version(), news, lease.ages(nowMillis()));
+    }
+
+    /** Takes the answer to a question that was sent at that time, and says whether it renewed the lease. */
+    synchronized boolean takeFromPeer(long askedMillis, Response.TokensSynced answer) {
+        long before = renewedMillis;
+        adopt(new RegistryReply.Tokens(answer.version(), answer.tokens()));
+        lease.confirmByPeer(askedMillis, answer.ages());
+        reviewLease();
+        return renewedMillis > before;
+    }
+
+    private synchronized void confirmByRegistry(long askedMillis) {
+        lease.confirmByRegistry(askedMillis);
+        reviewLease();
+    }
+
+    private void reviewLease() {
+        renewedMillis = Math.max(renewedMillis, lease.renewedMillis(nowMillis()));
+        // A step of the time of day looks like a suspension. It closes nothing before the fetch that follows it has had
+        // its chance.
+        boolean ended = leaseAgeMillis() - (afterPause.isDone() ? 0 : lastSkipMillis) >= TokenLease.MILLIS;
+        if (ended == suspended || table.byId().isEmpty()) {
+            return;
+        }
+        suspended = ended;
+        table.byId().values().forEach(entry -> entry.caller().setSuspended(ended));
+        if (ended) {
+            LOG.warn("Refusing every token: {}", Denial.unleased().reason());
+        } else {
+            LOG.info("Accepting tokens again");
         }
     }
 
@@ -119,16 +189,13 @@ final class KnownTokens {
         return current.thenApply(answered -> lookUp(token, answered));
     }
 
-    private synchronized void noteAwake() {
-        var _ = catchUp();
-        markAwake();
-    }
-
     /** A process that was paused has missed the heartbeats that tell of revocations, so it asks before it lets anyone in. */
     CompletableFuture<Boolean> catchUp() {
         if (wasPaused()) {
             synchronized (this) {
                 if (wasPaused()) {
+                    lastSkipMillis = Math.max(0, pausedWallMillis() - pausedMonotonicMillis());
+                    skippedMillis = skippedMillis + lastSkipMillis;
                     afterPause = fetch();
                     markAwake();
                 }
@@ -143,12 +210,15 @@ final class KnownTokens {
     }
 
     private boolean wasPaused() {
-        Long since = awakeNanos;
-        return since != null
-                && Math.max(
-                                nanoTime.getAsLong() - since,
-                                TimeUnit.MILLISECONDS.toNanos(wallMillis.getAsLong() - awakeWallMillis))
-                        > PAUSE_NANOS;
+        return awakeNanos != null && Math.max(pausedMonotonicMillis(), pausedWallMillis()) > PAUSE_MILLIS;
+    }
+
+    private long pausedMonotonicMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(nanoTime.getAsLong() - Objects.requireNonNull(awakeNanos));
+    }
+
+    private long pausedWallMillis() {
+        return wallMillis.getAsLong() - awakeWallMillis;
     }
 
     /** Rises whenever a token that this node knew is found to be revoked. */
@@ -156,10 +226,18 @@ final class KnownTokens {
         return revocations.get();
     }
 
+    /** A new table is visible a moment before the lease that comes with it, and the lock waits that out. */
+    private synchronized boolean isLeasedAfterAll() {
+        return isLeased();
+    }
+
     private Caller lookUp(Token token, boolean current) {
         Table known = table;
         Entry entry = known.byId().get(token.id());
         if (entry != null && token.secret().matches(entry.digest())) {
+            if (!isLeased() && !isLeasedAfterAll()) {
+                throw Denial.unleased();
+            }
             return entry.caller();
         }
         throw current || token.id() <= known.version()
@@ -185,18 +263,23 @@ final class KnownTokens {
             lastFetchNanos = System.nanoTime();
         }
         long held = table.version();
+        long askedMillis = nowMillis();
         var _ = registry.apply(new AdminRequest.ListTokens(held)).thenAccept(reply -> {
             if (reply instanceof RegistryReply.Tokens tokens) {
-                adopt(tokens).forEach(Caller::revoke);
+                takeFromRegistry(askedMillis, tokens);
             }
             answered.complete(reply instanceof RegistryReply.Tokens);
         });
     }
 
-    /** Returns those who have lost their token. */
-    private synchronized List<Caller> adopt(RegistryReply.Tokens newer) {
+    private synchronized void takeFromRegistry(long askedMillis, RegistryReply.Tokens tokens) {
+        adopt(tokens);
+        confirmByRegistry(askedMillis);
+    }
+
+    private void adopt(RegistryReply.Tokens newer) {
         if (newer.version() <= table.version()) {
-            return List.of();
+            return;
         }
         Map<Long, Entry> left = new HashMap<>(table.byId());
         Map<Long, Entry> byId = new HashMap<>();
@@ -211,6 +294,6 @@ final class KnownTokens {
         }
         revocations.addAndGet(left.size());
         table = new Table(newer.version(), byId, newer.tokens());
-        return left.values().stream().map(Entry::caller).toList();
+        left.values().forEach(entry -> entry.caller().revoke());
     }
 }

@@ -81,7 +81,7 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
     private Admin admin() {
         boolean changes = !request.head().method().equals(HttpMethod.GET);
         return (changes
-                        ? request.requester().until(caller::isRevoked).forChange(client, DEADLINE)
+                        ? request.requester().until(caller::hasLostAccess).forChange(client, DEADLINE)
                         : client.withDeadline(DEADLINE))
                 .admin();
     }

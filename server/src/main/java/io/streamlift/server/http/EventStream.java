@@ -19,7 +19,7 @@ import io.streamlift.client.Subscription;
 import io.streamlift.client.SubscriptionListener;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.stream.StoredEvent;
-import io.streamlift.server.access.Caller;
+import io.streamlift.server.access.Denial;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -74,7 +74,8 @@ final class EventStream implements SubscriptionListener {
             Subscription subscription = tail.resumes()
                     ? client.resume(tail.stream(), tail.from(), tail.create(), this)
                     : client.subscribe(tail.stream(), tail.from(), tail.create(), this);
-            Runnable forget = tail.caller().onRevoked(() -> channel.eventLoop().execute(() -> revoked(tail.caller())));
+            Runnable forget =
+                    tail.caller().onLostAccess(denial -> channel.eventLoop().execute(() -> denied(denial)));
             ChannelFutureListener unsubscribe = _ -> {
                 subscription.close();
                 backlog.close();
@@ -161,12 +162,14 @@ final class EventStream implements SubscriptionListener {
         });
     }
 
-    /** Closes without waiting for the reason to be written, which a reader that has stopped could put off for ever. */
-    private void revoked(Caller caller) {
-        if (open) {
-            var _ = send(message(
-                    "event: error",
-                    ApiException.of(caller.revocation()).toReply().body()));
+    /**
+     * Closes without waiting for the reason to be written, which a reader that has stopped could put off for ever. A reader whose
+     * token may still be good is sent no error, so that it reconnects.
+     */
+    private void denied(Denial denial) {
+        if (open && denial.kind() != Denial.Kind.UNSURE) {
+            var _ = send(
+                    message("event: error", ApiException.of(denial).toReply().body()));
             var _ = channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
         }
         var _ = channel.close();

@@ -72,7 +72,7 @@ record RetentionRoutes(StreamliftClient client, ApiRequest request, Caller calle
             String stream, @Nullable Long condition, Function<Keeper, CompletableFuture<Kept>> change) {
         long expected = Objects.requireNonNullElse(condition, StreamliftClient.ANY_POSITION);
         return change.apply(request.requester()
-                        .until(caller::isRevoked)
+                        .until(caller::hasLostAccess)
                         .forChange(client, DEADLINE)
                         .retention(stream)
                         .expecting(expected))

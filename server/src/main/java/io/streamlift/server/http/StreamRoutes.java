@@ -21,7 +21,7 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
         caller.require(Right.APPEND, stream);
         AppendBody body = AppendBody.parse(request.body());
         return request.requester()
-                .until(caller::isRevoked)
+                .until(caller::hasLostAccess)
                 .forAppend(client, DEADLINE)
                 .append(stream, body.expected(), body.events())
                 .thenApply(result -> switch (result) {

@@ -18,6 +18,7 @@ import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.access.Caller;
+import io.streamlift.server.access.Denial;
 import io.streamlift.server.loop.Loop;
 import io.streamlift.server.loop.Sockets;
 import java.util.ArrayDeque;
@@ -138,8 +139,8 @@ final class ClientConnection extends Connection implements ClientLink {
                         new AdaptiveRecvByteBufAllocator(4 << 10, 4 << 10, READ_BYTES).maxMessagesPerRead(1));
         var watch = channel.eventLoop()
                 .scheduleWithFixedDelay(this::closeIfStalled, STALL_MILLIS, STALL_MILLIS, TimeUnit.MILLISECONDS);
-        Runnable unwatch = caller.onRevoked(() ->
-                loop.execute(() -> leave(ErrorCode.DENIED, caller.revocation().reason())));
+        Runnable unwatch = caller.onLostAccess(denial -> loop.execute(() ->
+                leave(denial.kind() == Denial.Kind.UNSURE ? ErrorCode.UNKNOWN : ErrorCode.DENIED, denial.reason())));
         var _ = channel.closeFuture().addListener(_ -> {
             watch.cancel(false);
             unwatch.run();

@@ -8,7 +8,6 @@ import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.access.Secret;
 import io.streamlift.protocol.access.Token;
 import io.streamlift.protocol.access.TokenInfo;
-import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
@@ -72,8 +71,8 @@ class KnownTokensTest {
     void aLateAnswerDoesNotUndoARevocation() throws Exception {
         Caller caller = learn();
         AtomicInteger told = new AtomicInteger();
-        caller.onRevoked(told::incrementAndGet);
-        caller.onRevoked(() -> told.addAndGet(100)).run();
+        caller.onLostAccess(_ -> told.incrementAndGet());
+        caller.onLostAccess(_ -> told.addAndGet(100)).run();
         CompletableFuture<Caller> early = tokens.identify(new Token(9, Secret.random()));
         CompletableFuture<RegistryReply> slow = asked.take();
         CompletableFuture<Caller> later = tokens.identify(new Token(9, Secret.random()));
@@ -84,7 +83,7 @@ class KnownTokensTest {
 
         assertThat(kindOf(tokens.identify(token))).isEqualTo(Denial.Kind.UNIDENTIFIED);
         assertThat(caller.may(Right.APPEND, "чат/1")).isFalse();
-        caller.onRevoked(told::incrementAndGet);
+        caller.onLostAccess(_ -> told.incrementAndGet());
         assertThat(told).as("the watch from before, and one that came too late").hasValue(2);
     }
 
@@ -119,7 +118,7 @@ class KnownTokensTest {
     @Test
     void soDoesOneWhoseMachineWasSuspended() throws Exception {
         learn();
-        tokens.askPeersIfCutOff(_ -> new CompletableFuture<>());
+        tick();
         wallMillis.addAndGet(10_000);
 
         CompletableFuture<Caller> caller = tokens.identify(token);
@@ -138,25 +137,6 @@ class KnownTokensTest {
         asked.take().complete(SILENCE);
 
         assertThat(caller.join()).isSameAs(known);
-    }
-
-    @Test
-    void aNodeThatHasLostTheRegistryTakesANewerCopyFromAPeer() throws Exception {
-        learn();
-        KnownTokens lacking = new KnownTokens(_ -> new CompletableFuture<>());
-        assertThat(kindOf(lacking.identify(token)))
-                .as("while the registry hangs")
-                .isEqualTo(Denial.Kind.UNSURE);
-
-        // That wait was longer than the silence after which a node asks its peers.
-        lacking.askPeersIfCutOff(request -> {
-            var list = (AdminRequest.ListTokens) request;
-            assertThat(list.anyNewer()).isTrue();
-            return CompletableFuture.completedFuture(
-                    (RegistryReply.Tokens) tokens.newerThan(list.knownVersion()).orElseThrow());
-        });
-
-        assertThat(lacking.identify(token).join().may(Right.APPEND, "чат/1")).isTrue();
     }
 
     @ParameterizedTest
@@ -178,14 +158,45 @@ class KnownTokensTest {
     }
 
     @Test
-    void aNodeThatHasLostTheRegistrySaysSoAtOnce() throws Exception {
-        Thread.sleep(800);
+    void aStepOfTheTimeOfDayClosesNothingIfTheRegistryAnswers() throws Exception {
+        Caller caller = learn();
+        tick();
+        wallMillis.addAndGet(3_600_000);
+        tick();
 
-        assertThat(tokens.newerThan(0)).containsInstanceOf(RegistryReply.Unavailable.class);
+        CompletableFuture<Caller> again = tokens.identify(token);
+        asked.take().complete(new RegistryReply.Tokens(1, List.of()));
+
+        assertThat(again.join()).isSameAs(caller);
+        assertThat(caller.hasLostAccess()).isFalse();
+    }
+
+    @Test
+    void aMachineThatWasSuspendedPastItsLeaseAndReachesNobodyServesNoToken() throws Exception {
+        Caller caller = learn();
+        tick();
+        wallMillis.addAndGet(60_000);
+
+        CompletableFuture<Caller> again = tokens.identify(token);
+        asked.take().complete(SILENCE);
+
+        assertThat(kindOf(again)).isEqualTo(Denial.Kind.UNSURE);
+        tick();
+        assertThat(caller.hasLostAccess()).isTrue();
+    }
+
+    @Test
+    void aTokenThatIsTooNewIsToldToRetryWhileTheRegistryHangs() {
+        assertThat(kindOf(new KnownTokens(_ -> new CompletableFuture<>()).identify(token)))
+                .isEqualTo(Denial.Kind.UNSURE);
+    }
+
+    private void tick() {
+        tokens.tick(1, List.of(1, 2, 3));
     }
 
     private void pause() {
-        tokens.askPeersIfCutOff(_ -> new CompletableFuture<>());
+        tick();
         nanos.addAndGet(TimeUnit.SECONDS.toNanos(10));
     }
 

@@ -283,6 +283,14 @@ class TokenTest {
     }
 
     @Test
+    void aTokenThatRevokesItselfIsToldThatItDid() {
+        Token token = secured.token(Grant.EVERYTHING);
+        try (StreamliftClient client = secured.connect(token)) {
+            assertThat(client.admin().revokeToken(token.id()).join().revoked()).isTrue();
+        }
+    }
+
+    @Test
     void theCommandLineMakesListsAndUsesTokensAndTheClusterKeepsNoSecret() throws Exception {
         String text =
                 cluster.cli("token create cli --append cli/").succeeded().out().strip();

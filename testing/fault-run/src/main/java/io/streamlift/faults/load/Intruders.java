@@ -9,6 +9,7 @@ import io.streamlift.faults.history.Recorder;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.access.Token;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -21,6 +22,7 @@ import java.util.UUID;
 final class Intruders implements AutoCloseable {
     private static final int PER_SECOND = 40;
     private static final int MAX_PROBES = 2_000;
+    private static final Duration REVOKED_WITHIN = Duration.ofSeconds(60);
 
     private final Recorder recorder;
     private final Operator operator;
@@ -106,13 +108,24 @@ final class Intruders implements AutoCloseable {
                 .toList();
     }
 
-    /** A node that is cut off from the registry rightly honours the token until it is back in touch. */
+    /** A node that is cut off may honour the token until its lease ends. After that it may say "try again", but serves nothing. */
     private boolean revoke(Token token, Holder holder) throws InterruptedException {
         operator.insist(() -> operator.client().admin().revokeToken(token.id()));
+        long dueNanos = System.nanoTime() + REVOKED_WITHIN.toNanos();
         List<Api> trusting = new ArrayList<>(holder.visitor().web());
         boolean known = Operator.eventually(() -> {
-            trusting.removeIf(node ->
-                    node.read(population.busySteadyStream(), 0, 1, false).outcome() == Outcome.DENIED);
+            trusting.removeIf(node -> {
+                boolean overdue = System.nanoTime() - dueNanos >= 0;
+                Outcome outcome =
+                        node.read(population.busySteadyStream(), 0, 1, false).outcome();
+                if (overdue) {
+                    recorder.expect(
+                            Promise.ACCESS,
+                            outcome != Outcome.OK,
+                            "no node serves token " + token.id() + " a minute after its revocation");
+                }
+                return outcome == Outcome.DENIED;
+            });
             return trusting.isEmpty();
         });
         recorder.expect(Promise.ACCESS, known, "every node comes to turn down the revoked token " + token.id());
