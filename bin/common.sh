@@ -65,6 +65,7 @@ gather_jars() {
   mkdir -p "$builds/.partial"
   IFS=: read -r -a jars <<<"$(cat "$target/classpath")"
   cp "${jars[@]}" "$target/$2" "$builds/.partial"
+  [ ! -d "$target/native" ] || cp -R "$target/native" "$builds/.partial"
   # The previous build stays, for a run that is still starting processes from it.
   (cd "$builds" && ls -t | tail -n +2 | xargs rm -rf)
   mv "$builds/.partial" "$app"

@@ -51,6 +51,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [The process around the core](node-process.md)
 - [TLS and tokens](security.md)
 - [A lease on the tokens](token-lease.md)
+- [Certificates that change and expire](certificates.md)
+- [Routine care: drains, native libraries and small traps](routine-care.md)
 - [Tails that may not create their stream](waiting-tails.md)
 - [Serving stock KurrentDB clients](grpc.md)
 - [Sharing a port's connections and memory among callers](port-budgets.md)

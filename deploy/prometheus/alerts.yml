@@ -109,4 +109,4 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
-          action: "'streamlift certs add --renew', and restart the node. Renew the registry's at the same time."
+          action: "'streamlift certs add --renew', and copy the directories to every node and registry member."

@@ -11,6 +11,10 @@
   </dependencySets>
   <fileSets>
     <fileSet>
+      <directory>${project.basedir}/../../cli/target/native</directory>
+      <outputDirectory>lib/native</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>${project.basedir}/../../bin</directory>
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>

@@ -9,9 +9,6 @@ const FULL_SHARE = 0.85;
 /** As in the example alert. */
 const SLOW_MILLIS = 100;
 
-/** In ten seconds. The 99th percentile of fewer is just the slowest one. */
-const ENOUGH_APPENDS = 1000;
-
 export const diskShare = (node) => node.used_bytes / Math.max(1, node.used_bytes + node.free_bytes);
 
 export const isNearlyFull = (node) => diskShare(node) >= FULL_SHARE;
@@ -111,7 +108,7 @@ function* ofNodes(cluster) {
     [
       (node) => node.state === "up" && node.readiness === "unreachable",
       "out of a peer's reach",
-      "Heartbeats arrive, but a peer has lost touch. Check the network between the nodes, and restart none meanwhile.",
+      "Heartbeats arrive, but a peer has lost touch. Check the network and `streamlift certs status`, and restart no node meanwhile.",
     ],
     [
       (node) => node.state === "up" && node.readiness === "catching_up",
@@ -155,7 +152,8 @@ function* ofRegistry({ registry }) {
     yield {
       level: "warn",
       title: `The registry is without ${some(down)}`,
-      advice: "Start what has stopped. If the registry loses its majority, new streams and waves wait.",
+      advice:
+        "Start what has stopped, or look for an expired certificate with `streamlift certs status`. If the registry loses its majority, new streams and waves wait.",
     };
   }
 }
@@ -185,7 +183,7 @@ function* ofAppends(waves, { recent, history }) {
     };
   }
   const before = running ? p99Before(running, history) : null;
-  const now = sum(recent.points.slice(-10), (point) => point.appends) >= ENOUGH_APPENDS ? p99Now(recent) : 0;
+  const now = p99Now(recent) ?? 0;
   // Doubling from 1 ms to 2 is nothing that a person notices.
   if (before !== null && now > 2 * before && now > before + 10) {
     yield {

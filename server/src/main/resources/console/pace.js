@@ -1,5 +1,7 @@
 // How fast waves and appends go, worked out from the registry's timeline.
 
+import { sum } from "./format.js";
+
 /** A wave has stalled when no stream has finished for this long. */
 const STALL_SECONDS = 20;
 
@@ -19,10 +21,26 @@ export function paceOf(wave, recent) {
   return { rate, stalled, secondsLeft: rate > 0 && !stalled && !wave.obstacle ? remaining / rate : null };
 }
 
-/** The append p99 in a typical one of the last ten seconds, or null if there were no appends. */
-export const p99Now = (recent) => medianP99(recent.points.slice(-10));
+/** The append p99 of the last ten seconds, or null if there were no appends. A few bad seconds outweigh the typical one. */
+export function p99Now(recent) {
+  const points = recent.points.slice(-10);
+  const typical = medianP99(points);
+  return typical === null ? null : Math.max(typical, leastP99(points));
+}
 
-/** The same, just before a wave. */
+/** What the p99 of all these appends is at least: in each second, a hundredth took its p99, and half its median. */
+function leastP99(points) {
+  const slowestFirst = points
+    .flatMap((point) => [
+      { millis: point.p99_ms, hundredths: point.appends },
+      { millis: point.p50_ms, hundredths: 49 * point.appends },
+    ])
+    .sort((a, b) => b.millis - a.millis);
+  let left = sum(points, (point) => point.appends);
+  return slowestFirst.find((share) => (left -= share.hundredths) <= 0).millis;
+}
+
+/** The append p99 of a typical second just before a wave. */
 export function p99Before(wave, history) {
   const started = Date.parse(wave.started);
   return medianP99(history.points.filter((point) => point.time <= started).slice(-30));

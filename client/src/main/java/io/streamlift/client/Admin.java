@@ -94,6 +94,11 @@ public final class Admin {
         return sendForWave(new AdminRequest.Drain(UUID.randomUUID(), node, capBytesPerSecond));
     }
 
+    /** Takes a drain back, whether or not it has ended. A {@link #rebalance} then gives the node its share again. */
+    public CompletableFuture<Void> undrain(String node) {
+        return send(new AdminRequest.Undrain(node), RegistryReply.Done.class).thenAccept(done -> {});
+    }
+
     /** Starts a wave that spreads the streams over all nodes. A cap of 0 is none. */
     public CompletableFuture<WaveStatus> rebalance(long capBytesPerSecond) {
         return sendForWave(new AdminRequest.Rebalance(UUID.randomUUID(), capBytesPerSecond));

@@ -11,10 +11,14 @@ import io.streamlift.node.host.ClientLink;
 import io.streamlift.node.host.Host;
 import io.streamlift.node.host.LocalWatermark;
 import io.streamlift.node.host.NodeSettings;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.Fitness;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.tls.Role;
 import io.streamlift.registry.link.MembersFile;
 import io.streamlift.registry.link.RegistryLink;
 import io.streamlift.server.access.Authenticator;
+import io.streamlift.server.access.CertificateWatch;
 import io.streamlift.server.access.GrpcDoorkeeper;
 import io.streamlift.server.fault.FaultSwitch;
 import io.streamlift.server.http.HttpApi;
@@ -150,6 +154,16 @@ public final class NodeServer {
                 loops.size(),
                 options.registry());
         node.start();
+        if (options.tls() != null) {
+            new CertificateWatch(Role.NODE, options.name(), options.tls(), this::askOnceServing).start();
+        }
+    }
+
+    /** Until it has booted, the node may be speaking to another cluster's registry, or under the name of a node that is running. */
+    private CompletableFuture<RegistryReply> askOnceServing(AdminRequest request) {
+        return serving.isDone()
+                ? registry.ask(request)
+                : CompletableFuture.completedFuture(new RegistryReply.Unavailable("this node is starting"));
     }
 
     /**

@@ -5,22 +5,26 @@ import static io.streamlift.cli.session.Usage.require;
 import io.streamlift.authority.Authority;
 import io.streamlift.authority.Holder;
 import io.streamlift.cli.session.Output;
+import io.streamlift.cli.session.Target;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.ServerCertificate;
 import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.tls.Tls;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
         name = "certs",
-        header = "Make a cluster's certificates.",
+        header = "Make, renew and check a cluster's certificates.",
         description = "Each holder gets a directory, DIR/NAME, to be copied to its machine and named with --tls."
                 + " Applications need only DIR/ca.pem and a token. DIR/ca.key goes to no server: keep it safe.",
         footer = {
@@ -55,11 +59,16 @@ public final class CertsCommand {
         int days = Authority.USUAL_DAYS;
 
         List<Holder> all() {
+            List<Holder> all = named();
+            require(!all.isEmpty(), "say who needs a certificate, with --node, --registry or --operator");
+            return all;
+        }
+
+        List<Holder> named() {
             List<Holder> all = new ArrayList<>();
             nodes.forEach(text -> all.add(parse(Role.NODE, text)));
             members.forEach(text -> all.add(parse(Role.REGISTRY, text)));
             operators.forEach(text -> all.add(parse(Role.OPERATOR, text)));
-            require(!all.isEmpty(), "say who needs a certificate, with --node, --registry or --operator");
             require(all.stream().map(Holder::name).distinct().count() == all.size(), "each holder needs its own name");
             require(days >= 2, "a certificate must last 2 days or more");
             return all;
@@ -70,6 +79,8 @@ public final class CertsCommand {
             return new Holder(role, parts[0], parts.length == 1 ? List.of() : List.of(parts[1].split(",", -1)));
         }
     }
+
+    record Loaded(String name, String role, String expires, boolean expired) {}
 
     record Issued(String name, String role, String dir, String expires) {}
 
@@ -82,20 +93,60 @@ public final class CertsCommand {
         issue(Authority.create(holders.dir), all, holders.days, output);
     }
 
-    @Command(header = "Make more certificates, or renew some. Running servers need not be told of a new one.")
+    @Command(
+            header = "Make more certificates, or renew some.",
+            description =
+                    "A running server loads its directory within seconds of a change. No other server need be told.")
     void add(
             @Mixin Holders holders,
             // Replaces certificates. Off, so that a repeated command overwrites no key. Turn it on before they expire.
             // Nothing was measured, and it has no journal entry.
-            @Option(names = "--renew", description = "Replace those that exist.") boolean renew,
+            @Option(
+                            names = "--renew",
+                            description = "Replace those that exist, or all if none is named. Each keeps its hosts,"
+                                    + " unless others are given.")
+                    boolean renew,
             @Mixin Output output) {
-        List<Holder> all = holders.all();
-        for (Holder holder : all) {
-            require(
-                    renew || !Files.exists(holders.dir.resolve(holder.name())),
-                    holder.name() + " has a certificate already; --renew replaces it");
+        Authority authority = Authority.open(holders.dir);
+        List<Holder> all = renew && holders.named().isEmpty()
+                ? authority.holders()
+                : holders.all().stream()
+                        .map(holder -> completed(holder, authority, renew))
+                        .toList();
+        issue(authority, all, holders.days, output);
+    }
+
+    @Command(
+            header = "Show when the certificate that each server has loaded expires.",
+            description = "Exits 1 if any has. Run it after a renewal, to see that every server has the new one.")
+    int status(@Mixin Target target, @Mixin Output output) {
+        RegistryReply.Certificates reported =
+                target.ask(new AdminRequest.ListCertificates(), RegistryReply.Certificates.class);
+        Set<ServerCertificate> expired = Set.copyOf(reported.expired());
+        List<Loaded> all = reported.certificates().stream()
+                .map(one -> new Loaded(
+                        one.name(),
+                        one.role().unit(),
+                        Instant.ofEpochMilli(one.expiryMillis()).toString(),
+                        expired.contains(one)))
+                .toList();
+        output.print(
+                Map.of("certificates", all),
+                Output.table(
+                        "NAME,ROLE,EXPIRES,STATE",
+                        all,
+                        one -> List.of(one.name, one.role, one.expires, one.expired ? "expired" : "valid")));
+        return expired.isEmpty() ? 0 : 1;
+    }
+
+    /** Gives a holder that is named without hosts those of its present certificate. */
+    private static Holder completed(Holder named, Authority authority, boolean renew) {
+        Holder present = authority.holder(named.name()).orElse(null);
+        if (present == null) {
+            return named;
         }
-        issue(Authority.open(holders.dir), all, holders.days, output);
+        require(renew, named.name() + " has a certificate already; --renew replaces it");
+        return named.hosts().isEmpty() ? new Holder(named.role(), named.name(), present.hosts()) : named;
     }
 
     private static void issue(Authority authority, List<Holder> holders, int days, Output output) {

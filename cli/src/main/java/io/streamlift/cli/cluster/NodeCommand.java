@@ -110,6 +110,12 @@ public final class NodeCommand {
                 .filter(node -> node.info().state() != NodeInfo.State.RETIRED || node.replicas() > 0)
                 .map(Entry::of)
                 .toList();
+        if (!status.isHealthy()) {
+            target.ask(new AdminRequest.ListCertificates(), RegistryReply.Certificates.class)
+                    .expired()
+                    .forEach(expired -> output.warn(
+                            "The certificate of " + expired.name() + " has expired; see 'certs add --renew'."));
+        }
         List<Long> byFactor = status.streamsByFactor();
         String factors = IntStream.range(0, byFactor.size())
                 .filter(index -> byFactor.get(index) > 0)
@@ -162,6 +168,24 @@ public final class NodeCommand {
         try (Session session = target.connect()) {
             return awaitLeftCopies(session, node, output) ? 0 : 1;
         }
+    }
+
+    @Command(
+            header = "Take a drain back, and give the node its share again.",
+            description =
+                    "It works whether or not the drain has ended, and starts a rebalance. To take a drain back without"
+                            + " one, use 'wave cancel'.")
+    int undrain(
+            @Parameters(paramLabel = "NODE") String node,
+            @Mixin Cap cap,
+            @Mixin Watch watch,
+            @Mixin Target target,
+            @Mixin Output output)
+            throws InterruptedException {
+        AdminRequest rebalance = new AdminRequest.Rebalance(UUID.randomUUID(), cap.bytesPerSecond());
+        output.warn(target.ask(new AdminRequest.Undrain(node), RegistryReply.Done.class)
+                .message());
+        return watch.show(target, rebalance, output);
     }
 
     /** A node that is stopped before it has freed its copies of streams at factor 1 can be retired only by force. */

@@ -116,7 +116,7 @@ public final class RunNodeCommand implements Callable<Integer> {
                 tls,
                 faultFile));
         if (!noWarmUp) {
-            server.warmUp(Rehearsal::play);
+            server.warmUp(giveWay -> MutedLog.during(() -> Rehearsal.play(giveWay)));
         }
         server.start();
         ServerOptions.untilSignalled(server::stop);

@@ -7,6 +7,7 @@ import io.streamlift.registry.server.RegistryServer;
 import io.streamlift.registry.server.RegistrySettings;
 import io.streamlift.server.Compilers;
 import io.streamlift.server.RegistryHealth;
+import io.streamlift.server.access.CertificateWatch;
 import io.streamlift.server.fault.FaultSwitch;
 import io.streamlift.server.loop.Halt;
 import io.streamlift.server.net.Addresses;
@@ -85,6 +86,9 @@ public final class RunRegistryCommand implements Callable<Integer> {
                 RegistryServer.start(settings, VoteWatermarkFile.inSharedMemory(), reason -> Halt.now(reason, null));
         if (faultFile != null) {
             new FaultSwitch(faultFile).govern(member);
+        }
+        if (tls != null) {
+            new CertificateWatch(Role.REGISTRY, options.name, tls, member::ask).start();
         }
         if (http != null) {
             RegistryHealth.serve(Addresses.resolve(http), tls, member);

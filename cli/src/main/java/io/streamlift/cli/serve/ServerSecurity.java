@@ -4,8 +4,6 @@ import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.tls.Tls;
 import io.streamlift.server.net.Addresses;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +14,6 @@ import picocli.CommandLine.Option;
 /** Gives a server the options that secure it, and keeps it from being open to a network by accident. */
 final class ServerSecurity {
     private static final Logger LOG = LoggerFactory.getLogger(ServerSecurity.class);
-    private static final Duration RENEWAL_NOTICE = Duration.ofDays(30);
 
     // Encrypts every port, and admits only holders of tokens and certificates. Off, because it needs certificates
     // first. It took 8 to 11% more CPU for each append. Turn it on whenever a port is reachable beyond loopback. See
@@ -50,14 +47,7 @@ final class ServerSecurity {
         if (insecure) {
             throw new IllegalArgumentException("give --tls or --insecure, not both");
         }
-        Tls tls = Tls.loadAs(role, certificate);
-        if (tls.expiry().isBefore(Instant.now().plus(RENEWAL_NOTICE))) {
-            LOG.warn(
-                    "The certificate in {} expires at {}. Run 'certs add --renew', and restart",
-                    certificate,
-                    tls.expiry());
-        }
-        return tls;
+        return Tls.loadAs(role, certificate);
     }
 
     private void requireHarmless(String listen) {

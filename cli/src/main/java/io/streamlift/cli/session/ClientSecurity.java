@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.streamlift.client.Credentials;
 import io.streamlift.local.LocalCluster;
+import io.streamlift.protocol.TextFiles;
 import io.streamlift.protocol.tls.Tls;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -41,11 +41,12 @@ public final class ClientSecurity {
 
     private Credentials withAnyToken(Credentials credentials) {
         try {
-            String token = tokenFile != null ? Files.readString(tokenFile) : System.getenv("STREAMLIFT_TOKEN");
+            String token = tokenFile != null ? TextFiles.read(tokenFile) : System.getenv("STREAMLIFT_TOKEN");
             boolean none = token == null || (token.isEmpty() && tokenFile == null);
             return none
                     ? credentials
-                    : credentials.withToken(requireNonNull(token).strip());
+                    : credentials.withToken(TextFiles.withoutByteOrderMark(requireNonNull(token))
+                            .strip());
         } catch (IOException e) {
             throw new IllegalArgumentException("cannot read a token from " + tokenFile + ": " + e, e);
         }

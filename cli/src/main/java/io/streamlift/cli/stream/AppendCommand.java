@@ -11,6 +11,7 @@ import io.streamlift.protocol.stream.Event;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -31,6 +32,8 @@ import picocli.CommandLine.Parameters;
         exitCodeList = {"0:stored", "1:not stored", "3:wrong position", "4:unknown; repeat it with the same --id"},
         footer = {"%nExample:", "  streamlift append chat/1 '{\"text\":\"hi\"}' --expect 0 --dir /tmp/c"})
 public final class AppendCommand implements Callable<Integer> {
+    private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
+
     @Parameters(index = "0", paramLabel = "STREAM")
     String stream;
 
@@ -101,11 +104,12 @@ public final class AppendCommand implements Callable<Integer> {
     }
 
     private List<Event> events() throws IOException {
-        List<byte[]> data = texts.isEmpty()
-                ? List.of(System.in.readNBytes(Limits.MAX_EVENT_BYTES + 1))
+        List<byte[]> given = texts.isEmpty()
+                ? List.of(System.in.readNBytes(Limits.MAX_EVENT_BYTES + BYTE_ORDER_MARK.length + 1))
                 : texts.stream()
                         .map(text -> text.getBytes(StandardCharsets.UTF_8))
                         .toList();
+        List<byte[]> data = given.stream().map(AppendCommand::withoutMarkIfJson).toList();
         if (!ids.isEmpty() && ids.size() != data.size()) {
             throw new IllegalArgumentException("give one --id for each event, or none");
         }
@@ -117,6 +121,16 @@ public final class AppendCommand implements Callable<Integer> {
                         data.get(i),
                         EventView.asJson(data.get(i)) != null))
                 .toList();
+    }
+
+    /** JSON that an editor saved with a byte-order mark is stored as that JSON. Any other data keeps every byte. */
+    private static byte[] withoutMarkIfJson(byte[] data) {
+        int length = BYTE_ORDER_MARK.length;
+        if (Arrays.mismatch(data, BYTE_ORDER_MARK) != length) {
+            return data;
+        }
+        byte[] rest = Arrays.copyOfRange(data, length, data.length);
+        return EventView.asJson(rest) == null ? data : rest;
     }
 
     private static String idsOf(List<Event> events) {

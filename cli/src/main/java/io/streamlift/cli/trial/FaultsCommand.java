@@ -5,6 +5,7 @@ import io.streamlift.faults.RunOptions;
 import io.streamlift.faults.check.Verdict;
 import io.streamlift.faults.load.Access;
 import io.streamlift.faults.nemesis.Episode;
+import io.streamlift.protocol.TextFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -146,7 +147,7 @@ public final class FaultsCommand {
                         spec.commandLine(),
                         "A running cluster that is secured takes --connect, --tls and --token-file together.");
             }
-            return new Access(authority, Files.readString(tokenFile).strip());
+            return new Access(authority, TextFiles.read(tokenFile).strip());
         }
     }
 

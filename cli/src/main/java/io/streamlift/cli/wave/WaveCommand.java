@@ -158,7 +158,9 @@ public final class WaveCommand {
         return watch.show(target, new AdminRequest.ResumeWave(id), output);
     }
 
-    @Command(header = "End a wave for good. Each stream stays as far as it got.")
+    @Command(
+            header = "End a wave for good. Each stream stays as far as it got.",
+            description = "The node of a drain takes streams again, even if the drain was done.")
     int cancel(@Parameters(paramLabel = "ID") long id, @Mixin Target target, @Mixin Output output)
             throws InterruptedException {
         return new Watch().show(target, new AdminRequest.CancelWave(id), output);

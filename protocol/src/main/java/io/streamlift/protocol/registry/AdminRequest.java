@@ -62,7 +62,7 @@ public sealed interface AdminRequest extends RegistryRequest {
 
     record ResumeWave(long id) implements Sequenced {}
 
-    /** Ends a wave for good, and leaves each stream as far as it got. A drain's node takes streams again. */
+    /** Ends a wave for good, and leaves each stream as far as it got. A drain's node takes streams again, even if it was done. */
     record CancelWave(long id) implements Sequenced {}
 
     /** Sets the most that each node may copy for a wave, or removes the cap with 0. */
@@ -70,6 +70,9 @@ public sealed interface AdminRequest extends RegistryRequest {
 
     /** Starts a wave that moves everything off a node and keeps each stream's factor. Answered {@code Wave}. */
     record Drain(UUID token, String node, long capBytesPerSecond) implements Sequenced {}
+
+    /** Takes a drain back, whether or not it has ended. The node gets its share in the next rebalance. Answered {@code Done}. */
+    record Undrain(String node) implements Sequenced {}
 
     /** Spreads the slots over all nodes, and starts a wave that moves streams to their slots. Answered {@code Wave}. */
     record Rebalance(UUID token, long capBytesPerSecond) implements Sequenced {}
@@ -166,6 +169,12 @@ public sealed interface AdminRequest extends RegistryRequest {
 
     /** Answered {@code Tokens}: all of them, or none if the sender's version, which may be 0, is still current. */
     record ListTokens(long knownVersion) implements AdminRequest {}
+
+    /** Sent by a secured server after it loads a certificate, and now and then in case a late copy overtook that. Answered {@code Done}. */
+    record ReportCertificate(ServerCertificate certificate) implements AdminRequest {}
+
+    /** Answered {@code Certificates}. */
+    record ListCertificates() implements AdminRequest {}
 
     /** Whether answering it may take a walk over many streams. */
     default boolean scans() {

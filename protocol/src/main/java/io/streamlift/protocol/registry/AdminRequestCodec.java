@@ -32,6 +32,7 @@ import io.streamlift.protocol.registry.AdminRequest.SetGracePeriod;
 import io.streamlift.protocol.registry.AdminRequest.SetWaveCap;
 import io.streamlift.protocol.registry.AdminRequest.StartWave;
 import io.streamlift.protocol.registry.AdminRequest.Status;
+import io.streamlift.protocol.registry.AdminRequest.Undrain;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
@@ -140,6 +141,7 @@ final class AdminRequestCodec {
             out.string(drain.node());
             out.fixed64(drain.capBytesPerSecond());
         });
+        codec.add(170, Undrain.class, in -> new Undrain(in.string()), (undrain, out) -> out.string(undrain.node()));
         codec.add(57, Rebalance.class, in -> new Rebalance(in.uuid(), in.fixed64()), (rebalance, out) -> {
             out.uuid(rebalance.token());
             out.fixed64(rebalance.capBytesPerSecond());
@@ -208,6 +210,13 @@ final class AdminRequestCodec {
                 });
         codec.add(
                 97, RevokeToken.class, in -> new RevokeToken(in.fixed64()), (revoke, out) -> out.fixed64(revoke.id()));
+        codec.add(
+                171,
+                AdminRequest.ReportCertificate.class,
+                in -> new AdminRequest.ReportCertificate(ServerCertificate.read(in)),
+                (report, out) -> report.certificate().write(out));
+        codec.add(
+                172, AdminRequest.ListCertificates.class, in -> new AdminRequest.ListCertificates(), (list, out) -> {});
         codec.add(98, ListTokens.class, AdminRequestCodec::readListTokens, (list, out) -> {
             out.fixed64(list.knownVersion());
             out.bool(false);

@@ -9,6 +9,7 @@ import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Predicate;
 
 /**
  * The whole cluster at a glance. The counts are those of {@link StreamCondition}; {@code waiting} is an upper
@@ -73,6 +74,25 @@ public record ClusterStatus(
         public boolean isHealthy() {
             return info.state() == NodeInfo.State.RETIRED
                     || (info.state() == NodeInfo.State.UP && readiness == Readiness.READY);
+        }
+
+        /** Being unproven is the graver reason, and stays. */
+        private NodeStatus asUnreachable() {
+            return new NodeStatus(
+                    info,
+                    directory,
+                    draining,
+                    proven() ? Readiness.UNREACHABLE : readiness,
+                    takesAppends,
+                    lacksWitnesses,
+                    unreachable,
+                    unvouched,
+                    lossViewVersion,
+                    replicas,
+                    leads,
+                    toDrop,
+                    usedBytes,
+                    freeBytes);
         }
 
         static NodeStatus read(WireReader in) {
@@ -155,7 +175,26 @@ public record ClusterStatus(
                 && members.stream().allMatch(MemberStatus::up);
     }
 
+    /** The same, with the nodes and the members of those names shown as taking no new connections. */
+    public ClusterStatus withUnreachable(Predicate<String> nodeNames, Predicate<String> memberNames) {
+        return with(
+                nodes.stream()
+                        .map(node -> nodeNames.test(node.info.name()) ? node.asUnreachable() : node)
+                        .toList(),
+                members.stream()
+                        .map(member -> new MemberStatus(
+                                member.name,
+                                member.address,
+                                member.leader,
+                                member.up && !memberNames.test(member.name)))
+                        .toList());
+    }
+
     public ClusterStatus withMembers(List<MemberStatus> current) {
+        return with(nodes, current);
+    }
+
+    private ClusterStatus with(List<NodeStatus> nodes, List<MemberStatus> current) {
         return new ClusterStatus(
                 cluster,
                 defaultFactor,

@@ -78,6 +78,10 @@ public final class RequestLimits {
             checkWave(run.spec());
         } else if (request instanceof AdminRequest.Drain drain) {
             checkLabel(drain.node());
+        } else if (request instanceof AdminRequest.Undrain undrain) {
+            checkLabel(undrain.node());
+        } else if (request instanceof AdminRequest.ReportCertificate report) {
+            checkLabel(report.certificate().name());
         } else if (request instanceof AdminRequest.Retire retire) {
             checkLabel(retire.node());
         } else if (request instanceof AdminRequest.ProbePeers probe) {

@@ -33,7 +33,7 @@ public enum Role {
         }
     }
 
-    static Optional<Role> of(X509Certificate certificate) {
+    public static Optional<Role> of(X509Certificate certificate) {
         try {
             List<Object> units = new LdapName(
                             certificate.getSubjectX500Principal().getName())

@@ -4,6 +4,7 @@ import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
 import javax.net.ssl.X509TrustManager;
@@ -13,23 +14,23 @@ import javax.net.ssl.X509TrustManager;
  * name: the authority signs for this cluster alone, and all holders of a role are trusted alike, wherever they run.
  */
 final class RoleTrust extends X509ExtendedTrustManager {
-    private final X509TrustManager authorities;
+    private final Supplier<X509TrustManager> authorities;
     private final List<Role> accepted;
 
-    RoleTrust(X509TrustManager authorities, List<Role> accepted) {
+    RoleTrust(Supplier<X509TrustManager> authorities, List<Role> accepted) {
         this.authorities = authorities;
         this.accepted = accepted;
     }
 
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String type) throws CertificateException {
-        authorities.checkClientTrusted(chain, type);
+        authorities.get().checkClientTrusted(chain, type);
         checkRole(chain[0]);
     }
 
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String type) throws CertificateException {
-        authorities.checkServerTrusted(chain, type);
+        authorities.get().checkServerTrusted(chain, type);
         checkRole(chain[0]);
     }
 
@@ -53,9 +54,10 @@ final class RoleTrust extends X509ExtendedTrustManager {
         checkServerTrusted(chain, type);
     }
 
+    /** None is named to callers. BoringSSL would keep the list from the start, and they would withhold a new authority's certificates. */
     @Override
     public X509Certificate[] getAcceptedIssuers() {
-        return authorities.getAcceptedIssuers();
+        return new X509Certificate[0];
     }
 
     private void checkRole(X509Certificate certificate) throws CertificateException {

@@ -12,6 +12,7 @@ import io.streamlift.registry.wire.MemberState;
 import io.streamlift.registry.wire.Peer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -52,7 +53,7 @@ public final class RaftDivision implements AutoCloseable {
     private static final long READ_TIMEOUT_MILLIS = 1_000;
     private static final long FLUSH_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long FLUSH_POLL_MILLIS = 10;
-    private static final long CLOSE_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final Duration CLOSE_LIMIT = Duration.ofSeconds(30);
 
     /** A follower that has not answered the leader for this long counts as down. */
     private static final long SILENT_MILLIS = 2_000;
@@ -322,15 +323,17 @@ public final class RaftDivision implements AutoCloseable {
                 .orTimeout(READ_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     }
 
+    /** Closing Ratis's log can deadlock (RATIS-2719). This then throws, and the process must end, since it still holds the directory. */
     @Override
     public void close() throws IOException {
-        inbox.close();
-        stopServer();
-        // If Ratis had begun to close by itself, it may not have let go of the directory yet.
-        long deadline = System.nanoTime() + CLOSE_NANOS;
-        while (division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING && System.nanoTime() - deadline < 0) {
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
-        }
+        BoundedClose.within(CLOSE_LIMIT, "Ratis", () -> {
+            inbox.close();
+            stopServer();
+            // If Ratis had begun to close by itself, it may not have let go of the directory yet.
+            while (division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING) {
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+            }
+        });
     }
 
     private void stopServer() throws IOException {

@@ -77,6 +77,10 @@ final class Member implements AutoCloseable {
         return run;
     }
 
+    boolean isSecured() {
+        return settings.tls() != null;
+    }
+
     /** The voters that it has dropped on the operator's word, until the registry has stored that they may join again. */
     Set<String> namesToInvite() {
         return namesToInvite;

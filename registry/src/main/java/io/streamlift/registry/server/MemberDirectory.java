@@ -138,10 +138,12 @@ final class MemberDirectory implements AutoCloseable {
         }
     }
 
+    /** A new volume may come with hidden entries, such as {@code .snapshot}. */
     private static void requireBlank(Path path) throws IOException {
         Set<String> harmless = Set.of(LOCK, NOTE + AtomicFileOutputStream.TMP_EXTENSION, "lost+found");
         try (Stream<Path> entries = Files.list(path)) {
-            if (entries.anyMatch(entry -> !harmless.contains(entry.getFileName().toString()))) {
+            if (entries.map(entry -> entry.getFileName().toString())
+                    .anyMatch(name -> !name.startsWith(".") && !harmless.contains(name))) {
                 throw new IOException("the data directory " + path + " is not empty, and is not a registry member's");
             }
         }

@@ -6,11 +6,18 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryMark;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.wire.Hello;
 import io.streamlift.registry.raft.DamagedSnapshotException;
 import io.streamlift.registry.raft.VoteWatermarkFile;
+import io.streamlift.registry.wire.Answer;
+import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.RegistryTls;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -22,6 +29,7 @@ import org.slf4j.LoggerFactory;
 /** One member of the registry, on a real port and directory. */
 public final class RegistryServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RegistryServer.class);
+    private static final long ASK_SECONDS = 3;
     private static final int NETWORK_THREADS = 2;
     private static final long CUT_OFF_POLL_NANOS = 10_000_000;
 
@@ -34,6 +42,7 @@ public final class RegistryServer implements AutoCloseable {
             1, new DefaultThreadFactory("registry-wires", true), NioIoHandler.newFactory());
 
     private final Member member;
+    private final Service service;
     private final Port port;
     private final MemberRejoin admission;
     private final Thread admissionThread;
@@ -47,12 +56,9 @@ public final class RegistryServer implements AutoCloseable {
         SslContext calling = RegistryTls.calling(settings.tls());
         member = new Member(settings, directory, new RaftConnections(raftLoop.next(), calling), kept, this::fail);
         MemberRpc memberRpc = new MemberRpc(loops, calling, settings.members());
+        service = new Service(member, memberRpc, new RaftConnections(loops.next(), calling));
         try {
-            port = new Port(
-                    settings.listen(),
-                    settings.tls(),
-                    loops,
-                    new Service(member, memberRpc, new RaftConnections(loops.next(), calling))::answer);
+            port = new Port(settings.listen(), settings.tls(), loops, service::answer);
         } catch (IOException e) {
             stopNetwork();
             throw e;
@@ -88,6 +94,14 @@ public final class RegistryServer implements AutoCloseable {
     public boolean isLeader() {
         Member.Run run = member.admitted();
         return run != null && run.raft().isLeader();
+    }
+
+    /** Puts a request of this member's own to the leader. Completes within a few seconds, with {@code Unavailable} if need be. */
+    public CompletableFuture<RegistryReply> ask(AdminRequest request) {
+        RegistryReply none = new RegistryReply.Unavailable("no leader answered");
+        return service.answer(new Call.Relay(new Call.Ask(Hello.ANY_CLUSTER, RegistryMark.NONE, request)))
+                .thenApply(answer -> answer instanceof Answer.Reply reply ? reply.reply() : none)
+                .completeOnTimeout(none, ASK_SECONDS, TimeUnit.SECONDS);
     }
 
     /** Why the member does not vote yet, or empty once it does. */

@@ -52,7 +52,13 @@ final class Service {
                         new Answer.Directions(run.raft().isLeader(), addresses(run)));
             case Call.Ask(UUID cluster, RegistryMark seen, RegistryRequest request)
             when run != null && serves(run, cluster) && canServe(run, request) ->
-                wrap(run, seen, ask(run, seen, request));
+                wrap(
+                        run,
+                        seen,
+                        ask(run, seen, request)
+                                .thenCompose(
+                                        new CertificateCheck(member.isSecured(), query -> ask(run, seen, query))
+                                                ::amend));
             case Call.Relay(Call.Ask ask)
             when run != null && serves(run, ask.cluster()) ->
                 run.raft()

@@ -16,6 +16,7 @@ import io.streamlift.protocol.registry.AdminRequest.SetDefaultFactor;
 import io.streamlift.protocol.registry.AdminRequest.SetGracePeriod;
 import io.streamlift.protocol.registry.AdminRequest.SetWaveCap;
 import io.streamlift.protocol.registry.AdminRequest.StartWave;
+import io.streamlift.protocol.registry.AdminRequest.Undrain;
 import io.streamlift.protocol.registry.RegistryCodec;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Ticket;
@@ -97,6 +98,8 @@ final class Sequencer {
             requireSameNode(retire.node(), ticket);
         } else if (change instanceof Drain drain) {
             requireSameNode(drain.node(), ticket);
+        } else if (change instanceof Undrain undrain) {
+            requireSameNode(undrain.node(), ticket);
         }
     }
 
@@ -117,6 +120,7 @@ final class Sequencer {
             case AddMember(String name) -> "member '" + name + "'";
             case RemoveMember(String name) -> "member '" + name + "'";
             case Drain drain -> "node '" + drain.node() + "'";
+            case Undrain undrain -> "node '" + undrain.node() + "'";
             case StartWave _, Rebalance _, CancelWave _, Retire _ -> "";
         };
     }

@@ -25,8 +25,10 @@ import io.streamlift.registry.work.StreamReports;
 import io.streamlift.registry.work.Wave;
 import io.streamlift.registry.work.WaveReports;
 import io.streamlift.registry.work.Waves;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -99,6 +101,32 @@ final class WaveCommands {
         });
     }
 
+    RegistryReply undrain(String name) {
+        NodeEntry node = Rejection.requireUnretiredNode(nodes, name);
+        if (!node.draining) {
+            return new RegistryReply.Done("Node '" + name + "' is not drained.");
+        }
+        lastDrainOf(name).ifPresent(waves::cancelDrain);
+        lifecycle.setDraining(node.id(), false);
+        return new RegistryReply.Done("Node '" + name + "' takes streams again.");
+    }
+
+    private Optional<Wave> lastDrainOf(String name) {
+        return waves.all().stream()
+                .filter(wave -> wave.kind() == Kind.DRAIN
+                        && nodes.get(wave.drained()).name().equals(name))
+                .max(Comparator.comparingLong(Wave::id));
+    }
+
+    /** Whether the wave is a drain that is done, and is what still keeps streams off its node. */
+    private boolean isFinishedDrainInForce(Wave wave) {
+        if (wave.kind() != Kind.DRAIN || wave.state() != State.DONE) {
+            return false;
+        }
+        NodeEntry node = requireNonNull(nodes.named(nodes.get(wave.drained()).name()));
+        return node.draining && !node.isRetired() && lastDrainOf(node.name()).equals(Optional.of(wave));
+    }
+
     RegistryReply rebalance(Rebalance request) {
         return once(request.token(), Kind.REBALANCE, 0, () -> {
             requireCap(request.capBytesPerSecond());
@@ -116,7 +144,9 @@ final class WaveCommands {
 
     RegistryReply setState(long id, State state) {
         return withWave(id, wave -> {
-            if (wave.state() != state) {
+            if (state == State.CANCELLED && isFinishedDrainInForce(wave) && !tables.globals.isFirstRelease()) {
+                var _ = undrain(nodes.get(wave.drained()).name());
+            } else if (wave.state() != state) {
                 requireActive(wave);
                 waves.setState(wave, state);
                 if (state == State.CANCELLED && wave.kind() == Kind.DRAIN) {

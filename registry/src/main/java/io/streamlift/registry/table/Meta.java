@@ -29,7 +29,8 @@ public final class Meta {
         WAVE_REACHED,
         AUTHOR,
         DROP_TALLY,
-        HOLD
+        HOLD,
+        CERTIFICATE
     }
 
     private final KeyValueStore store;

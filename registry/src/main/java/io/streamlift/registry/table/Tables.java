@@ -17,6 +17,7 @@ public final class Tables {
     public final DropTable drops;
     public final HoldTable holds;
     public final TokenTable tokens;
+    public final CertificateTable certificates;
     public final TicketTable tickets;
 
     /** How many records there are of each shape. */
@@ -36,6 +37,7 @@ public final class Tables {
         drops = new DropTable(store, writes, meta, nodes);
         holds = new HoldTable(meta, globals, nodes);
         tokens = new TokenTable(meta);
+        certificates = new CertificateTable(meta);
         tickets = new TicketTable(meta);
     }
 

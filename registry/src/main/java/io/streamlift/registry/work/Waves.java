@@ -172,6 +172,16 @@ public final class Waves {
         }
     }
 
+    /** A drain that was done is shown as cancelled too, since "done" tells an operator that its node can be removed. */
+    public void cancelDrain(Wave drain) {
+        if (drain.isActive()) {
+            setState(drain, State.CANCELLED);
+        } else {
+            drain.state = State.CANCELLED;
+            dirty.add(drain);
+        }
+    }
+
     public void setCap(Wave wave, long bytesPerSecond) {
         wave.spec = wave.spec.withCap(bytesPerSecond);
         dirty.add(wave);

@@ -335,6 +335,15 @@ class RegistryServerTest {
     }
 
     @Test
+    void aNewDirectoryMayHoldHiddenEntries() throws IOException {
+        Files.createDirectories(root.resolve("a/.snapshot"));
+
+        try (MemberDirectory directory = MemberDirectory.open(root.resolve("a"), "a")) {
+            assertThat(directory.membership()).isNull();
+        }
+    }
+
+    @Test
     void aDirectoryThatIsInUseOrAnothersIsRefused() throws IOException {
         try (Members members = new Members(root, "a")) {
             RegistrySettings other = RegistrySettings.of(

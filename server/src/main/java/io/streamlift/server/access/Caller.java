@@ -98,7 +98,7 @@ public final class Caller {
      */
     public void require(AdminRequest request) {
         switch (request.unwrapped()) {
-            case AdminRequest.Status _ when !revoked -> {}
+            case AdminRequest.Status _, AdminRequest.ListCertificates _ when !revoked -> {}
             case AdminRequest.Describe(StreamName stream) -> {
                 if (!may(Right.APPEND, stream)) {
                     require(Right.READ, stream.toString());

@@ -38,6 +38,11 @@ class ConsoleTest {
     }
 
     @Test
+    void theConsoleNeverCallsSlowAppendsSafe() throws Exception {
+        run("console/verdict.test.js");
+    }
+
+    @Test
     void everyAnswerFitsTheOpenApiDescription() throws Exception {
         run("console/api.test.js");
     }

@@ -43,6 +43,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -277,7 +278,7 @@ class TlsTest {
     /** Trusts the cluster whatever certificate it shows, so that each refusal is the server's. */
     private Socket secure(Socket wire, Tls as) throws Exception {
         SSLContext context = SSLContext.getInstance(Tls.VERSION);
-        context.init(as.keys().getKeyManagers(), new TrustManager[] {anonymous.trusting(Role.values())}, null);
+        context.init(new KeyManager[] {as.keys()}, new TrustManager[] {anonymous.trusting(Role.values())}, null);
         return context.getSocketFactory().createSocket(wire, "127.0.0.1", wire.getPort(), true);
     }
 

@@ -19,7 +19,10 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.Date;
+import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -51,6 +54,9 @@ public final class Authority {
     /** A certificate is valid from before it was made, for machines whose clocks are behind. */
     private static final Duration BACKDATING = Duration.ofDays(1);
 
+    /** In every server's certificate. They are spelt as the JDK reads them back. */
+    private static final List<String> LOOPBACK = List.of("localhost", "127.0.0.1", "0:0:0:0:0:0:0:1");
+
     private final Path dir;
 
     private Authority(Path dir) {
@@ -81,6 +87,36 @@ public final class Authority {
             throw new IllegalArgumentException("there is no " + dir.resolve(KEY_FILE) + "; see 'certs create'");
         }
         return new Authority(dir);
+    }
+
+    /** Everyone who has a certificate in this directory, by name. */
+    public List<Holder> holders() {
+        try (Stream<Path> entries = Files.list(dir)) {
+            return entries.sorted()
+                    .flatMap(entry -> holder(entry.getFileName().toString()).stream())
+                    .toList();
+        } catch (IOException e) {
+            throw new IllegalStateException("cannot list " + dir + ": " + e, e);
+        }
+    }
+
+    /** The role and the hosts that the certificate of that name was made for, if there is one. */
+    public Optional<Holder> holder(String name) {
+        Path file = dir.resolve(name).resolve(Tls.CERTIFICATE_FILE);
+        if (!Files.exists(file)) {
+            return Optional.empty();
+        }
+        try {
+            X509Certificate certificate = Pem.certificates(file).getFirst();
+            List<String> hosts = Stream.ofNullable(certificate.getSubjectAlternativeNames())
+                    .flatMap(Collection::stream)
+                    .map(kindAndName -> String.valueOf(kindAndName.get(1)))
+                    .filter(host -> !LOOPBACK.contains(host))
+                    .toList();
+            return Role.of(certificate).map(role -> new Holder(role, name, hosts));
+        } catch (IOException | GeneralSecurityException e) {
+            throw new IllegalStateException("cannot read " + file + "; remove it, and name its hosts: " + e, e);
+        }
     }
 
     /** Makes a key and a certificate, in place of any of that name, and returns the directory to give the holder. */
@@ -124,7 +160,7 @@ public final class Authority {
             return;
         }
         KeyPurposeId[] both = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
-        GeneralName[] hosts = Stream.concat(holder.hosts().stream(), Stream.of("localhost", "127.0.0.1", "::1"))
+        GeneralName[] hosts = Stream.concat(holder.hosts().stream(), LOOPBACK.stream())
                 .distinct()
                 .map(host ->
                         new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))

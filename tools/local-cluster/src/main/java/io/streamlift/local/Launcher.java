@@ -59,7 +59,8 @@ final class Launcher {
     }
 
     Process launch(Layout.Entry entry, Path home, Start start) throws IOException {
-        // Native libraries are unpacked here, and a killed process leaves them behind.
+        // Native libraries that are not installed, as in tests, are unpacked here, and a killed process leaves them
+        // behind.
         FileTrees.delete(home.resolve("tmp"));
         Files.createDirectories(home.resolve("tmp"));
         List<String> command = new ArrayList<>();
@@ -128,6 +129,7 @@ final class Launcher {
         List<String> flags = new ArrayList<>(List.of(
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
+                "-Djava.library.path=" + System.getProperty("java.library.path"),
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:-UseDynamicNumberOfCompilerThreads",

@@ -1,7 +1,7 @@
 package io.streamlift.workload.format;
 
+import io.streamlift.protocol.TextFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,6 +11,7 @@ import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Parses the workload format. A mistake is an {@link IllegalArgumentException} that names the key. */
@@ -25,7 +26,7 @@ public final class WorkloadFile {
 
     public static Workload read(Path file) throws IOException {
         try {
-            return parse(Files.readString(file));
+            return parse(TextFiles.read(file));
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
         }
@@ -35,7 +36,11 @@ public final class WorkloadFile {
         try {
             return Fields.read(JSON.readTree(json), "", WorkloadFile::workload);
         } catch (JacksonException e) {
-            throw new IllegalArgumentException("not JSON: " + e.getMessage(), e);
+            TokenStreamLocation at = e.getLocation();
+            String where = at == null ? "" : " at line " + at.getLineNr() + ", column " + at.getColumnNr();
+            // What follows in brackets is the parser's own description of its source.
+            String what = e.getOriginalMessage().replaceFirst(" \\([^(]*\\[Source: .*", "");
+            throw new IllegalArgumentException("not JSON" + where + ": " + what, e);
         }
     }
 

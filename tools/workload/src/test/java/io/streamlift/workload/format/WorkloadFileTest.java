@@ -4,13 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.streamlift.workload.Examples;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkloadFileTest {
+    @Test
+    void aSyntaxErrorHasItsLineAndAByteOrderMarkIsNone(@TempDir Path dir) throws IOException {
+        Path file = Files.writeString(dir.resolve("w.json"), "\uFEFF{\n  \"seed\": 7,\n}\n");
+
+        assertThatThrownBy(() -> WorkloadFile.read(file)).hasMessageContaining("not JSON at line 3, column 1");
+        assertThatThrownBy(() -> WorkloadFile.parse("{\n\"seed\": [7"))
+                .hasMessageContaining("at line 2")
+                .hasMessageNotContaining("Source");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"hearthline", "hearthline-brief", "hearthline-faults", "saturate", "short-streams"})
     void theProjectsFilesParse(String name) {
