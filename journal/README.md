@@ -17,6 +17,10 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Deleting and retention](deleting.md)
 - [Getting streams back from a disk that was set aside](salvage.md)
 
+## Upgrades and backups
+
+- [The first upgrade](first-upgrade.md)
+
 ## Speed
 
 - [The baseline](baseline.md)

@@ -35,6 +35,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "streamlift",
         description = "An event stream store whose streams start on one node and grow, live, into a replicated quorum.",
+        versionProvider = VersionText.class,
         synopsisSubcommandLabel = "COMMAND",
         footerHeading = "%nTry it:%n",
         footer = {
@@ -70,6 +71,9 @@ public final class Main {
             scope = ScopeType.INHERIT,
             description = "Explain this command.")
     boolean help;
+
+    @Option(names = "--version", versionHelp = true, description = "Print this build's versions.")
+    boolean version;
 
     private Main() {}
 

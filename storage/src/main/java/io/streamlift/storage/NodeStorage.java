@@ -19,6 +19,12 @@ public interface NodeStorage {
     Identity identity();
 
     /**
+     * Whether the directory, which must have an identity, is still in an earlier release's format. The next {@link #save} raises that,
+     * after which that release refuses the directory. It must come before any other write.
+     */
+    boolean hasEarlierFormat();
+
+    /**
      * Replaces the identity, atomically and durably. May also be called while shards run.
      *
      * @throws NoRoomException if the disk is full, which leaves the identity as it was

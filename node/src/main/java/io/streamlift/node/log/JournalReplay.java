@@ -1,5 +1,6 @@
 package io.streamlift.node.log;
 
+import io.streamlift.protocol.wire.UnsupportedFormatException;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
@@ -33,7 +34,7 @@ public final class JournalReplay {
         this.memoryBytes = Math.min(memoryBytes, MAX_HELD_BYTES);
     }
 
-    /** Returns the position at which the journal ends, or throws {@link DamagedException}. */
+    /** Returns the position at which the journal ends, or throws {@link DamagedException} or {@link UnsupportedFormatException}. */
     public static long run(NodeStorage storage, long memoryBytes) {
         JournalReplay recovery = new JournalReplay(storage, memoryBytes);
         try {
@@ -41,6 +42,8 @@ public final class JournalReplay {
             recovery.sealAll();
             storage.finishReplay();
             return end;
+        } catch (UnsupportedFormatException e) {
+            throw e;
         } catch (MalformedException e) {
             throw new DamagedException("the journal or a replica's state does not decode", e);
         }

@@ -1,5 +1,6 @@
 package io.streamlift.registry.raft;
 
+import io.streamlift.protocol.cluster.ClusterVersion;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.protocol.registry.RegistryReply;
@@ -188,19 +189,24 @@ final class RatisStateMachine extends BaseStateMachine {
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
         byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
+        Command command;
         List<RegistryReply> replies;
         long began = System.nanoTime();
         try {
             // A leader has counted its own disk towards the commit.
             kept.raise(entry.getTerm(), new LogEnd(entry.getTerm(), entry.getIndex() + 1));
+            command = Command.read(new WireReader(bytes));
             // Raft counts from 0, and the registry's positions from 1.
-            replies = state.apply(entry.getIndex() + 1, Command.read(new WireReader(bytes)));
+            replies = state.apply(entry.getIndex() + 1, command);
         } catch (RuntimeException e) {
             onFailure.accept("cannot apply entry " + entry.getIndex() + " of the registry's log", e);
             throw e;
         }
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
-        considerCheckpoint(bytes.length, System.nanoTime() - began);
+        // Until this release has logged a command, the one before may be started again, and could not read a new snapshot.
+        if (command.version() == ClusterVersion.CURRENT) {
+            considerCheckpoint(bytes.length, System.nanoTime() - began);
+        }
         return CompletableFuture.completedFuture(new Replies(replies));
     }
 

@@ -1,5 +1,6 @@
 package io.streamlift.registry.raft;
 
+import io.streamlift.protocol.wire.UnsupportedFormatException;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.protocol.wire.MalformedException;
@@ -129,10 +130,10 @@ final class Snapshots implements StateMachineStorage {
             if (position <= snapshot.getIndex()) {
                 throw new DamagedException("it ends at position " + position);
             }
+        } catch (UnsupportedFormatException | UncheckedIOException e) {
+            throw new IOException(e.getMessage(), e);
         } catch (DamagedException | MalformedException e) {
             throw new DamagedSnapshotException(files, e);
-        } catch (UncheckedIOException e) {
-            throw new IOException(e.getMessage(), e);
         }
     }
 

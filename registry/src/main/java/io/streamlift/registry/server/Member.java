@@ -233,6 +233,7 @@ final class Member implements AutoCloseable {
         close();
         Membership membership = requireNonNull(directory.membership());
         if (admitted) {
+            directory.raiseFormat();
             keepFloor(membership.group(), peer, floor, claim == 0 ? process : claim);
         }
         try {

@@ -1,5 +1,6 @@
 package io.streamlift.registry.server;
 
+import static java.util.Objects.requireNonNull;
 import io.streamlift.registry.link.MarkFile;
 import io.streamlift.registry.wire.Peer;
 import java.io.IOException;
@@ -24,11 +25,10 @@ final class MemberDirectory implements AutoCloseable {
     private static final String LOCK = "lock";
     private static final String NOTE = "member.properties";
 
-    /**
-     * Rises whenever the state machine's rules change, as well as its bytes: a log that is replayed under other rules gives other
-     * results than were answered. A note without it has format 1.
-     */
-    private static final String FORMAT = "5";
+    /** Rises with each release that changes the state machine's rules or its bytes, so that earlier releases refuse the directory. */
+    private static final String FORMAT = "6";
+
+    private static final Set<String> READABLE_FORMATS = Set.of("5", FORMAT);
 
     private static final String MARK = "committed.mark";
     private static final String UNFIT = "unfit.txt";
@@ -45,6 +45,7 @@ final class MemberDirectory implements AutoCloseable {
     private final MarkFile committed;
     private volatile @Nullable Membership membership;
     private volatile @Nullable String unfit;
+    private boolean formatIsRaised;
 
     private MemberDirectory(Path path, FileChannel lock) {
         this.path = path;
@@ -102,6 +103,13 @@ final class MemberDirectory implements AutoCloseable {
         forceEntries();
     }
 
+    /** Makes earlier releases refuse the directory. It must come before this release's commands can reach the log. */
+    void raiseFormat() throws IOException {
+        if (!formatIsRaised) {
+            save(requireNonNull(membership));
+        }
+    }
+
     void save(Membership next) throws IOException {
         Properties note = new Properties();
         note.setProperty("format", FORMAT);
@@ -113,6 +121,7 @@ final class MemberDirectory implements AutoCloseable {
         }
         forceEntries();
         membership = next;
+        formatIsRaised = true;
     }
 
     private void forceEntries() throws IOException {
@@ -157,10 +166,9 @@ final class MemberDirectory implements AutoCloseable {
                         + new Peer(id, "").name() + "', not '" + name + "'");
             }
             String format = note.getProperty("format", "1");
-            if (!format.equals(FORMAT)) {
+            if (!READABLE_FORMATS.contains(format)) {
                 throw new IOException(
-                        "the data directory " + path + " has format " + format + ", and this version reads only "
-                                + FORMAT + ". It has not been changed; run the version that wrote it");
+                        "the data directory " + path + " has format " + format + ", which this version of Streamlift cannot read. It has not been changed; run the version that wrote it");
             }
             List<Peer> founders = note.stringPropertyNames().stream()
                     .filter(key -> key.startsWith("founder."))

@@ -354,6 +354,7 @@ final class MemberRejoin implements Runnable {
 
     /** Says whether the log now reaches the goal. */
     private boolean copy(Member.Run run, Peer fetchHandler, LogEnd goal) throws IOException {
+        directory.raiseFormat();
         LogFetcher fetcher = run.raft().copierFrom(fetchHandler);
         String copying = "it copies what it lacks from '" + fetchHandler.name() + "'";
         try {

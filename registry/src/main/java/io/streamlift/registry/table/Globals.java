@@ -1,5 +1,6 @@
 package io.streamlift.registry.table;
 
+import io.streamlift.protocol.wire.UnsupportedFormatException;
 import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
@@ -74,8 +75,7 @@ public final class Globals {
     private void read(WireReader in) {
         int format = in.u8();
         if (format != FORMAT) {
-            throw new MalformedException(
-                    "the registry's state has format " + format + ", but this version reads " + FORMAT);
+            throw new UnsupportedFormatException("the registry's state has format " + format);
         }
         cluster = in.uuid();
         position = in.varlong();

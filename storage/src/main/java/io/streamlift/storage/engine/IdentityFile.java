@@ -1,5 +1,6 @@
 package io.streamlift.storage.engine;
 
+import io.streamlift.protocol.wire.UnsupportedFormatException;
 import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
@@ -23,8 +24,10 @@ import org.jspecify.annotations.Nullable;
 public final class IdentityFile {
     private static final String NAME = "identity";
     private static final String UNFINISHED = "identity.first";
-    /** That of the whole directory. In format 1 the store was RocksDB, and 3 was left as it was while the journal gained new changes. */
-    private static final int FORMAT = 4;
+    /** That of the whole directory. It rises with each release that writes anything which the one before cannot read. */
+    private static final int FORMAT = 5;
+
+    private static final int FIRST_RELEASED_FORMAT = 4;
 
     static final int MAX_BYTES = 256;
 
@@ -40,6 +43,11 @@ public final class IdentityFile {
             return null;
         }
         throw new DamagedException("the directory holds data but no identity");
+    }
+
+    /** For a directory whose identity has been loaded. */
+    static boolean hasEarlierFormat(Folder folder) {
+        return folder.read(NAME, MAX_BYTES)[0] != FORMAT;
     }
 
     static boolean exists(Folder folder) {
@@ -79,15 +87,12 @@ public final class IdentityFile {
         }
         WireReader in = new WireReader(bytes, 0, length);
         int format = in.u8();
-        if (format != FORMAT) {
-            // Not damage: starting an older version by mistake must not cost the node its data.
-            throw new UncheckedIOException(new IOException(
-                    "the data directory has format " + format + ", and this version reads only " + FORMAT));
+        if (format < FIRST_RELEASED_FORMAT || format > FORMAT) {
+            throw new UnsupportedFormatException("the data directory has format " + format);
         }
         try {
-            // Earlier versions wrote no last field.
             return new Identity(
-                    in.uuid(), in.bool() ? in.uuid() : null, in.varint(), in.varlong(), in.hasMore() && in.bool());
+                    in.uuid(), in.bool() ? in.uuid() : null, in.varint(), in.varlong(), in.bool());
         } catch (MalformedException e) {
             throw new DamagedException("the identity file is malformed", e);
         }

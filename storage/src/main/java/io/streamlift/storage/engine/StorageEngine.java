@@ -78,6 +78,11 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
     }
 
     @Override
+    public synchronized boolean hasEarlierFormat() {
+        return IdentityFile.hasEarlierFormat(volume.folder());
+    }
+
+    @Override
     public synchronized void save(Identity identity) {
         if (IdentityFile.exists(volume.folder())) {
             IdentityFile.save(volume.folder(), identity);

@@ -1,5 +1,6 @@
 package io.streamlift.storage.engine;
 
+import io.streamlift.protocol.wire.UnsupportedFormatException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,7 +26,7 @@ class IdentityFileFuzzTest {
         try {
             Identity identity = IdentityFile.decode(bytes);
             assertThat(IdentityFile.decode(IdentityFile.encode(identity))).isEqualTo(identity);
-        } catch (DamagedException | UncheckedIOException e) {
+        } catch (DamagedException | UnsupportedFormatException e) {
             assertThat(e).hasMessageMatching(".*(identity|format).*");
         }
     }

@@ -1,5 +1,6 @@
 package io.streamlift.storage.engine;
 
+import io.streamlift.protocol.wire.UnsupportedFormatException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -119,8 +120,8 @@ class StorageEngineTest {
     }
 
     @ParameterizedTest
-    @ValueSource(bytes = {1, 3})
-    void aDirectoryOfAnEarlierFormatIsRefusedButNotCalledDamaged(byte format) {
+    @ValueSource(bytes = {1, 3, 6})
+    void aDirectoryOfAnUnknownFormatIsRefusedButNotCalledDamaged(byte format) {
         begin();
         byte[] identity = disk.folder().read("identity", 256);
         identity[0] = format;
@@ -128,7 +129,7 @@ class StorageEngineTest {
         disk.folder().replace("identity", identity);
 
         assertThatThrownBy(restart()::identity)
-                .isInstanceOf(UncheckedIOException.class)
+                .isInstanceOf(UnsupportedFormatException.class)
                 .hasMessageContaining("has format " + format);
     }
 

@@ -50,10 +50,12 @@ final class TestCluster implements AutoCloseable {
     }
 
     TestCluster(String label, int nodes, boolean secured, int heapMib) throws IOException {
+        this(label, LocalCluster.start(Files.createTempDirectory("streamlift-" + label), ClusterOptions.of(nodes).withLoops(2).withHeapMib(heapMib).withFaults(), secured));
+    }
+
+    TestCluster(String label, LocalCluster local) {
         this.label = label;
-        ClusterOptions options =
-                ClusterOptions.of(nodes).withLoops(2).withHeapMib(heapMib).withFaults();
-        local = LocalCluster.start(Files.createTempDirectory("streamlift-" + label), options, secured);
+        this.local = local;
         client = connect();
         blocking = client.blocking();
     }

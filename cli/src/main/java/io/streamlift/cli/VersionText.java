@@ -1,0 +1,18 @@
+package io.streamlift.cli;
+
+import io.streamlift.protocol.cluster.ClusterVersion;
+import io.streamlift.protocol.wire.Hello;
+import java.util.ResourceBundle;
+import picocli.CommandLine.IVersionProvider;
+
+/** What {@code --version} prints. */
+final class VersionText implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+        return new String[] {
+            "streamlift " + ResourceBundle.getBundle("io.streamlift.cli.build").getString("version"),
+            "cluster version " + ClusterVersion.CURRENT + ", which opens the data of version " + ClusterVersion.FIRST + " and later",
+            "client protocol " + Hello.CLIENT_VERSION + ", server protocol " + Hello.SERVER_VERSION
+        };
+    }
+}

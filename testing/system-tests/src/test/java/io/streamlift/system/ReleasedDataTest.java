@@ -1,0 +1,180 @@
+package io.streamlift.system;
+
+import static io.streamlift.system.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.authority.Authority;
+import io.streamlift.authority.Holder;
+import io.streamlift.local.LocalCluster;
+import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.cluster.ForcedRecovery;
+import io.streamlift.protocol.registry.WaveStatus;
+import io.streamlift.protocol.tls.Role;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Starts this build on the data directories that the first release wrote. */
+class ReleasedDataTest {
+    @TempDir
+    Path scratch;
+
+    private FileChannel turn;
+
+    /** The directories hold their processes' ports, so runs on one machine take turns. */
+    @BeforeEach
+    void takeTurn() throws IOException {
+        turn = FileChannel.open(
+                Path.of("/tmp/streamlift-released-data-" + System.getProperty("user.name") + ".lock"),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE);
+        turn.lock();
+    }
+
+    @AfterEach
+    void endTurn() throws IOException {
+        turn.close();
+    }
+
+    @Test
+    void aClusterThatWasStoppedIsUntouchedByLoneProcessesAndThenOpensWhole() throws Exception {
+        try (TestCluster cluster = open("stopped")) {
+            assertLoneProcessesChangeNothing(cluster.local);
+
+            cluster.local.start(cluster.local.processes());
+
+            assertWhole(cluster);
+            assertThat(metricsOf(cluster.local.nodes().getFirst()))
+                    .containsAll(Files.readAllLines(Release.HOME.resolve("metrics.txt")));
+
+            cluster.local.stop();
+            Authority.create(cluster.local.dir().resolve("certs"))
+                    .issue(new Holder(Role.OPERATOR, "operator", List.of()), Duration.ofDays(90));
+            try (LocalCluster secured = LocalCluster.open(cluster.local.dir())) {
+                secured.start(secured.processes());
+                readWith("reader.token", "one/0", secured).succeeded();
+                readWith("reader.token", "three/0", secured).failedSaying("read");
+                readWith("revoked.token", "one/0", secured).failedSaying("revoked");
+            }
+        }
+    }
+
+    @Test
+    void aClusterThatLostPowerOpensWhole() throws Exception {
+        try (TestCluster cluster = open("killed")) {
+            cluster.local.start(cluster.local.processes());
+
+            for (String stream : TestCluster.names("unsealed/", 8)) {
+                assertThat(cluster.readAll(stream)).as(stream).hasSize(1);
+            }
+            assertWhole(cluster);
+        }
+    }
+
+    private TestCluster open(String name) throws Exception {
+        return new TestCluster("released-" + name, LocalCluster.open(Release.unpack(name, scratch)));
+    }
+
+    private static void assertLoneProcessesChangeNothing(LocalCluster local) throws Exception {
+        LocalProcess node = local.nodes().getFirst();
+        LocalProcess member = local.registry().getFirst();
+        Map<Path, UUID> before = digestsOfData(local.dir());
+
+        local.start(List.of(node, member));
+        eventually("the node waits", () -> logOf(node).contains("It stays as it is"));
+        eventually("the member waits", () -> logOf(member).contains("does not vote yet"));
+        local.stop();
+
+        assertThat(digestsOfData(local.dir())).containsExactlyInAnyOrderEntriesOf(before);
+    }
+
+    private static void assertWhole(TestCluster cluster) throws Exception {
+        Path dir = cluster.local.dir();
+        assertContents(cluster.local);
+        String processes = Cli.run("cluster status --json --dir " + dir).json().toString();
+        NodeJs.install();
+        NodeJs.run("release/metadata.test.js", Map.of("CLUSTER", processes));
+        assertThat(cluster.blocking.describe("recovered/0").record().recovery()).isNotEqualTo(ForcedRecovery.NONE);
+        assertThat(cluster.blocking.describe("three/0").factor()).isEqualTo(3);
+
+        assertThat(cluster.blocking.describe("moving/0").factor()).isEqualTo(1);
+        long wave = cluster.client.admin().waves().join().getLast().id();
+        cluster.cli("wave cap " + wave + " 0").succeeded();
+        eventually("the move ends", () -> cluster.client.admin().wave(wave).join().state() == WaveStatus.State.DONE);
+        assertThat(cluster.blocking.describe("moving/0").factor()).isEqualTo(3);
+        cluster.wave("", 3);
+        cluster.local.nodes().getLast().kill();
+        assertContents(cluster.local);
+        cluster.appendToEach(List.of("one/0", "three/0", "moving/0", "kept1/3", "kept3/4", "recovered/0", "new/0"));
+
+        for (LocalProcess node : cluster.local.nodes()) {
+            assertThat(node.dataDir().resolve("set-aside-1")).doesNotExist();
+            assertThat(Files.readAllBytes(node.dataDir().resolve("node/identity"))[0]).as("the format").isEqualTo((byte) 5);
+        }
+        for (LocalProcess member : cluster.local.registry()) {
+            assertThat(Files.readAllLines(member.dataDir().resolve("member.properties"))).contains("format=6");
+        }
+    }
+
+    private static void assertContents(LocalCluster local) throws Exception {
+        Process contents = Release.start(
+                "Contents",
+                System.getProperty("java.class.path"),
+                List.of(local.addresses().getFirst(), local.dir().resolve("streams.txt").toString()));
+        assertThat(contents.inputReader(StandardCharsets.UTF_8).readAllLines())
+                .containsExactlyElementsOf(Files.readAllLines(local.dir().resolve("contents.txt")));
+    }
+
+    private static Cli readWith(String token, String stream, LocalCluster local) {
+        return Cli.run("read %s --timeout 90 --connect %s --tls %s --token-file %s"
+                .formatted(stream, local.addresses().getFirst(), local.dir().resolve("certs/ca.pem"), local.dir().resolve(token)));
+    }
+
+    private static List<String> metricsOf(LocalProcess node) throws IOException {
+        List<String> lines = new ArrayList<>();
+        for (String path : List.of("/metrics", "/metrics/cluster")) {
+            try (InputStream in = URI.create(node.http() + path).toURL().openStream()) {
+                lines.addAll(new String(in.readAllBytes(), StandardCharsets.UTF_8).lines().toList());
+            }
+        }
+        return lines.stream().filter(line -> line.startsWith("# TYPE ")).map(line -> line.substring("# TYPE ".length())).toList();
+    }
+
+    /** Leaves out a member's working copy of its state, which every start deletes and makes again. */
+    private static Map<Path, UUID> digestsOfData(Path dir) throws IOException {
+        Map<Path, UUID> digests = new TreeMap<>();
+        try (Stream<Path> files = Files.walk(dir)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                if (dir.relativize(file).toString().matches("[^/]+/data/(?!state/).*")) {
+                    digests.put(file, UUID.nameUUIDFromBytes(Files.readAllBytes(file)));
+                }
+            }
+        }
+        return digests;
+    }
+
+    private static String logOf(LocalProcess process) {
+        try {
+            return Files.readString(process.log());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
