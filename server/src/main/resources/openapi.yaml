@@ -181,13 +181,16 @@ paths:
     get:
       operationId: listStreams
       tags: [operations]
-      summary: Streams in some condition, or that a wave has yet to move, in name order.
-      description: Give either condition or wave. Needs the admin right on the whole cluster.
+      summary: Streams with a prefix, in some condition, or that a wave has yet to move, in name order.
+      description: >-
+        Give at most one of prefix, condition and wave. A listing by prefix, which is the default, leaves out streams that the
+        caller may not read, and those that are deleted for good. The other two need the admin right on the whole cluster.
       parameters:
+        - { name: prefix, in: query, description: Empty for every stream., schema: { type: string } }
         - { name: condition, in: query, schema: { enum: [syncing, degraded, waiting, lost] } }
         - { name: wave, in: query, schema: { type: integer } }
         - { name: after, in: query, description: From the previous page., schema: { type: string } }
-        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 200, default: 20 } }
+        - { name: limit, in: query, description: "By prefix the default is 100. Otherwise it is 20, and the most is 200.", schema: { type: integer, minimum: 1, maximum: 1000 } }
       responses:
         "200":
           description: One page, which may be empty without being the last.
@@ -197,7 +200,17 @@ paths:
                 type: object
                 required: [streams]
                 properties:
-                  streams: { type: array, items: { $ref: "#/components/schemas/Diagnosis" } }
+                  streams:
+                    type: array
+                    items:
+                      anyOf:
+                        - $ref: "#/components/schemas/Diagnosis"
+                        - type: object
+                          description: In a listing by prefix.
+                          required: [stream, factor]
+                          properties:
+                            stream: { type: string }
+                            factor: { $ref: "#/components/schemas/Factor" }
                   after: { type: string, description: Absent on the last page. }
         default: { $ref: "#/components/responses/Error" }
 

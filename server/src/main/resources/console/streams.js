@@ -1,4 +1,4 @@
-// Streams that are in some condition, or that a wave has yet to move, each with the reason.
+// Streams by prefix; or those in some condition, or that a wave has yet to move, each with the reason.
 
 import { get } from "./api.js";
 import { card, h, table } from "./dom.js";
@@ -19,10 +19,12 @@ export const CONDITIONS = {
 export const streamLink = (name) => `#/stream/${encodeURIComponent(name)}`;
 
 /** A search reads the registry's records in turn, so it is made when asked for, and not at every refresh. */
-export function streamsPage(condition, wave) {
+export function streamsPage(condition, argument = "") {
+  const byPrefix = condition === "all";
+  const wave = condition === "wave" && argument;
   let page = null;
   let problem = null;
-  const query = wave ? { wave } : { condition };
+  const query = byPrefix ? { prefix: argument } : wave ? { wave } : { condition };
 
   async function load(after = "") {
     page = problem = null;
@@ -39,12 +41,11 @@ export function streamsPage(condition, wave) {
     if (!page) return h("p.empty", "Looking…");
     const rows = page.streams.map((stream) => [
       h("a.name", { href: streamLink(stream.stream) }, untrusted(stream.stream)),
-      stream.replicas.map((replica) => replica.node + (replica.state === "up" ? "" : ` (${replica.state})`)).join(", "),
-      h("span.prose", stream.why),
+      ...(byPrefix ? [stream.factor] : diagnosis(stream)),
     ]);
     return [
       rows.length > 0
-        ? table(["Stream", "Nodes", "Why"], rows)
+        ? table(byPrefix ? ["Stream", ">Factor"] : ["Stream", "Nodes", "Why"], rows)
         : h("p.empty", page.after ? `None so far, up to ${untrusted(page.after)}.` : "None."),
       page.after && h("button.more", { onclick: () => load(page.after) }, "Look further"),
     ];
@@ -58,6 +59,7 @@ export function streamsPage(condition, wave) {
         "div.heading",
         h(
           "div.choices",
+          tab("all", byPrefix, "all"),
           Object.keys(CONDITIONS).map((name) =>
             tab(name, name === condition, name, h("span.note", count(cluster.streams[name]))),
           ),
@@ -67,13 +69,41 @@ export function streamsPage(condition, wave) {
               tab(`wave/${id}`, String(id) === wave, `Left in wave ${id}`, h("span.note", count(selected - upgraded))),
             ),
         ),
+        byPrefix && prefixForm(argument),
       ),
       card(
-        wave ? `Wave ${wave} has yet to move these.` : CONDITIONS[condition]?.meaning,
+        wave
+          ? `Wave ${wave} has yet to move these.`
+          : (CONDITIONS[condition]?.meaning ?? "In the order of their names."),
         h("button", { onclick: () => load() }, "Refresh"),
         results(),
       ),
     ];
   }
   return { draw, start: () => load() };
+}
+
+function diagnosis(stream) {
+  return [
+    stream.replicas.map((replica) => replica.node + (replica.state === "up" ? "" : ` (${replica.state})`)).join(", "),
+    h("span.prose", stream.why),
+  ];
+}
+
+function prefixForm(value) {
+  function onsubmit(event) {
+    event.preventDefault();
+    location.hash = `#/streams/all/${encodeURIComponent(new FormData(event.target).get("prefix"))}`;
+  }
+  return h(
+    "form",
+    { onsubmit },
+    h("input", {
+      name: "prefix",
+      value,
+      placeholder: "Names that begin with…",
+      "aria-label": "Prefix",
+      autocomplete: "off",
+    }),
+  );
 }

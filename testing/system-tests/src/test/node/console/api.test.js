@@ -117,7 +117,35 @@ test("the cluster, and the node's own pages", async () => {
   await call("GET /console/{file}", { subject: "app.js" });
 });
 
-test("only an admin learns which streams there are and how they fare", async () => {
+test("listing by prefix", async () => {
+  const names = ["listed/a", "listed/b", "listed/c", "listed/é"];
+  for (const subject of [...names, "listed", "listee"])
+    await call("POST /v1/streams/{name}/events", { subject, body: { events: [{ data: 1 }] } });
+  await call("DELETE /v1/streams/{name}", { subject: "listed/b", query: { for_good: true, expected_position: 1 } });
+
+  const first = await call("GET /v1/streams", { query: { prefix: "listed/", limit: 2 } });
+  const second = await call("GET /v1/streams", { query: { prefix: "listed/", limit: 2, after: first.after } });
+
+  assert.deepEqual(
+    first.streams.map((each) => each.stream),
+    ["listed/a", "listed/c"],
+  );
+  assert.deepEqual(second, { streams: [{ stream: "listed/é", factor: 1 }] });
+  await call("GET /v1/streams", { query: { prefix: "listed/", condition: "lost" }, status: 400 });
+  await call("GET /v1/streams", { query: { prefix: "x".repeat(256) }, status: 400 });
+  await call("GET /v1/streams", { query: { limit: 1001 }, status: 400 });
+});
+
+test("a token lists only what it may read", async () => {
+  await call("POST /v1/streams/{name}/events", { subject: "chat/1", body: { events: [{ data: 1 }] } });
+
+  const { streams } = await call("GET /v1/streams", { token: READER_TOKEN });
+
+  assert.deepEqual(new Set(streams.map((each) => each.stream.slice(0, 5))), new Set(["chat/"]));
+  await call("GET /v1/streams", { query: { prefix: "listed/" }, token: READER_TOKEN, status: 403 });
+});
+
+test("only an admin learns how streams fare", async () => {
   await call("GET /v1/streams", { query: { condition: "lost" }, token: READER_TOKEN, status: 403 });
   await call("GET /v1/streams/{name}/replicas", { subject: "chat/1", token: READER_TOKEN, status: 403 });
   await call("GET /v1/cluster/activity", { token: READER_TOKEN, status: 403 });

@@ -103,6 +103,18 @@ test("a stream's events are followed live, and shown as text whatever they hold"
   await screenshot(page, "stream");
 });
 
+test("streams are listed by prefix", async (t) => {
+  for (const name of ["found%2F1", "found%2F2"])
+    await api("POST", `/v1/streams/${name}/events`, { events: [{ data: 1 }] });
+  const page = await open(t, "streams/all");
+
+  await page.getByLabel("Prefix").fill("found/");
+  await page.keyboard.press("Enter");
+
+  await sees(page, "tbody", /^found\/1\dfound\/2\d$/);
+  await screenshot(page, "listing");
+});
+
 test("looking at a stream that does not exist does not create it", async (t) => {
   const page = await open(t, "stream/absent");
   const asked = [];

@@ -14,8 +14,9 @@ test("metadata keeps its fields and its revision", async () => {
     ["grpc/eventless", 0n, { owner: "bob" }],
     ["grpc/large", 0n, { text: "x".repeat(40_000) }],
   ]) {
-    const stored = await client.getStreamMetadata(stream);
-    assert.deepEqual([BigInt(stored.metastreamRevision), stored.metadata], [revision, metadata], stream);
+    const [last] = await read(client, `$$${stream}`, { fromRevision: "end", direction: "backwards", maxCount: 1 });
+    assert.equal(last.revision, revision, stream);
+    assert.deepEqual((await client.getStreamMetadata(stream)).metadata, metadata, stream);
   }
   assert.equal((await client.getStreamMetadata("grpc/tombstoned")).metadata, undefined);
 });

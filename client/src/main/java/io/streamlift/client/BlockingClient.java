@@ -4,11 +4,14 @@ import static io.streamlift.protocol.Invariants.check;
 
 import io.streamlift.client.nio.IoLoop;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 
 /**
  * {@link StreamliftClient}'s operations for a thread that may wait. They throw {@link StreamliftException} where a
@@ -53,6 +56,16 @@ public final class BlockingClient {
     public EventCursor subscribe(String stream, long from) {
         requireThreadThatMayWait();
         return new EventCursor(client, stream, from);
+    }
+
+    /** Every stream that {@link StreamliftClient#list} finds. Pages are fetched as they are needed. */
+    public Stream<StreamPage.Entry> list(String prefix) {
+        int limit = AdminRequest.ListByPrefix.MAX_LIMIT;
+        return Stream.iterate(
+                        Optional.of(await(client.list(prefix, null, limit))),
+                        Optional::isPresent,
+                        page -> page.map(StreamPage::after).map(after -> await(client.list(prefix, after, limit))))
+                .flatMap(page -> page.orElseThrow().streams().stream());
     }
 
     public StreamInfo describe(String stream) {

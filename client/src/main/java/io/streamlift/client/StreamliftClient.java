@@ -26,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client of one cluster. It finds each stream's leader, batches what is asked of it, and retries until a deadline.
@@ -192,6 +193,20 @@ public final class StreamliftClient implements AutoCloseable {
     /** Deleting the stream or its older events, and limits on their age and number. */
     public Keeper retention(String stream) {
         return new Keeper(this, stream, ANY_POSITION);
+    }
+
+    /**
+     * Lists up to {@code limit} streams whose names begin with the prefix, in the order of their UTF-8 bytes. It leaves out those that
+     * are deleted for good, and those that the client may not read. The pages together hold every other stream that existed when the first was asked for.
+     *
+     * @param after null for the first page, and then the previous page's {@link StreamPage#after}
+     * @param limit at most 1,000
+     */
+    public CompletableFuture<StreamPage> list(String prefix, @Nullable String after, int limit) {
+        Function<@Nullable StreamName, CompletableFuture<StreamPage>> page = last -> admin().send(
+                        new AdminRequest.ListByPrefix(prefix, last, limit, false), RegistryReply.Streams.class)
+                .thenApply(StreamPage::of);
+        return after == null ? page.apply(null) : withName(after, page);
     }
 
     /** Asks the registry where the stream lives. */

@@ -21,9 +21,19 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "list", header = "List the streams that need attention, one a line.")
+@Command(
+        name = "list",
+        header = "List streams by prefix, or those that need attention, one a line.",
+        description =
+                "With no condition it lists every stream that you may read, except those that are deleted for good.")
 final class ListStreamsCommand implements Runnable {
     private static final int PAGE_STREAMS = 1000;
+
+    @Option(
+            names = "--prefix",
+            paramLabel = "TEXT",
+            description = "Their names begin with this. Goes with no condition.")
+    String prefix = "";
 
     // A filter, off so that the list is whole. Turn it on to find the streams that need a repair. The gain was not
     // measured. See journal/statuses.md.
@@ -76,8 +86,12 @@ final class ListStreamsCommand implements Runnable {
     @Override
     public void run() {
         if (!(degraded || waiting || lost || moving || wave != null)) {
+            listByPrefix();
+            return;
+        }
+        if (!prefix.isEmpty()) {
             throw new IllegalArgumentException(
-                    "choose at least one of --degraded, --waiting, --lost, --moving and --wave");
+                    "--prefix cannot go with --degraded, --waiting, --lost, --moving or --wave");
         }
         try (Session session = target.connect()) {
             ClusterStatus status = session.status();
@@ -112,6 +126,17 @@ final class ListStreamsCommand implements Runnable {
                         after -> new AdminRequest.ListPending(id, after, PAGE_STREAMS),
                         found -> print(status, found, "pending", List.of()));
             }
+        }
+    }
+
+    private void listByPrefix() {
+        record Listed(String stream, int factor) {}
+
+        try (Session session = target.connect()) {
+            session.client().blocking().list(prefix).limit(Math.max(0, limit)).forEach(entry -> {
+                output.print(new Listed(entry.name(), entry.factor()), entry.name());
+                output.requireOpen();
+            });
         }
     }
 

@@ -29,16 +29,19 @@ final class DirectoryUpgrade {
     }
 
     void run(Runnable upgraded, Consumer<String> refused) {
-        LOG.info("An earlier release wrote this data directory. It stays as it is until the registry runs this release");
+        LOG.info(
+                "An earlier release wrote this data directory. It stays as it is until the registry runs this release");
         ask(upgraded, refused);
     }
 
     private void ask(Runnable upgraded, Consumer<String> refused) {
         host.ask(new NodeRequest.GetVersion(), reply -> {
-            if (!(reply instanceof RegistryReply.Version(var cluster, var version)) || version < ClusterVersion.CURRENT) {
+            if (!(reply instanceof RegistryReply.Version(var cluster, var version))
+                    || version < ClusterVersion.CURRENT) {
                 host.schedule(RETRY_MILLIS, () -> ask(upgraded, refused));
             } else if (!cluster.equals(identity.cluster())) {
-                refused.accept("the data directory belongs to cluster " + identity.cluster() + ", but the registry is that of " + cluster);
+                refused.accept("the data directory belongs to cluster " + identity.cluster()
+                        + ", but the registry is that of " + cluster);
             } else {
                 storage.save(identity);
                 LOG.info("The data directory has been upgraded, and earlier releases now refuse it");

@@ -1,8 +1,8 @@
 package io.streamlift.node.log;
 
-import io.streamlift.protocol.wire.UnsupportedFormatException;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.MalformedException;
+import io.streamlift.protocol.wire.UnsupportedFormatException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.storage.DamagedException;

@@ -102,6 +102,16 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Answered {@code Streams}, in name order. */
     record ListStreams(StreamCondition condition, @Nullable StreamName after, int limit) implements AdminRequest {}
 
+    /**
+     * The streams whose names begin with the prefix. Answered {@code Streams}, in name order.
+     *
+     * @param withHidden whether to include those that are deleted for good, and those that hold another's gRPC metadata
+     */
+    record ListByPrefix(String prefix, @Nullable StreamName after, int limit, boolean withHidden)
+            implements AdminRequest {
+        public static final int MAX_LIMIT = 1_000;
+    }
+
     /** The streams with the node of this id in their quorum. Answered {@code Streams}, in name order. */
     record ListStreamsOn(int node, @Nullable StreamName after, int limit) implements AdminRequest {}
 
@@ -176,6 +186,7 @@ public sealed interface AdminRequest extends RegistryRequest {
     default boolean scans() {
         return this instanceof DryRun
                 || this instanceof ListStreams
+                || this instanceof ListByPrefix
                 || this instanceof ListStreamsOn
                 || this instanceof ListPending;
     }

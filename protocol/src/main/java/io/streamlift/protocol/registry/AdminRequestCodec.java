@@ -12,6 +12,7 @@ import io.streamlift.protocol.registry.AdminRequest.DryRun;
 import io.streamlift.protocol.registry.AdminRequest.Explain;
 import io.streamlift.protocol.registry.AdminRequest.GetActivity;
 import io.streamlift.protocol.registry.AdminRequest.GetWave;
+import io.streamlift.protocol.registry.AdminRequest.ListByPrefix;
 import io.streamlift.protocol.registry.AdminRequest.ListPending;
 import io.streamlift.protocol.registry.AdminRequest.ListStreams;
 import io.streamlift.protocol.registry.AdminRequest.ListStreamsOn;
@@ -193,6 +194,16 @@ final class AdminRequestCodec {
                     out.fixed32(list.node());
                     Optionals.writeName(list.after(), out);
                     out.fixed32(list.limit());
+                });
+        codec.add(
+                181,
+                ListByPrefix.class,
+                in -> new ListByPrefix(in.string(), Optionals.readName(in), in.fixed32(), in.bool()),
+                (list, out) -> {
+                    out.string(list.prefix());
+                    Optionals.writeName(list.after(), out);
+                    out.fixed32(list.limit());
+                    out.bool(list.withHidden());
                 });
     }
 

@@ -36,15 +36,21 @@ final class GoldenMessages {
 
     /** The message's kind, its bytes, and then {@code path=value} for each of its fields. */
     static List<String> describe(Object message) {
-        List<String> columns = new ArrayList<>(switch (message) {
-            case Request request -> List.of("request", hex(ClientCodec.encodeRequests(List.of(request))));
-            case Response response -> List.of("response", hex(ClientCodec.encodeResponses(List.of(response))));
-            case Hello hello -> List.of("hello", hex(hello.encode()));
-            case Hello.Reply reply -> List.of("hello-reply", hex(reply.encode()));
-            default -> throw new AssertionError(message);
-        });
+        List<String> columns = new ArrayList<>(kindAndBytes(message));
         addFields("", message, columns);
         return columns;
+    }
+
+    private static List<String> kindAndBytes(Object message) {
+        if (message instanceof Request request) {
+            return List.of("request", hex(ClientCodec.encodeRequests(List.of(request))));
+        }
+        if (message instanceof Response response) {
+            return List.of("response", hex(ClientCodec.encodeResponses(List.of(response))));
+        }
+        return message instanceof Hello hello
+                ? List.of("hello", hex(hello.encode()))
+                : List.of("hello-reply", hex(((Hello.Reply) message).encode()));
     }
 
     private static List<Object> oneOfEach(Samples samples) {
@@ -62,23 +68,21 @@ final class GoldenMessages {
     }
 
     private static void addFields(String path, @Nullable Object value, List<String> fields) {
-        switch (value) {
-            case byte[] bytes -> fields.add(path + "=" + hex(bytes));
-            case EventBlock block -> addFields(path, block.toEvents(0), fields);
-            case List<?> list -> {
-                fields.add(path + ".size=" + list.size());
-                // Only a slot table is longer.
-                for (int i = 0; i < Math.min(list.size(), 8); i++) {
-                    addFields(path + "." + i, list.get(i), fields);
-                }
+        if (value instanceof EventBlock block) {
+            addFields(path, block.toEvents(0), fields);
+        } else if (value instanceof List<?> list) {
+            fields.add(path + ".size=" + list.size());
+            // Only a slot table is longer.
+            for (int i = 0; i < Math.min(list.size(), 8); i++) {
+                addFields(path + "." + i, list.get(i), fields);
             }
-            case Record record -> {
-                fields.add(path + "=" + record.getClass().getSimpleName());
-                for (RecordComponent component : record.getClass().getRecordComponents()) {
-                    addFields(path + "." + component.getName(), valueOf(component, record), fields);
-                }
+        } else if (value instanceof Record record) {
+            fields.add(path + "=" + record.getClass().getSimpleName());
+            for (RecordComponent component : record.getClass().getRecordComponents()) {
+                addFields(path + "." + component.getName(), valueOf(component, record), fields);
             }
-            case null, default -> fields.add(path + "=" + value);
+        } else {
+            fields.add(path + "=" + (value instanceof byte[] bytes ? hex(bytes) : value));
         }
     }
 

@@ -22,7 +22,9 @@ class ReleasedProtocolTest {
     void everyReleasedMessageKeepsItsBytesAndItsMeaning() throws IOException {
         List<String> lines;
         try (InputStream in = new GZIPInputStream(Files.newInputStream(SAMPLES))) {
-            lines = new String(in.readAllBytes(), StandardCharsets.UTF_8).lines().toList();
+            lines = new String(in.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .toList();
         }
 
         assertThat(lines).hasSizeGreaterThan(1_000);
@@ -36,9 +38,11 @@ class ReleasedProtocolTest {
 
     private static Object decode(String kind, byte[] bytes) {
         return switch (kind) {
-            case "request" -> ClientCodec.decodeRequests(bytes, rejected -> {
-                throw new AssertionError(rejected);
-            }).get(0);
+            case "request" ->
+                ClientCodec.decodeRequests(bytes, rejected -> {
+                            throw new AssertionError(rejected);
+                        })
+                        .get(0);
             case "response" -> ClientCodec.decodeResponses(bytes).get(0);
             case "hello" -> Hello.decode(bytes);
             default -> Hello.Reply.decode(bytes);

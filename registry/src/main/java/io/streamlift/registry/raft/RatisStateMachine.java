@@ -1,8 +1,8 @@
 package io.streamlift.registry.raft;
 
-import io.streamlift.protocol.cluster.ClusterVersion;
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.registry.command.Command;
@@ -203,7 +203,8 @@ final class RatisStateMachine extends BaseStateMachine {
             throw e;
         }
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
-        // Until this release has logged a command, the one before may be started again, and could not read a new snapshot.
+        // Until this release has logged a command, the one before may be started again, and could not read a new
+        // snapshot.
         if (command.version() == ClusterVersion.CURRENT) {
             considerCheckpoint(bytes.length, System.nanoTime() - began);
         }

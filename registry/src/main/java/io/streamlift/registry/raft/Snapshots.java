@@ -1,9 +1,9 @@
 package io.streamlift.registry.raft;
 
-import io.streamlift.protocol.wire.UnsupportedFormatException;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.protocol.wire.MalformedException;
+import io.streamlift.protocol.wire.UnsupportedFormatException;
 import io.streamlift.registry.kv.RocksStore;
 import io.streamlift.registry.state.Registry;
 import io.streamlift.storage.DamagedException;

@@ -1,6 +1,7 @@
 package io.streamlift.registry.server;
 
 import static java.util.Objects.requireNonNull;
+
 import io.streamlift.registry.link.MarkFile;
 import io.streamlift.registry.wire.Peer;
 import java.io.IOException;
@@ -168,7 +169,8 @@ final class MemberDirectory implements AutoCloseable {
             String format = note.getProperty("format", "1");
             if (!READABLE_FORMATS.contains(format)) {
                 throw new IOException(
-                        "the data directory " + path + " has format " + format + ", which this version of Streamlift cannot read. It has not been changed; run the version that wrote it");
+                        "the data directory " + path + " has format " + format
+                                + ", which this version of Streamlift cannot read. It has not been changed; run the version that wrote it");
             }
             List<Peer> founders = note.stringPropertyNames().stream()
                     .filter(key -> key.startsWith("founder."))

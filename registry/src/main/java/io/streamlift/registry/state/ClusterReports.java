@@ -2,6 +2,7 @@ package io.streamlift.registry.state;
 
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.AdminRequest.ListByPrefix;
 import io.streamlift.protocol.registry.AdminRequest.ListStreams;
 import io.streamlift.protocol.registry.AdminRequest.ListStreamsOn;
 import io.streamlift.protocol.registry.ClusterStatus;
@@ -10,6 +11,7 @@ import io.streamlift.protocol.registry.ClusterTime;
 import io.streamlift.protocol.registry.Readiness;
 import io.streamlift.protocol.registry.RegistryReply.Cluster;
 import io.streamlift.protocol.registry.RegistryReply.Streams;
+import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.StreamCondition;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
@@ -100,6 +102,20 @@ final class ClusterReports {
         StreamName last = tables.records.scan(NameRange.ALL.after(request.after()), (stream, row) -> {
             if (holds(request.condition(), Shape.of(row), availability, zones)
                     || (withHeld && tables.holds.mayBeHeld(stream))) {
+                found.add(new StreamEntry(stream, row.record()));
+            }
+            return found.size() < request.limit();
+        });
+        return new Streams(found, last);
+    }
+
+    Streams listByPrefix(ListByPrefix request) {
+        Rejection.require(request.limit() >= 1, "the limit must be at least 1");
+        List<StreamEntry> found = new ArrayList<>();
+        NameRange range = NameRange.of(Selection.ofPrefix(request.prefix())).after(request.after());
+        StreamName last = tables.records.scan(range, (stream, row) -> {
+            if (request.withHidden()
+                    || !(stream.holdsMetadata() || row.record().retention().deleted())) {
                 found.add(new StreamEntry(stream, row.record()));
             }
             return found.size() < request.limit();

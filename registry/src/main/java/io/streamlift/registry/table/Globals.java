@@ -1,8 +1,7 @@
 package io.streamlift.registry.table;
 
-import io.streamlift.protocol.wire.UnsupportedFormatException;
 import io.streamlift.protocol.cluster.ClusterVersion;
-import io.streamlift.protocol.wire.MalformedException;
+import io.streamlift.protocol.wire.UnsupportedFormatException;
 import io.streamlift.protocol.wire.WireReader;
 import java.util.List;
 import java.util.Set;

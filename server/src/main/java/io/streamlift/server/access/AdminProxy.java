@@ -66,6 +66,7 @@ final class AdminProxy {
             case AdminRequest.ResumeWave(long id) -> askOfWave(caller, id, request);
             case AdminRequest.CancelWave(long id) -> askOfWave(caller, id, request);
             case AdminRequest.SetWaveCap cap -> askOfWave(caller, cap.id(), request);
+            case AdminRequest.ListByPrefix list -> ReadableStreams.list(caller, list, registry::apply);
             case AdminRequest.ListPending list -> askOfWave(caller, list.wave(), request);
             case AdminRequest.StartWave start -> {
                 caller.require(request);

@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -54,6 +55,22 @@ public final class Caller {
     /** Takes a name, or a prefix to ask about every name that begins with it. */
     public boolean may(Right right, String stream) {
         return may(right, utf8(stream));
+    }
+
+    /** The parts of a prefix that it may read, as prefixes in name order, none of which begins with another. */
+    List<String> readablePartsOf(String prefix) {
+        if (may(Right.READ, prefix)) {
+            return List.of(prefix);
+        }
+        List<String> granted = grants.stream()
+                .map(Grant::prefix)
+                .filter(part -> part.startsWith(prefix) && may(Right.READ, part))
+                .distinct()
+                .toList();
+        return granted.stream()
+                .filter(part -> granted.stream().filter(part::startsWith).count() == 1)
+                .sorted(Comparator.comparing(Caller::utf8, Arrays::compareUnsigned))
+                .toList();
     }
 
     public boolean isClusterAdmin() {

@@ -53,10 +53,10 @@ record DiagnosisRoutes(StreamliftClient client, ApiRequest request, Caller calle
                         (findings, out) -> write(findings.getFirst(), out)));
     }
 
-    CompletableFuture<Reply> list() {
+    CompletableFuture<Reply> list(@Nullable StreamName after) {
         caller.requireClusterAdmin();
         boolean onlyWaiting = request.parameter("condition").equals("waiting");
-        return search(pager(), after(), MAX_PAGES)
+        return search(pager(), after, MAX_PAGES)
                 .thenCompose(page -> examine(page.streams(), admin(), () -> DEADLINE, (findings, out) -> {
                     Json.objects(
                             out,
@@ -89,15 +89,6 @@ record DiagnosisRoutes(StreamliftClient client, ApiRequest request, Caller calle
             default -> throw ApiException.malformed("condition must be syncing, degraded, waiting or lost");
         };
         return after -> new AdminRequest.ListStreams(condition, after, limit);
-    }
-
-    private @Nullable StreamName after() {
-        String after = request.parameter("after");
-        try {
-            return after.isEmpty() ? null : StreamName.of(after);
-        } catch (IllegalArgumentException e) {
-            throw ApiException.malformed("after: " + e.getMessage());
-        }
     }
 
     private CompletableFuture<Streams> search(

@@ -49,8 +49,8 @@ final class Routes {
             put("/v1/streams/{name}/retention", retention(RetentionRoutes::limit))
                     .withBody(),
             get("/v1/streams/{name}/replicas", diagnosis(DiagnosisRoutes::replicas)),
-            get("/v1/streams", diagnosis((routes, _) -> routes.list()))
-                    .withParameters("condition", "wave", "after", "limit"),
+            get("/v1/streams", api(ListingRoutes::new, (routes, _) -> routes.list()))
+                    .withParameters("prefix", "condition", "wave", "after", "limit"),
             get("/v1/waves", cluster((routes, _) -> routes.listWaves())),
             post("/v1/waves", cluster((routes, _) -> routes.startWave())).withBody(),
             get("/v1/waves/{id}", wave(Admin::wave)),

@@ -1,16 +1,14 @@
 package io.streamlift.storage.engine;
 
-import io.streamlift.protocol.wire.UnsupportedFormatException;
 import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.protocol.wire.MalformedException;
+import io.streamlift.protocol.wire.UnsupportedFormatException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.Identity;
 import io.streamlift.storage.file.Checksums;
 import io.streamlift.storage.file.Folder;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -91,8 +89,7 @@ public final class IdentityFile {
             throw new UnsupportedFormatException("the data directory has format " + format);
         }
         try {
-            return new Identity(
-                    in.uuid(), in.bool() ? in.uuid() : null, in.varint(), in.varlong(), in.bool());
+            return new Identity(in.uuid(), in.bool() ? in.uuid() : null, in.varint(), in.varlong(), in.bool());
         } catch (MalformedException e) {
             throw new DamagedException("the identity file is malformed", e);
         }

@@ -1,15 +1,14 @@
 package io.streamlift.storage.engine;
 
-import io.streamlift.protocol.wire.UnsupportedFormatException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.streamlift.protocol.wire.Bytes;
+import io.streamlift.protocol.wire.UnsupportedFormatException;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.Identity;
 import io.streamlift.storage.Samples;
-import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.zip.CRC32C;

@@ -1,11 +1,11 @@
 package io.streamlift.storage.engine;
 
-import io.streamlift.protocol.wire.UnsupportedFormatException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.Bytes;
+import io.streamlift.protocol.wire.UnsupportedFormatException;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.NodeStorage;
 import io.streamlift.storage.Samples;

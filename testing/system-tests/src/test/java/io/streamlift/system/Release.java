@@ -17,7 +17,8 @@ final class Release {
     /** Unpacks the archive of that name into a new directory under {@code parent}, and returns that directory. */
     static Path unpack(String name, Path parent) throws IOException, InterruptedException {
         Path directory = Files.createDirectory(parent.resolve(name));
-        Process tar = new ProcessBuilder("tar", "xf", HOME.resolve(name + ".tar.xz").toString())
+        Process tar = new ProcessBuilder(
+                        "tar", "xf", HOME.resolve(name + ".tar.xz").toString())
                 .directory(directory.toFile())
                 .redirectErrorStream(true)
                 .start();

@@ -31,6 +31,9 @@ class ReleasedClientTest {
     @Test
     void theCommandLineSaysWhichVersionsItSpeaks() {
         assertThat(Cli.run("--version").succeeded().out())
-                .contains("streamlift " + System.getProperty("streamlift.version"), "cluster version 2", "client protocol 8");
+                .contains(
+                        "streamlift " + System.getProperty("streamlift.version"),
+                        "cluster version 2",
+                        "client protocol 8");
     }
 }

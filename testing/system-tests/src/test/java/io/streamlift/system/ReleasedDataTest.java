@@ -117,7 +117,8 @@ class ReleasedDataTest {
         assertThat(cluster.blocking.describe("moving/0").factor()).isEqualTo(1);
         long wave = cluster.client.admin().waves().join().getLast().id();
         cluster.cli("wave cap " + wave + " 0").succeeded();
-        eventually("the move ends", () -> cluster.client.admin().wave(wave).join().state() == WaveStatus.State.DONE);
+        eventually(
+                "the move ends", () -> cluster.client.admin().wave(wave).join().state() == WaveStatus.State.DONE);
         assertThat(cluster.blocking.describe("moving/0").factor()).isEqualTo(3);
         cluster.wave("", 3);
         cluster.local.nodes().getLast().kill();
@@ -126,10 +127,13 @@ class ReleasedDataTest {
 
         for (LocalProcess node : cluster.local.nodes()) {
             assertThat(node.dataDir().resolve("set-aside-1")).doesNotExist();
-            assertThat(Files.readAllBytes(node.dataDir().resolve("node/identity"))[0]).as("the format").isEqualTo((byte) 5);
+            assertThat(Files.readAllBytes(node.dataDir().resolve("node/identity"))[0])
+                    .as("the format")
+                    .isEqualTo((byte) 5);
         }
         for (LocalProcess member : cluster.local.registry()) {
-            assertThat(Files.readAllLines(member.dataDir().resolve("member.properties"))).contains("format=6");
+            assertThat(Files.readAllLines(member.dataDir().resolve("member.properties")))
+                    .contains("format=6");
         }
     }
 
@@ -137,24 +141,35 @@ class ReleasedDataTest {
         Process contents = Release.start(
                 "Contents",
                 System.getProperty("java.class.path"),
-                List.of(local.addresses().getFirst(), local.dir().resolve("streams.txt").toString()));
+                List.of(
+                        local.addresses().getFirst(),
+                        local.dir().resolve("streams.txt").toString()));
         assertThat(contents.inputReader(StandardCharsets.UTF_8).readAllLines())
                 .containsExactlyElementsOf(Files.readAllLines(local.dir().resolve("contents.txt")));
     }
 
     private static Cli readWith(String token, String stream, LocalCluster local) {
         return Cli.run("read %s --timeout 90 --connect %s --tls %s --token-file %s"
-                .formatted(stream, local.addresses().getFirst(), local.dir().resolve("certs/ca.pem"), local.dir().resolve(token)));
+                .formatted(
+                        stream,
+                        local.addresses().getFirst(),
+                        local.dir().resolve("certs/ca.pem"),
+                        local.dir().resolve(token)));
     }
 
     private static List<String> metricsOf(LocalProcess node) throws IOException {
         List<String> lines = new ArrayList<>();
         for (String path : List.of("/metrics", "/metrics/cluster")) {
             try (InputStream in = URI.create(node.http() + path).toURL().openStream()) {
-                lines.addAll(new String(in.readAllBytes(), StandardCharsets.UTF_8).lines().toList());
+                lines.addAll(new String(in.readAllBytes(), StandardCharsets.UTF_8)
+                        .lines()
+                        .toList());
             }
         }
-        return lines.stream().filter(line -> line.startsWith("# TYPE ")).map(line -> line.substring("# TYPE ".length())).toList();
+        return lines.stream()
+                .filter(line -> line.startsWith("# TYPE "))
+                .map(line -> line.substring("# TYPE ".length()))
+                .toList();
     }
 
     /** Leaves out a member's working copy of its state, which every start deletes and makes again. */

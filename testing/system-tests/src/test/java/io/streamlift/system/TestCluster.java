@@ -50,7 +50,15 @@ final class TestCluster implements AutoCloseable {
     }
 
     TestCluster(String label, int nodes, boolean secured, int heapMib) throws IOException {
-        this(label, LocalCluster.start(Files.createTempDirectory("streamlift-" + label), ClusterOptions.of(nodes).withLoops(2).withHeapMib(heapMib).withFaults(), secured));
+        this(
+                label,
+                LocalCluster.start(
+                        Files.createTempDirectory("streamlift-" + label),
+                        ClusterOptions.of(nodes)
+                                .withLoops(2)
+                                .withHeapMib(heapMib)
+                                .withFaults(),
+                        secured));
     }
 
     TestCluster(String label, LocalCluster local) {
