@@ -34,6 +34,7 @@ class JournalReplayTest {
         while (!tasks.isEmpty()) {
             tasks.remove().run();
         }
+        disk.crash(new Random(1));
 
         assertThatThrownBy(() -> JournalReplay.run(open(), 1 << 20))
                 .isInstanceOf(UnsupportedFormatException.class)
