@@ -92,7 +92,6 @@ public final class RequestLimits {
             checkLabel(member.name());
         } else if (request instanceof AdminRequest.ListByPrefix list) {
             checkPrefix(list.prefix());
-            atMost(list.limit(), AdminRequest.ListByPrefix.MAX_LIMIT, "streams in a page");
         } else if (request instanceof AdminRequest.Explain explain) {
             atMost(explain.streams().size(), MAX_EXPLAINED, "streams to explain at a time");
         } else if (request instanceof AdminRequest.CreateToken token) {

@@ -110,7 +110,9 @@ final class ClusterReports {
     }
 
     Streams listByPrefix(ListByPrefix request) {
-        Rejection.require(request.limit() >= 1, "the limit must be at least 1");
+        Rejection.require(
+                request.limit() >= 1 && request.limit() <= ListByPrefix.MAX_LIMIT,
+                "the limit must be from 1 to " + ListByPrefix.MAX_LIMIT);
         List<StreamEntry> found = new ArrayList<>();
         NameRange range = NameRange.of(Selection.ofPrefix(request.prefix())).after(request.after());
         StreamName last = tables.records.scan(range, (stream, row) -> {

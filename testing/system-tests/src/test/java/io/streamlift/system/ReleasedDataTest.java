@@ -60,9 +60,10 @@ class ReleasedDataTest {
 
             cluster.local.start(cluster.local.processes());
 
-            assertWhole(cluster);
+            assertThat(cluster.status().graceMillis()).isEqualTo(600_000);
             assertThat(metricsOf(cluster.local.nodes().getFirst()))
                     .containsAll(Files.readAllLines(Release.HOME.resolve("metrics.txt")));
+            assertWhole(cluster);
 
             cluster.local.stop();
             Authority.create(cluster.local.dir().resolve("certs"))
