@@ -29,13 +29,12 @@ public final class Globals {
     /** How long the registry has been at work. It stands still during an outage, which so makes no node look dead. */
     public long nowMillis;
 
-    /** How far the late end of the last agreed time that a node reported was ahead of {@link #nowMillis}, or 0 if none has. */
-    public long agreedAheadMillis;
-
-    /** The last time of day that a node reported which two machines had reached, or 0. It is not carried forward. */
+    /** The last time of day that the first release agreed on, or 0. Age clocks start from it. */
     public long reachedMillis;
 
-    /** The most that the clock of a node has been ahead of {@link #nowMillis} since one last reported an agreed time, or 0. */
+    /** These two are kept only so that a log of the first release replays as it did there. */
+    public long agreedAheadMillis;
+
     public long heardAheadMillis;
 
     public long viewVersion;

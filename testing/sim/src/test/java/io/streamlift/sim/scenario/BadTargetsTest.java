@@ -87,7 +87,7 @@ class BadTargetsTest {
 
     @Test
     void oneThatIsTooSlowForAJointBallot() {
-        usual.disk().slowTo(ofMillis(380));
+        usual.disk().slowTo(ofMillis(370), ofMillis(380));
         var traffic = new Traffic(cluster, stream, ofMillis(20));
 
         awaitWaveThatAvoidsTheUsualNode(2);

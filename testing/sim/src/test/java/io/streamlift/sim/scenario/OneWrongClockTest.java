@@ -139,7 +139,7 @@ class OneWrongClockTest {
     }
 
     @Test
-    void eventsThatHaveExpiredBetweenTwoLongRunsOfStampsAheadDoNotShowAgain() {
+    void longRunsOfStampsAheadExpireOnTime() {
         var cluster = SimulatedCluster.of(1, "a", "b", "c");
         SimStream stream = keptFor(cluster, ofSeconds(3));
         cluster.runFor(ofSeconds(5));
@@ -148,7 +148,7 @@ class OneWrongClockTest {
         appendAhead(cluster, stream, 300);
         cluster.runFor(ofSeconds(4));
 
-        assertThat(stream.readAll()).hasSize(300);
+        assertThat(stream.readAll()).isEmpty();
     }
 
     @Test
@@ -193,7 +193,7 @@ class OneWrongClockTest {
         return Duration.ofNanos(cluster.world().nowNanos() - begunNanos);
     }
 
-    /** Appends so many events of 1 KB before the registry has overruled a step of the leader's clock. */
+    /** Appends so many events of 1 KB during a step of the leader's clock. */
     private static void appendAhead(SimulatedCluster cluster, SimStream stream, int count) {
         cluster.node("a").skewClock(ofMinutes(10));
         stream.appendAndAwaitAck(Collections.nCopies(count, "x".repeat(1_000)).toArray(String[]::new));

@@ -1,0 +1,87 @@
+package io.streamlift.registry.nodes;
+
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.registry.ClockReport;
+import io.streamlift.protocol.registry.NodeRequest.CompareClocks;
+import io.streamlift.protocol.registry.NodeRequest.ReportClock;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.registry.table.Globals;
+import io.streamlift.registry.table.NodeEntry;
+import io.streamlift.registry.table.NodeTable;
+import io.streamlift.registry.table.Tables;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.LongStream;
+
+/** Stores each node's age clock for its next boot, and finds the nodes whose time of day is far off. */
+public final class NodeClocks {
+    /** The first release ignored a vote that took longer to arrive. */
+    private static final long MAX_VOTE_DELAY_MILLIS = 3_000;
+
+    private final NodeTable nodes;
+    private final Globals globals;
+
+    /** How far each node's time of day is ahead of the leader's. This only warns, so it is not stored. */
+    private final Map<Integer, Long> skewsMillis = new HashMap<>();
+
+    public NodeClocks(Tables tables) {
+        nodes = tables.nodes;
+        globals = tables.globals;
+    }
+
+    public RegistryReply.Time report(ReportClock request) {
+        if (nodes.exists(request.node())
+                && nodes.get(request.node()).boot == request.report().boot()) {
+            NodeEntry node = nodes.edit(request.node());
+            node.clockReport = request.report();
+            node.clockReportedMillis = globals.nowMillis;
+            globals.heardAheadMillis = request.report().wallMillis() - globals.nowMillis;
+            skewsMillis.put(request.node(), request.skewMillis());
+        }
+        return new RegistryReply.Time(globals.nowMillis, globals.wallMillis);
+    }
+
+    /** A clock starts at the last time that the first release agreed on, so that the stamps of its events are readings. */
+    public ClockReport.Aged lastOf(NodeEntry node) {
+        return node.clockReport.boot() == 0
+                ? new ClockReport.Aged(ClockReport.startingAt(Math.max(0, globals.reachedMillis)), 0)
+                : new ClockReport.Aged(node.clockReport, globals.nowMillis - node.clockReportedMillis);
+    }
+
+    /** Tests whether a node's time of day is far from that of most machines or, if most do not agree, from the leader's. */
+    public IntPredicate farOff() {
+        LongStream ofNodes = skewsMillis.entrySet().stream()
+                .filter(entry -> nodes.isUp(entry.getKey()))
+                .mapToLong(Map.Entry::getValue);
+        long[] skews = LongStream.concat(LongStream.of(0), ofNodes).sorted().toArray();
+        long median = skews[skews.length / 2];
+        long agreeing =
+                Arrays.stream(skews).filter(skew -> isClose(skew, median)).count();
+        long right = 2 * agreeing > skews.length ? median : 0;
+        return node -> !isClose(skewsMillis.getOrDefault(node, right), right);
+    }
+
+    /** Applies a vote from a log of the first release, with the effects on the stored state that it had there. */
+    public void replay(CompareClocks vote, long leader) {
+        if (!nodes.exists(vote.node())
+                || (vote.leader() != leader && vote.leader() != 0)
+                || Math.abs(vote.registryMillis() - globals.timerMillis) > MAX_VOTE_DELAY_MILLIS) {
+            return;
+        }
+        if (vote.earliestMillis() != 0 || vote.latestMillis() != 0) {
+            globals.heardAheadMillis = 0;
+            globals.agreedAheadMillis = vote.latestMillis() - globals.nowMillis;
+        } else {
+            globals.heardAheadMillis = Math.max(globals.heardAheadMillis, vote.wallMillis() - globals.nowMillis);
+        }
+        if (vote.confirmed()) {
+            globals.reachedMillis = vote.earliestMillis();
+        }
+    }
+
+    private static boolean isClose(long oneMillis, long otherMillis) {
+        return Math.abs(oneMillis - otherMillis) <= Limits.MAX_CLOCK_SKEW_MILLIS;
+    }
+}
