@@ -74,6 +74,9 @@ public final class IdentityFile {
         out.varint(identity.boot());
         out.varint(identity.registryPosition());
         out.bool(identity.nothingToTrim());
+        if (identity.clockMillis() > 0) {
+            out.varint(identity.clockMillis());
+        }
         out.fixed32(Checksums.of(out.array(), 0, out.size()));
         return out.toByteArray();
     }
@@ -89,7 +92,14 @@ public final class IdentityFile {
             throw new UnsupportedFormatException("the data directory has format " + format);
         }
         try {
-            return new Identity(in.uuid(), in.bool() ? in.uuid() : null, in.varint(), in.varlong(), in.bool());
+            // The first release wrote no last field.
+            return new Identity(
+                    in.uuid(),
+                    in.bool() ? in.uuid() : null,
+                    in.varint(),
+                    in.varlong(),
+                    in.bool(),
+                    in.hasMore() ? in.varlong() : 0);
         } catch (MalformedException e) {
             throw new DamagedException("the identity file is malformed", e);
         }

@@ -13,10 +13,8 @@ import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.Readiness;
-import io.streamlift.server.inspect.ReplicaReport;
 import io.streamlift.sim.check.Append;
 import io.streamlift.sim.cluster.Hardware;
-import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
@@ -121,7 +119,7 @@ class AgreedTimeTest {
 
     @ParameterizedTest
     @ValueSource(ints = {365, -365})
-    void norDoesItStampOrHideByIt(int days) {
+    void norDoesItRefuseOrHideByIt(int days) {
         keepFor(ofDays(90));
         stream.appendAndAwaitAck("before");
         cluster.nodes().forEach(SimNode::killProcess);
@@ -131,14 +129,14 @@ class AgreedTimeTest {
         a.start();
         cluster.runFor(ofSeconds(5));
 
-        assertThat(cluster.await(stream.append("alone"))).isNotEqualTo(SimClient.Outcome.STORED);
-        assertThat(stream.tryReadAll()).as("a read").isEmpty();
+        stream.appendAndAwaitAck("alone");
+        assertThat(stream.readAll()).containsExactly("before", "alone");
 
         cluster.node("b").start();
         stream.appendAndAwaitAck("beside another");
         cluster.heal();
         cluster.runFor(ofMinutes(10));
-        assertThat(stream.readAll()).containsExactly("before", "beside another");
+        assertThat(stream.readAll()).containsExactly("before", "alone", "beside another");
     }
 
     @Test
@@ -221,7 +219,6 @@ class AgreedTimeTest {
         assertThat(stream.readAll()).containsExactly("young");
     }
 
-    /** The registry cannot know by what time the nodes have gone meanwhile, and no clock says which of the others is right. */
     @Test
     void norDoesItShowIfItExpiredWhileTheRegistryWasDown() {
         use("a", "b");
@@ -237,7 +234,7 @@ class AgreedTimeTest {
         cluster.registry().start();
         cluster.nodes().forEach(SimNode::start);
         cluster.runUntil(a::isServing);
-        assertThat(stream.tryReadAll()).as("a read").isEmpty();
+        assertThat(stream.readAll()).isEmpty();
 
         a.skewClock(Duration.ZERO);
         cluster.runFor(ofSeconds(3));
@@ -271,7 +268,7 @@ class AgreedTimeTest {
         cluster.registry().start();
         a.start();
         cluster.runUntil(a::isServing);
-        assertThat(cluster.await(stream.append("alone"))).isEqualTo(SimClient.Outcome.REFUSED);
+        stream.appendAndAwaitAck("alone");
 
         cluster.node("b").start();
         stream.appendAndAwaitAck("beside another");
@@ -279,29 +276,7 @@ class AgreedTimeTest {
         cluster.runFor(ofMinutes(1));
         keepFor(ofMinutes(20));
 
-        assertThat(stream.readAll()).containsExactly("beside another");
-    }
-
-    @Test
-    void theStreamsOfANodeThatLacksTheTimeAreShownAsWaiting() {
-        cluster.nodes().forEach(SimNode::killProcess);
-        cluster.registry().stop();
-        cluster.runFor(ofMinutes(1));
-        cluster.registry().start();
-        a.start();
-        cluster.runUntil(a::isServing);
-
-        cluster.statuses().requireWaitingShown();
-        assertThat(cluster.registry().status().waiting()).isEqualTo(1);
-        var answering = new ReplicaReport("a", "leader", "up", 1, 0L, 0L, List.of(), "", null, false, false, true);
-        assertThat(ReplicaReport.awaited(cluster.registry().status(), stream.record(), List.of(answering)))
-                .as("what `stream list --waiting` goes by")
-                .containsExactly("a");
-
-        cluster.node("b").start();
-        stream.appendAndAwaitAck("beside another");
-        cluster.runFor(ofSeconds(2));
-        assertThat(cluster.registry().status().waiting()).isZero();
+        assertThat(stream.readAll()).containsExactly("alone", "beside another");
     }
 
     @Test

@@ -1,0 +1,32 @@
+package io.streamlift.node.clock;
+
+import io.streamlift.node.log.Births;
+import io.streamlift.node.log.Run;
+import io.streamlift.protocol.stream.EventBlock;
+import java.util.List;
+
+/** Turns births into ages, which is how they travel between nodes: as births on a clock that reads 0 when they are sent. */
+public final class Ages {
+    /** Events that are younger travel without ages, and count as born when they arrive. */
+    private static final long NEW_MILLIS = 50;
+
+    private Ages() {}
+
+    /** How old the events are at least, when the clock of their births has that reading. */
+    public static Births of(List<Run> runs, Births births, ClockHistory history, long nowMillis) {
+        Births ages = Births.NONE;
+        for (Run run : runs) {
+            EventBlock events = run.events();
+            long position = run.firstPosition();
+            for (int offset = 0; offset < events.sizeBytes(); offset = events.after(offset), position++) {
+                long age = nowMillis - history.birthOf(births, position, events, offset);
+                if (age < NEW_MILLIS && ages.marks().isEmpty()) {
+                    return ages;
+                }
+                Births.Mark mark = ages.markForCopy(position, events.timeMillis(offset), age, 0, 0);
+                ages = mark == null ? ages : ages.with(mark, 0, 0);
+            }
+        }
+        return ages;
+    }
+}
