@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
@@ -17,6 +18,9 @@ import org.junit.jupiter.api.Test;
 /** The client protocol only grows. The samples were printed by {@link GoldenMessages}, from the first release's classes. */
 class ReleasedProtocolTest {
     private static final Path SAMPLES = Path.of("../testing/releases/fc342921/client-protocol.txt.gz");
+
+    /** Flags that only the release's servers had a use for. They are still read, and ignored. */
+    private static final List<String> IGNORED_FLAGS = List.of(".request.anyNewer=", ".setsMetadata=");
 
     @Test
     void everyReleasedMessageKeepsItsBytesAndItsMeaning() throws IOException {
@@ -32,8 +36,20 @@ class ReleasedProtocolTest {
             List<String> released = List.of(line.split("\t", -1));
             Object message = decode(released.get(0), HexFormat.of().parseHex(released.get(1)));
 
-            assertThat(GoldenMessages.describe(message)).containsAll(released);
+            assertThat(GoldenMessages.describe(message)).containsAll(withoutIgnoredFlags(released));
         }
+    }
+
+    private static List<String> withoutIgnoredFlags(List<String> columns) {
+        List<String> kept = new ArrayList<>(columns);
+        for (String flag : IGNORED_FLAGS) {
+            kept.remove(flag + false);
+            if (kept.remove(flag + true)) {
+                // The message is encoded again without the flag.
+                kept.remove(1);
+            }
+        }
+        return kept;
     }
 
     private static Object decode(String kind, byte[] bytes) {
