@@ -281,3 +281,5 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A tail whose only node falls silent ends after 20 s, and not 10 (open)](silent-owner-doubles-a-tails-wait.md)
 - [The streams of a node that starts late are not listed as waiting (open)](late-starter-is-not-listed.md)
 - [A node rewrote the directory of an older version, and then refused it](refused-start-rewrites-an-old-directory.md)
+- [A browser's tail closed for good, and one behind nginx was silent](tails-behind-browsers-and-proxies.md)
+- [gRPC answers lacked positions that stock clients need](grpc-answers-lack-positions.md)

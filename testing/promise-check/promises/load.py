@@ -267,6 +267,9 @@ class Load:
                 for fields in (dict(line.split(": ", 1) for line in message.decode().split("\n") if ": " in line) for message in messages):
                     if fields.get("event") == "error":
                         entry["r"], entry["why"] = json.loads(fields["data"])["error"], fields["data"][:200]
+                        if "retry" in fields:  # It was refused before it had opened.
+                            entry["opened"] = None
+                            del entry["heard"]
                     elif "data" in fields:
                         events.append(seen(json.loads(fields["data"])))
                         if fields["id"] != str(events[-1][0]):

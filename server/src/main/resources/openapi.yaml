@@ -59,7 +59,8 @@ paths:
         Needs the read right. A read sees every append that was acknowledged before it began. It stops at about 4 MiB,
         and then says so. Any other answer with fewer events than the limit has reached an end of the stream, or events
         that were deleted while it was being read.
-        A tail creates the stream if there is none.
+        A tail creates the stream if there is none. One that cannot open just now is answered 200, not 503, so that an
+        EventSource reconnects: its only message is an "error" event whose data is an Error.
       parameters:
         - name: from
           in: query

@@ -53,8 +53,10 @@ export async function tail(stream, from, most, signal, take) {
     if (done) return;
     const messages = (partial + value).split("\n\n");
     partial = messages.pop();
-    const events = messages.slice(-most).flatMap((message) => /^id: \d+\ndata: (.*)/s.exec(message)?.[1] ?? []);
+    const events = messages.slice(-most).flatMap((message) => /^id: \S+\ndata: (.*)/s.exec(message)?.[1] ?? []);
     take(events.map(parseExactly));
+    const ending = /^event: error\ndata: (.*)/m.exec(messages.at(-1) ?? "");
+    if (ending) throw new Failure(response.status, JSON.parse(ending[1]).message);
   }
 }
 

@@ -15,7 +15,9 @@ final class DeleteCall {
     static Receiver start(Call call, Streams streams, boolean forGood) {
         return new OneMessage<>(
                 DeleteRequest.parser(),
-                request -> delete(call, streams.forChangeIn(call), request.getTarget(), forGood));
+                // One that was held up on its way, and whose caller has given up, must not take later events.
+                request -> call.unlessCancelled(
+                        () -> delete(call, streams.forChangeIn(call), request.getTarget(), forGood)));
     }
 
     private static void delete(Call call, Streams streams, Target target, boolean forGood) {
@@ -29,8 +31,9 @@ final class DeleteCall {
             if (!outcome.accepted()) {
                 throw Problem.conflict(stream, expected, outcome.nextPosition());
             }
-            call.finish(
-                    DeleteAnswer.newBuilder().setNoGlobalPosition(Wire.NOTHING).build());
+            call.finish(DeleteAnswer.newBuilder()
+                    .setGlobalPosition(Wire.ZERO_POSITION)
+                    .build());
         });
     }
 

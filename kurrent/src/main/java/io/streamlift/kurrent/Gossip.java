@@ -4,6 +4,8 @@ import io.streamlift.kurrent.schema.Members;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
 import java.net.URI;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.UUID;
 
 /**
@@ -17,9 +19,11 @@ final class Gossip {
     static Members members(ClusterView view, String ownUrl, boolean trusted) {
         Members.Builder members = Members.newBuilder();
         long now = System.currentTimeMillis() * Wire.TICKS_A_MILLISECOND;
+        // Nodes behind one load balancer advertise the same address.
+        Set<String> listed = new HashSet<>();
         for (NodeInfo node : view.nodes()) {
             boolean self = node.http().equals(ownUrl);
-            if (node.state() == NodeInfo.State.RETIRED || !(self || trusted)) {
+            if (node.state() == NodeInfo.State.RETIRED || !(self || trusted) || !listed.add(node.http())) {
                 continue;
             }
             // Not by URI's own host, which is null for a name with an underscore in it.

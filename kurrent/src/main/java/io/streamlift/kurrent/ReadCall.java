@@ -12,6 +12,7 @@ import java.util.List;
 final class ReadCall {
     private static final int PAGE_EVENTS = 1_000;
     private static final int MAX_REREADS = 8;
+    private static final long UNKNOWN = -1;
 
     /** So the client passes on each page of the node's as it comes, and keeps none where the bound cannot see it. */
     private static final int ONE_PAGE_BYTES = 1;
@@ -20,16 +21,21 @@ final class ReadCall {
     private final Streams streams;
     private final Source source;
     private final boolean backward;
+    private final boolean endsWithLastPosition;
     private long from;
     private long wanted;
     private boolean found;
     private int rereads;
+
+    /** That of the stream's last event, once the read itself has shown it. */
+    private long lastPosition = UNKNOWN;
 
     ReadCall(Call call, Streams streams, Source source, ReadRequest.Query query) {
         this.call = call;
         this.streams = new Streams(streams.client().withMaxReadBytes(ONE_PAGE_BYTES), streams.pass());
         this.source = source;
         this.backward = query.getBackward();
+        this.endsWithLastPosition = query.getControl().getCompatibility() != 0;
         this.wanted = query.getCount() < 0 ? Long.MAX_VALUE : query.getCount();
         this.from = switch (query.getStream().getFromCase()) {
             case POSITION -> Source.position(query.getStream());
@@ -63,7 +69,10 @@ final class ReadCall {
             if (!events.isEmpty() && (!found || events.getFirst().position() == from)) {
                 pass(events);
             } else if (found) {
-                call.finish();
+                if (events.isEmpty() && !backward) {
+                    lastPosition = from - 1;
+                }
+                finish();
             } else {
                 Problem.orElse(call, streams.kept(source.stream()), this::finishEmpty);
             }
@@ -84,8 +93,26 @@ final class ReadCall {
             call.send(ReadAnswer.newBuilder()
                     .setMissing(ReadAnswer.Missing.newBuilder().setStream(source.name()))
                     .build());
+            call.finish();
+        } else {
+            lastPosition = kept.nextPosition() - 1;
+            finish();
         }
-        call.finish();
+    }
+
+    /** The .NET client waits for a first message, so for it even a read that finds no event must send one. */
+    private void finish() {
+        if (!endsWithLastPosition) {
+            call.finish();
+        } else if (lastPosition != UNKNOWN) {
+            finishAt(lastPosition);
+        } else {
+            Problem.orElse(call, streams.kept(source.stream()), kept -> finishAt(kept.nextPosition() - 1));
+        }
+    }
+
+    private void finishAt(long last) {
+        call.finish(ReadAnswer.newBuilder().setLastPosition(last).build());
     }
 
     private boolean hasEventsInRange(Kept kept) {
@@ -97,9 +124,12 @@ final class ReadCall {
 
     private void pass(List<StoredEvent> events) {
         found = true;
+        if (from == StreamliftClient.END) {
+            lastPosition = events.getFirst().position();
+        }
         wanted -= events.size();
         from = events.getLast().position() + (backward ? -1 : 1);
-        call.send(source.answers(events), wanted == 0 || from < 0 ? call::finish : this::fetch);
+        call.send(source.answers(events), wanted == 0 || from < 0 ? this::finish : this::fetch);
     }
 
     private static long heapBytes(List<StoredEvent> events) {

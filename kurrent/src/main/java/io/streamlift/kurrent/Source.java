@@ -29,7 +29,7 @@ record Source(String stream, Name name, boolean idsAsText) {
         Event event = stored.event();
         return ReadAnswer.newBuilder()
                 .setFound(ReadAnswer.Found.newBuilder()
-                        .setNoGlobalPosition(Wire.NOTHING)
+                        .setGlobalPosition(0)
                         .setEvent(ReadAnswer.Stored.newBuilder()
                                 .setId(Wire.id(event.id(), idsAsText))
                                 .setStream(name)

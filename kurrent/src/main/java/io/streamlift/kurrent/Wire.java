@@ -1,5 +1,6 @@
 package io.streamlift.kurrent;
 
+import io.streamlift.kurrent.schema.GlobalPosition;
 import io.streamlift.kurrent.schema.Id;
 import io.streamlift.kurrent.schema.Name;
 import io.streamlift.kurrent.schema.NewEvent;
@@ -14,6 +15,7 @@ import java.util.UUID;
 /** Turns the schema's small values into Streamlift's, and back. */
 final class Wire {
     static final Nothing NOTHING = Nothing.getDefaultInstance();
+    static final GlobalPosition ZERO_POSITION = GlobalPosition.getDefaultInstance();
     static final String TYPE = "type";
     static final String CONTENT_TYPE = "content-type";
     static final String JSON = "application/json";
@@ -112,7 +114,7 @@ final class Wire {
     }
 
     static Written written(long nextPosition) {
-        Written.Builder written = Written.newBuilder().setNoGlobalPosition(NOTHING);
+        Written.Builder written = Written.newBuilder().setGlobalPosition(ZERO_POSITION);
         return (nextPosition == 0 ? written.setNoStream(NOTHING) : written.setLastPosition(nextPosition - 1)).build();
     }
 

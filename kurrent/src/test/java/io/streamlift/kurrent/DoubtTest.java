@@ -7,8 +7,11 @@ import io.streamlift.kurrent.schema.BatchPart;
 import io.streamlift.kurrent.schema.DeleteRequest;
 import io.streamlift.kurrent.schema.NewEvent;
 import io.streamlift.kurrent.schema.Target;
+import io.streamlift.protocol.client.Response;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -52,10 +55,25 @@ class DoubtTest {
     }
 
     @Test
-    void aSecondMessageDoesNotDenyADeletion() {
-        DeleteRequest request = DeleteRequest.newBuilder().setTarget(target).build();
+    void aSecondMessageDoesNotDenyADeletion() throws IOException {
+        byte[] request =
+                GrpcFuzzTest.body(DeleteRequest.newBuilder().setTarget(target).build());
+        CompletableFuture<Boolean> begun = new CompletableFuture<>();
+        try (ScriptedNode node = new ScriptedNode(asked -> {
+                    begun.complete(true);
+                    return new Response.Deferred(asked.id(), false);
+                });
+                RawCaller caller = new RawCaller(node)) {
+            caller.open("Delete");
+            caller.sendMessages(request);
+            caller.answer(caller.awaitPingOrEnd());
+            caller.answer(caller.awaitPingOrEnd());
+            begun.join();
 
-        assertThat(answerTo("Delete", GrpcFuzzTest.body(request, request))).contains(UNKNOWN);
+            caller.sendMessages(request);
+
+            assertThat(caller.awaitEnd()).contains(UNKNOWN);
+        }
     }
 
     private String answerTo(String method, byte[] body) {

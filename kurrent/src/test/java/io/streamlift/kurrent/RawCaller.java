@@ -10,15 +10,22 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.streamlift.protocol.budget.Budget;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /** The API on a socket, and one connection to it that makes one call, frame by frame. */
 final class RawCaller implements AutoCloseable {
+    private static final int FRAME_HEADER_BYTES = 9;
+    private static final int DATA = 0;
     private static final int RESET = 3;
     private static final int SETTINGS = 4;
     private static final int PING = 6;
@@ -71,6 +78,16 @@ final class RawCaller implements AutoCloseable {
         socket.getOutputStream().write(frames);
     }
 
+    /** Sends only the call's headers. */
+    void open(String method) throws IOException {
+        byte[] withEmptyBody = GrpcFuzzTest.call(method, new byte[0]);
+        send(Arrays.copyOf(withEmptyBody, withEmptyBody.length - FRAME_HEADER_BYTES));
+    }
+
+    void sendMessages(byte[] body) throws IOException {
+        send(new Frame(DATA, false, CALL, body));
+    }
+
     void answer(Frame ping) throws IOException {
         send(new Frame(PING, true, 0, ping.payload));
     }
@@ -94,6 +111,26 @@ final class RawCaller implements AutoCloseable {
         return new String(frame.payload, ISO_8859_1) + (frame.endsTheCall() ? "" : awaitEnd());
     }
 
+    /** The messages that are sent until the call ends, each in hexadecimal. Pings are answered. */
+    List<String> awaitMessages() throws IOException {
+        ByteArrayOutputStream data = new ByteArrayOutputStream();
+        for (Frame frame = read(); !frame.endsTheCall(); frame = read()) {
+            if (frame.isPing()) {
+                answer(frame);
+            } else if (frame.type == DATA) {
+                data.writeBytes(frame.payload);
+            }
+        }
+        List<String> messages = new ArrayList<>();
+        for (ByteBuffer rest = ByteBuffer.wrap(data.toByteArray()); rest.hasRemaining(); ) {
+            var _ = rest.get(); // Whether it is compressed.
+            byte[] message = new byte[rest.getInt()];
+            rest.get(message);
+            messages.add(HexFormat.of().formatHex(message));
+        }
+        return messages;
+    }
+
     @Override
     public void close() throws IOException {
         socket.close();
@@ -101,7 +138,7 @@ final class RawCaller implements AutoCloseable {
     }
 
     private void send(Frame frame) throws IOException {
-        send(ByteBuffer.allocate(9 + frame.payload.length)
+        send(ByteBuffer.allocate(FRAME_HEADER_BYTES + frame.payload.length)
                 .putInt(frame.payload.length << 8 | frame.type)
                 .put((byte) (frame.flagged ? END_OR_ACK : 0))
                 .putInt(frame.stream)

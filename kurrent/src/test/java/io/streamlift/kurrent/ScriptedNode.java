@@ -48,6 +48,11 @@ final class ScriptedNode implements AutoCloseable, Pass {
         return new Response.Retained(request.id(), record, retention.firstKept(end), end);
     }
 
+    static Response made(Request.Retain change, long end) {
+        StreamRecord record = new StreamRecord(change.ifEpoch() + 1, NodeList.of(1), NodeList.EMPTY, change.wanted());
+        return new Response.Retained(change.id(), record, change.wanted().firstKept(end), end, true);
+    }
+
     Streams streams() {
         return new Streams(client, this);
     }

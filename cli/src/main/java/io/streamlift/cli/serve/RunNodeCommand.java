@@ -5,7 +5,6 @@ import io.streamlift.protocol.tls.Tls;
 import io.streamlift.server.Compilers;
 import io.streamlift.server.NodeOptions;
 import io.streamlift.server.NodeServer;
-import io.streamlift.server.net.Addresses;
 import io.streamlift.sim.rehearsal.Rehearsal;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -49,6 +48,13 @@ public final class RunNodeCommand implements Callable<Integer> {
             description = "For HTTP, gRPC, the console and metrics. Default: the port after --listen.")
     @Nullable
     String http;
+
+    @Option(
+            names = "--advertise-http",
+            paramLabel = "HOST:PORT",
+            description = "Where clients reach the HTTP port. Default: --http, or else the port after --advertise.")
+    @Nullable
+    String advertiseHttp;
 
     @Option(names = "--loops", paramLabel = "N", description = "Event loops. Default: half the cores, and at most 16.")
     int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 16);
@@ -95,12 +101,10 @@ public final class RunNodeCommand implements Callable<Integer> {
         }
         Compilers.giveWay();
         String advertised = options.advertised(listen);
-        String httpListen =
-                http != null ? http : ServerOptions.hostOf(listen) + ":" + (ServerOptions.portOf(listen) + 1);
+        HttpAddress httpAddress = HttpAddress.of(listen, advertised, http, advertiseHttp);
+        String httpListen = httpAddress.listen();
         Tls tls = security.load(Role.NODE, listen, httpListen);
-        boolean anyHost = Addresses.resolve(httpListen).getAddress().isAnyLocalAddress();
-        String url = (tls == null ? "http://" : "https://") + ServerOptions.hostOf(anyHost ? advertised : httpListen)
-                + ":" + ServerOptions.portOf(httpListen);
+        String url = (tls == null ? "http://" : "https://") + httpAddress.advertised();
         NodeServer server = new NodeServer(new NodeOptions(
                 options.name,
                 zone,

@@ -12,6 +12,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.regex.Pattern;
 
 /**
  * A whole request. What is wrong with it is thrown as {@link ApiException}.
@@ -21,7 +22,8 @@ import java.util.concurrent.Executor;
  */
 record ApiRequest(
         HttpRequest head, byte[] body, Executor thread, Traffic traffic, Budget.Share connection, Requester requester) {
-    private static final byte[] EMPTY_OBJECT = {'{', '}'};
+    /** At most a byte-order mark, white space and an empty object. */
+    private static final Pattern NOTHING = Pattern.compile("\\uFEFF?\\s*+(\\{\\s*+}\\s*+)?");
 
     /** The bearer token, or empty. Nothing that a browser would add by itself is taken for one. */
     String token() {
@@ -47,7 +49,8 @@ record ApiRequest(
 
     /** Some HTTP libraries send {@code {}} when they have nothing to say, so that counts as empty too. */
     boolean hasEmptyBody() {
-        return body.length == 0 || Arrays.equals(body, EMPTY_OBJECT);
+        return body.length == 0
+                || NOTHING.matcher(new String(body, StandardCharsets.UTF_8)).matches();
     }
 
     Map<String, List<String>> parameters() {

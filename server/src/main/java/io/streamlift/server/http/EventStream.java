@@ -8,6 +8,8 @@ import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
@@ -24,8 +26,10 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /**
  * A tail as server-sent events, each with its position as its id. A batch counts against the subscription's window
@@ -40,7 +44,15 @@ final class EventStream implements SubscriptionListener {
     /** Keeps proxies from closing a quiet tail, and shows when the reader has gone. */
     private static final int KEEP_ALIVE_SECONDS = 15;
 
+    /** A refused reader comes back after a random time in this range, so that a crowd of them does not return at once. */
+    private static final int MIN_RETRY_MILLIS = 1_000;
+
+    private static final int MAX_RETRY_MILLIS = 3_000;
+
+    private static final Pattern EVENTS_URI = Pattern.compile("/v1/streams/[^/?]+/events(\\?.*)?");
+
     private final Channel channel;
+    private final HttpVersion version;
     private final Executor worker;
     private final Traffic traffic;
     private final Budget.Share slot;
@@ -49,14 +61,17 @@ final class EventStream implements SubscriptionListener {
     private Runnable unwatch = () -> {};
     private boolean fromEnd;
     private boolean open;
+
     /** Until the tail is open nothing has been sent, so {@code failedToOpen} can still answer with a status. */
     EventStream(
             Channel channel,
+            HttpVersion version,
             Budget.Share slot,
             Executor worker,
             Traffic traffic,
             Consumer<StreamliftException> failedToOpen) {
         this.channel = channel;
+        this.version = version;
         this.worker = worker;
         this.traffic = traffic;
         this.failedToOpen = failedToOpen;
@@ -65,6 +80,21 @@ final class EventStream implements SubscriptionListener {
         backlog = traffic.memory
                 .open(() -> worker.execute(() -> HttpPort.disconnect(channel)))
                 .identifyAs(slot);
+    }
+
+    static boolean isAskedFor(HttpRequest request) {
+        return request.method().equals(HttpMethod.GET)
+                && request.headers().get(HttpHeaderNames.ACCEPT, "").contains(CONTENT_TYPE)
+                && EVENTS_URI.matcher(request.uri()).matches();
+    }
+
+    /**
+     * A temporary refusal, as a tail that ends at once with that error. A standard EventSource reconnects when a tail ends,
+     * but gives up for good at any status other than 200.
+     */
+    static Reply.Whole endingAtOnce(Reply.Whole refusal) {
+        int retryMillis = ThreadLocalRandom.current().nextInt(MIN_RETRY_MILLIS, MAX_RETRY_MILLIS);
+        return Reply.ok(CONTENT_TYPE, message("retry: " + retryMillis + "\nevent: error", refusal.body()));
     }
 
     void start(Reply.Tail tail) {
@@ -147,7 +177,14 @@ final class EventStream implements SubscriptionListener {
         head.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, CONTENT_TYPE)
                 .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
-                .set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+                // Otherwise nginx holds events back until they fill a buffer.
+                .set("x-accel-buffering", "no");
+        if (version.equals(HttpVersion.HTTP_1_0)) {
+            // It has no chunks: the body ends when the connection does.
+            head.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+        } else {
+            head.headers().set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+        }
         var _ = channel.write(head);
         // Without an id, a reader cut off before its first event would come back at a later end, and miss some.
         var _ = send(ascii(fromEnd ? "id: " + (from - 1) + "\n\n" : ": open\n\n"));
@@ -188,8 +225,8 @@ final class EventStream implements SubscriptionListener {
         return text.toByteArray();
     }
 
-    private static byte[] message(String firstLine, byte[] json) {
-        byte[] head = ascii(firstLine + "\ndata: ");
+    private static byte[] message(String fields, byte[] json) {
+        byte[] head = ascii(fields + "\ndata: ");
         return ByteBuffer.allocate(head.length + json.length + 2)
                 .put(head)
                 .put(json)

@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -313,6 +314,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             case Reply.Tail tail ->
                 new EventStream(
                                 channel,
+                                arrival.head.protocolVersion(),
                                 slot,
                                 worker,
                                 traffic,
@@ -321,17 +323,22 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private void sendWhole(Arrival arrival, Reply.Whole reply) {
+    private void sendWhole(Arrival arrival, Reply.Whole outcome) {
+        Reply.Whole reply = outcome.status() == HttpResponseStatus.SERVICE_UNAVAILABLE.code()
+                        && EventStream.isAskedFor(arrival.head)
+                ? EventStream.endingAtOnce(outcome)
+                : outcome;
         FullHttpResponse response = new DefaultFullHttpResponse(
                 HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(reply.status()), Unpooled.wrappedBuffer(reply.body()));
         response.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, reply.contentType())
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, reply.body().length)
+                .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
                 .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_POLICY)
                 .set("x-content-type-options", "nosniff");
         reply.headers().forEach(response.headers()::set);
         HttpUtil.setKeepAlive(response.headers(), arrival.head.protocolVersion(), !arrival.last);
-        traffic.answered(reply.status());
+        traffic.answered(outcome.status());
         Budget.Share unsent = traffic.memory.open(() -> HttpPort.disconnect(channel));
         unsent.identifyAs(slot).hold(reply.body().length);
         var _ = channel.writeAndFlush(response).addListener(written -> {

@@ -362,10 +362,49 @@ class HttpApiTest {
     void aSoundRequestGetsAsFarAsTheClient() throws Exception {
         assertThat(post("/v1/streams/a%2Fb/events", "{\"events\": [{\"data\": 1}]}"))
                 .isEqualTo("503 {\"error\":\"refused\",\"message\":\"the client is closed\"}");
-        assertThat(send(request("/v1/streams/a/events").header("Accept", "text/event-stream")))
-                .startsWith("503");
         assertThat(get("/v1/streams/a/b/events")).startsWith("404");
         assertThat(post("/v1/streams/a", "{}")).startsWith("405");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aTailThatCannotOpenJustNowEndsInAWayThatAnEventSourceRetries(boolean nodeServes) throws Exception {
+        serving.set(nodeServes);
+
+        assertThat(raw("GET /v1/streams/a/events?from=3", "Accept: text/event-stream"))
+                .startsWith("HTTP/1.1 200")
+                .contains("content-type: text/event-stream")
+                .containsPattern("\r\n\r\nretry: [12]\\d{3}\nevent: error\ndata: \\{\"error\":\"refused\".*}\n\n$");
+    }
+
+    @Test
+    void onlyATailIsRefusedInThatWay() throws Exception {
+        serving.set(false);
+
+        for (String line : List.of("GET /healthz", "GET /v1/streams/events", "POST /v1/streams/a/events")) {
+            assertThat(raw(line, "Accept: text/event-stream")).as(line).startsWith("HTTP/1.1 503");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/", "/healthz", "/metrics", "/nothing", "/v1/streams/a/events"})
+    void noAnswerMayBeCached(String path) throws Exception {
+        assertThat(raw("GET " + path, "Host: localhost")).contains("cache-control: no-store\r\n");
+    }
+
+    @Test
+    void aBodyFromAFileMayHaveAByteOrderMarkAndALineEnd() throws Exception {
+        Map<String, String> bodies = Map.of(
+                "/v1/streams/a/events", "{\"events\": [{\"data\": 1}]}",
+                "/v1/streams/a/truncate", "{\"before\": 1}",
+                "/v1/waves", "{\"prefix\": \"\", \"factor\": 1}",
+                "/v1/waves/1/pause", "{}",
+                "/v1/waves/1/resume", "");
+        for (var body : bodies.entrySet()) {
+            assertThat(post(body.getKey(), "\uFEFF" + body.getValue() + "\r\n"))
+                    .as(body.getKey())
+                    .contains("the client is closed");
+        }
     }
 
     @Test

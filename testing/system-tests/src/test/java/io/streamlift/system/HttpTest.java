@@ -1,11 +1,15 @@
 package io.streamlift.system;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.Events;
 import io.streamlift.local.LocalProcess;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -122,6 +126,28 @@ class HttpTest {
                 .timeout(TestCluster.PATIENCE));
 
         assertThat(answer.expect(410).required("error").asString()).isEqualTo("lost");
+    }
+
+    /** That is what nginx speaks to a node, unless it is told otherwise. */
+    @Test
+    void aTailForHttp10HasNoChunksAndTellsProxiesNotToBufferIt() throws Exception {
+        post(node(0), "/v1/streams/proxied/events", appendAt(0)).expect(200);
+        URI node = URI.create(node(0).http());
+        try (Socket socket = new Socket(node.getHost(), node.getPort())) {
+            socket.getOutputStream()
+                    .write("GET /v1/streams/proxied/events HTTP/1.0\r\nAccept: text/event-stream\r\n\r\n"
+                            .getBytes(UTF_8));
+
+            List<String> lines = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))
+                    .lines()
+                    .takeWhile(line -> !line.startsWith("data: "))
+                    .toList();
+
+            assertThat(lines)
+                    .contains("x-accel-buffering: no", "cache-control: no-store", "connection: close")
+                    .noneMatch(line -> line.startsWith("transfer-encoding"))
+                    .endsWith("", ": open", "", "id: 0");
+        }
     }
 
     @Test

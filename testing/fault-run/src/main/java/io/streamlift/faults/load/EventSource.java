@@ -73,7 +73,9 @@ final class EventSource implements Runnable {
             Map<String, String> fields = new HashMap<>();
             for (String line = lines.readLine(); line != null; line = lines.readLine()) {
                 heardNanos = System.nanoTime();
-                if (line.isEmpty()) {
+                if (line.isEmpty() && fields.containsKey("retry")) {
+                    return "it could not open: " + fields.get("data");
+                } else if (line.isEmpty()) {
                     dispatch(fields);
                     fields.clear();
                 } else {
