@@ -16,7 +16,7 @@ The first fix missed the start of a pipelined HTTP request that came in one read
 
 **Cost.** The native protocol has a new request and a new response, and a change takes up to about 7 more bytes. A change that used to be made late is refused. The largest HTTP append needs a link of about 1 Mbit/s.
 
-**What is left, and why.** An HTTP or gRPC request that is held up *whole* still looks new (`delayed-delete-takes-later-events`). Compare two runs. In one, a proxy holds a `DELETE` for 20 s, while its caller gives up, deletes directly and appends.
+**What was left, and why.** An HTTP or gRPC request that is held up *whole* still looks new. Compare two runs. In one, a proxy holds a `DELETE` for 20 s, while its caller gives up, deletes directly and appends.
 In the other, the caller deletes directly, appends, and then sends a second `DELETE` through the proxy, on purpose. The nodes get the same bytes at the same times. The second run must delete the new event, so the first does too.
 Only the caller can add what tells them apart, and each way to make it do so was rejected:
 
@@ -27,3 +27,6 @@ Only the caller can add what tells them apart, and each way to make it do so was
 | Check that the caller is still there | This is done, but the one that is there is the proxy. |
 
 An append does differ from a new one, by its ids. But a delay has no bound, so the ids of all events would have to be kept and searched for ever, those of deleted events too. With an expected position, both requests are safe at any age.
+
+**The first rejection was later reversed.** HTTP deletions and changes of limits [must name a condition](../conditions-over-http.md), and a gRPC Delete waits for its caller's pings (`HttpTest`, `DeleteCallTest`).
+What remains is an append with no expected position that is held for over four minutes, and a gRPC Delete with no revision that an HTTP/2 proxy holds.

@@ -20,5 +20,6 @@ A fourth found that over HTTP that wait was then paid twice, which outlasted the
 
 **Not covered.** An append is not checked in this way, since its ids guard it for four minutes. After a longer suspension it is like [one that the network has held up](held-up-request-looks-new.md).
 
-**Open.** A change that loses a race with another is fitted anew, and so checked again. At a node that cannot reach most of its peers, two checks outlast the 10 s of an HTTP request, and it is refused (`concurrent-changes-beside-a-cut`).
-To skip the second check would let a machine that stood still after the first one undo a later change. A longer deadline would only move the limit to three callers. Left to try: a quicker proof from the registry that its votes are fresh.
+**A later fault.** A change that lost a race with another was fitted anew, and so checked again. At a node that could not reach most of its peers, two checks outlasted the 10 s of an HTTP request, and it was refused.
+The second check kept a machine that stood still after the first from undoing a later change. HTTP changes [now have conditions](../conditions-over-http.md), which see to that, so they are checked once
+(`WithdrawnChangeTest.aDeletionThatNamesTheEndIsNotCheckedAgainAfterItHasLostARace`, `HttpTest.racingChangesAreAnsweredAtANodeThatReachesNoPeer`).

@@ -244,6 +244,22 @@ class Server(Host):
         return "".join([f"{method} {path} HTTP/1.1\r\n", *(f"{name}: {value}\r\n" for name, value in headers.items() if value is not None), "\r\n"]).encode() + data
 
     async def http(self, method, path, body=None, timeout=6, headers=None, as_text=False):
+        """As `once`. A change that is refused for want of a condition is sent with it, and again after each conflict, all within the timeout."""
+        deadline = now() + timeout
+        status, reply = await self.once(method, path, body, timeout, headers, as_text)
+        if as_text or status != 400 or reply.get("error") != "condition_required":
+            return status, reply
+        while now() < deadline:
+            if method == "PUT":
+                conflict, request = "wrong_epoch", (path, body | {"expected_epoch": reply["epoch"]})
+            else:
+                conflict, request = "wrong_position", (f"{path}{'&' if '?' in path else '?'}expected_position={reply['next_position']}", body)
+            status, reply = await self.once(method, *request, deadline - now(), headers)
+            if reply.get("error") != conflict:
+                return status, reply
+        return "unsent", {}
+
+    async def once(self, method, path, body=None, timeout=6, headers=None, as_text=False):
         """Returns the status and the JSON. The status is "unsent" or "silent" if there was no answer, and "broken" if the connection broke."""
         writer, sent = None, False
 

@@ -39,14 +39,23 @@ async def reboots_in_mid_move(o):
         await o.restart(*nodes)
 
 
+async def kept(c, stream):
+    status, reply = await c.ask("GET", path(stream, "/retention"))
+    if status != 200:
+        raise SetUpFailed(f"asking what {stream} keeps got {status}")
+    return reply
+
+
 @episode
 async def paused_node_wakes_with_old_requests(o):
     """Their callers have given up and gone on through other nodes."""
     c, stream, node = o.c, await o.own_stream(3, recorded=False), o.node()
     wave = (await c.ask("POST", "/v1/waves", {"prefix": stream, "factor": 5, "cap_bytes_per_second": 1}))[1]
     url = f"/v1/waves/{wave.get('id')}"
+    end = (await kept(c, stream))["next_position"]
     node.signal("STOP")
-    await gather(node.http("DELETE", path(stream), timeout=11), node.http("POST", f"{url}/resume", timeout=11))
+    # It names the end that the stream will have when the node wakes, so only its age can stop it.
+    await gather(node.http("DELETE", path(stream, f"?expected_position={end + 1}"), timeout=11), node.http("POST", f"{url}/resume", timeout=11))
     await c.ask("DELETE", path(stream))
     paused = (await c.ask("POST", f"{url}/pause"))[1].get("state") == "paused"
     status, _ = await o.post(stream, "later", id=str(uuid.uuid4()))
@@ -57,13 +66,15 @@ async def paused_node_wakes_with_old_requests(o):
     await c.ask("POST", f"{url}/cancel")
 
 
-@carve_out
+@episode
 async def deletion_is_held_up(o):
     """The network delivers it whole, on an open connection, after the caller has given up and deleted by another way."""
     c, stream, node = o.c, await o.own_stream(3, recorded=False), o.node()
     _, writer = await node.connect()
     await node.filter(f"ip saddr 10.77.0.1 tcp sport {writer.get_extra_info('sockname')[1]} drop")
-    writer.write(node.request("DELETE", path(stream)))
+    before, limits = await kept(c, stream), path(stream, "/retention")
+    writer.write(node.request("DELETE", path(stream)) + node.request("DELETE", path(stream, f"?expected_position={before['next_position']}"))
+                 + node.request("PUT", limits, {"max_age_seconds": 1}) + node.request("PUT", limits, {"max_age_seconds": 1, "expected_epoch": before["epoch"]}))
     await sleep(11)
     await c.ask("DELETE", path(stream))
     await o.post(stream, "later")

@@ -225,13 +225,13 @@ async def deletion_for_good_is_overtaken(o):
 
 @episode
 async def leader_dies_in_a_deletion_for_good(o):
-    """One with no condition, which the registry makes just afterwards. Once anything has said "deleted", everything must."""
+    """The registry makes it just afterwards. Once anything has said "deleted", everything must."""
     c, stream = o.c, await o.own_stream(3, recorded=False)
     await o.post(stream, "next")
     leader = await o.leader_of(stream) or (await o.quorum(stream))[0]
     for member in c.members:
         member.set(flush_millis=400)
-    deletion = ensure_future(leader.http("DELETE", path(stream, "?for_good=true"), timeout=12))
+    deletion = ensure_future(leader.http("DELETE", path(stream, "?for_good=true&expected_position=2"), timeout=12))
     await sleep(0.25)
     await leader.stop()
     for member in c.members:

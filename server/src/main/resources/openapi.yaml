@@ -108,10 +108,15 @@ paths:
       operationId: delete
       tags: [streams]
       summary: Delete all of a stream's events. Appends go on at the next position.
-      description: Needs the admin right on the stream.
+      description: >-
+        Needs the admin right on the stream. To empty a stream that is too busy to name its end, truncate it.
       parameters:
         - { name: for_good, in: query, description: And answer 410 for that name from now on., schema: { type: boolean } }
-        - { name: expected_position, in: query, schema: { $ref: "#/components/schemas/Count" } }
+        - name: expected_position
+          in: query
+          required: true
+          description: The stream's next_position. It keeps a request that is delayed from taking later events.
+          schema: { $ref: "#/components/schemas/Count" }
       responses:
         "200": { $ref: "#/components/responses/Kept" }
         default: { $ref: "#/components/responses/Error" }
@@ -157,7 +162,11 @@ paths:
           application/json:
             schema:
               type: object
+              required: [expected_epoch]
               properties:
+                expected_epoch:
+                  $ref: "#/components/schemas/Epoch"
+                  description: The stream's epoch. It keeps a request that is delayed from undoing a later change.
                 max_age_seconds: { type: integer, format: int64, minimum: 1 }
                 max_count: { type: integer, format: int64, minimum: 1 }
                 expected_position: { $ref: "#/components/schemas/Count" }
@@ -356,14 +365,15 @@ components:
         application/json:
           schema:
             type: object
-            required: [first_position, next_position]
+            required: [first_position, next_position, epoch]
             properties:
+              epoch: { $ref: "#/components/schemas/Epoch" }
               first_position: { $ref: "#/components/schemas/Count", description: The next position if no event is kept. }
               next_position: { $ref: "#/components/schemas/Count" }
               max_age_seconds: { $ref: "#/components/schemas/Count", description: If there is such a limit. }
               max_count: { $ref: "#/components/schemas/Count", description: If there is such a limit. }
     Error:
-      description: A code for programs, and a message for people.
+      description: A code for programs, and a message for people. condition_required and wrong_epoch also say what the stream keeps.
       content:
         application/json:
           schema:
@@ -373,6 +383,7 @@ components:
               error:
                 enum:
                   - malformed # 400
+                  - condition_required # 400
                   - unauthenticated # 401
                   - forbidden # 403
                   - cross_site # 403
@@ -380,6 +391,7 @@ components:
                   - not_found # 404
                   - method_not_allowed # 405
                   - wrong_position # 409
+                  - wrong_epoch # 409
                   - lost # 410
                   - deleted # 410
                   - too_large # 413
@@ -387,11 +399,16 @@ components:
                   - refused # 503
                   - unknown # 504
               message: { type: string }
-              next_position: { $ref: "#/components/schemas/Count", description: With wrong_position. }
+              next_position: { $ref: "#/components/schemas/Count", description: With wrong_position too. }
+              first_position: { $ref: "#/components/schemas/Count" }
+              epoch: { $ref: "#/components/schemas/Epoch" }
+              max_age_seconds: { $ref: "#/components/schemas/Count" }
+              max_count: { $ref: "#/components/schemas/Count" }
               ids: { type: array, items: { $ref: "#/components/schemas/Id" }, description: Of an append whose outcome is unknown. }
 
   schemas:
     Count: { type: integer, format: int64, minimum: 0 }
+    Epoch: { type: integer, minimum: 1, description: 1 for a stream that is new or does not exist. Every change of retention and every move raises it. }
     Factor: { type: integer, minimum: 1, maximum: 5 }
     Id: { type: string, format: uuid }
     Time: { type: string, format: date-time }

@@ -70,18 +70,22 @@ test("deleting and retention", async () => {
   await call(`DELETE ${stream}`, { subject, query: { expected_position: "" }, status: 400 });
   assert.equal((await request("DELETE", "/v1/streams/described%2F2?expected=5")).status, 400);
 
-  await call(`PUT ${stream}/retention`, { subject, body: { max_count: 4, max_age_seconds: 3600 } });
+  await call(`PUT ${stream}/retention`, { subject, body: { max_count: 4, max_age_seconds: 3600, expected_epoch: 1 } });
+  await call(`PUT ${stream}/retention`, { subject, body: { expected_epoch: 1 }, status: 409 });
+  await call(`PUT ${stream}/retention`, { subject, body: {}, status: 400 });
+  await call(`DELETE ${stream}`, { subject, status: 400 });
   await call(`POST ${stream}/truncate`, { subject, body: { before: 3, expected_position: 6 } });
   assert.deepEqual(await call(`GET ${stream}/retention`, { subject }), {
     first_position: 3,
     next_position: 6,
+    epoch: 3,
     max_age_seconds: 3600,
     max_count: 4,
   });
   assert.equal((await call(`GET ${events}`, { subject })).events[0].position, 3);
-  await call(`DELETE ${stream}`, { subject });
+  await call(`DELETE ${stream}`, { subject, query: { expected_position: 6 } });
   assert.deepEqual(await call(`GET ${events}`, { subject }), { events: [] });
-  await call(`DELETE ${stream}`, { subject, query: { for_good: true } });
+  await call(`DELETE ${stream}`, { subject, query: { for_good: true, expected_position: 6 } });
   for (const path of [events, stream, `${stream}/retention`]) await call(`GET ${path}`, { subject, status: 410 });
   await call(`POST ${events}`, { subject, body: { events: [{ data: 1 }] }, status: 410 });
 });

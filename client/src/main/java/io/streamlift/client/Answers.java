@@ -47,12 +47,18 @@ final class Answers {
         return new Kept(
                 retained.firstPosition(),
                 retained.nextPosition(),
-                retained.record().retention());
+                retained.record().retention(),
+                // A change creates a stream that does not exist, at epoch 1.
+                Math.max(1, retained.record().epoch()));
     }
 
-    /** A change creates a stream that does not exist, at epoch 1. */
-    static int toEpoch(Response answer) {
-        return Math.max(1, expect(Response.Retained.class, answer).record().epoch());
+    /** For a change that expects an epoch. */
+    static Kept toKeptIfMade(Response answer) {
+        Kept kept = toKept(answer);
+        if (!((Response.Retained) answer).made()) {
+            throw new StreamliftException.WrongEpoch(kept);
+        }
+        return kept;
     }
 
     static RegistryReply toRegistryReply(Response answer) {

@@ -3,6 +3,7 @@ package io.streamlift.client;
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.cluster.Retention;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +26,17 @@ public final class Keeper {
     private final StreamliftClient client;
     private final String stream;
     private final long expected;
+    private final OptionalInt expectedEpoch;
 
-    Keeper(StreamliftClient client, String stream, long expected) {
+    Keeper(StreamliftClient client, String stream) {
+        this(client, stream, StreamliftClient.ANY_POSITION, OptionalInt.empty());
+    }
+
+    private Keeper(StreamliftClient client, String stream, long expected, OptionalInt expectedEpoch) {
         this.client = client;
         this.stream = stream;
         this.expected = expected;
+        this.expectedEpoch = expectedEpoch;
     }
 
     /**
@@ -37,7 +44,15 @@ public final class Keeper {
      * deletions also take {@link StreamliftClient#STREAM_EXISTS}, and then spare no append that races with them.
      */
     public Keeper expecting(long nextPosition) {
-        return new Keeper(client, stream, nextPosition);
+        return new Keeper(client, stream, nextPosition, expectedEpoch);
+    }
+
+    /**
+     * The same changes, failing with {@link StreamliftException.WrongEpoch} unless the stream still has the {@link Kept#epoch}
+     * that was read. Of the changes that expect one epoch, at most one succeeds.
+     */
+    public Keeper expectingEpoch(int epoch) {
+        return new Keeper(client, stream, expected, OptionalInt.of(epoch));
     }
 
     /** Changes nothing, and needs neither the registry nor more than the right to read. */
@@ -89,20 +104,14 @@ public final class Keeper {
 
     private CompletableFuture<Boolean> changeIf(
             Supplier<CompletableFuture<Boolean>> test, RetentionChange change, int retries) {
-        return client.retain(stream, expected, RetentionChange.NONE, Answers::toEpoch)
-                .thenCompose(epoch -> test.get()
+        return get().thenCompose(before -> test.get()
                         .thenCompose(passed -> passed
-                                ? change(change.onlyIn(epoch)).thenApply(kept -> true)
+                                ? expectingEpoch(before.epoch()).change(change).thenApply(kept -> true)
                                 : CompletableFuture.completedFuture(false)))
-                .exceptionallyCompose(failure -> retries > 0 && isOvertaken(failure.getCause())
-                        ? changeIf(test, change, retries - 1)
-                        : CompletableFuture.failedFuture(failure));
-    }
-
-    private static boolean isOvertaken(@Nullable Throwable failure) {
-        return failure instanceof StreamliftException refusal
-                && refusal.code() == ErrorCode.REFUSED
-                && RetentionChange.OVERTAKEN.equals(refusal.getMessage());
+                .exceptionallyCompose(
+                        failure -> retries > 0 && failure.getCause() instanceof StreamliftException.WrongEpoch
+                                ? changeIf(test, change, retries - 1)
+                                : CompletableFuture.failedFuture(failure));
     }
 
     /** {@link StreamliftClient#END} is -1, so "one before position 0" would otherwise delete the whole stream. */
@@ -114,9 +123,15 @@ public final class Keeper {
         if (expected == StreamliftClient.STREAM_EXISTS && change.before() != StreamliftClient.END) {
             return invalid("only a deletion can expect that the stream exists");
         }
-        return expected < StreamliftClient.ANY_POSITION
-                ? invalid("positions count from 0")
-                : client.retain(stream, expected, change, Answers::toKept);
+        if (expected < StreamliftClient.ANY_POSITION) {
+            return invalid("positions count from 0");
+        }
+        if (expectedEpoch.isEmpty() || change.onlyAsks()) {
+            return client.retain(stream, expected, change, Answers::toKept);
+        }
+        return expectedEpoch.getAsInt() < 1
+                ? invalid("epochs count from 1")
+                : client.retain(stream, expected, change.onlyIn(expectedEpoch.getAsInt()), Answers::toKeptIfMade);
     }
 
     private static <T> CompletableFuture<T> invalid(String reason) {

@@ -191,7 +191,7 @@ public final class StreamliftClient implements AutoCloseable {
 
     /** Deleting the stream or its older events, and limits on their age and number. */
     public Keeper retention(String stream) {
-        return new Keeper(this, stream, ANY_POSITION);
+        return new Keeper(this, stream);
     }
 
     /** Asks the registry where the stream lives. */

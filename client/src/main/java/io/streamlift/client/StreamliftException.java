@@ -26,6 +26,21 @@ public sealed class StreamliftException extends RuntimeException {
         }
     }
 
+    /** A change of retention expected the stream's record to have another epoch. Its code is {@link ErrorCode#INVALID}. */
+    public static final class WrongEpoch extends StreamliftException {
+        private final transient Kept present;
+
+        WrongEpoch(Kept present) {
+            super(ErrorCode.INVALID, "the stream's epoch is " + present.epoch() + ", which was not expected");
+            this.present = present;
+        }
+
+        /** How the stream stands instead. */
+        public Kept present() {
+            return present;
+        }
+    }
+
     private final ErrorCode code;
 
     StreamliftException(ErrorCode code, String message) {

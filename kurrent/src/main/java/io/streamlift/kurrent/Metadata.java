@@ -66,7 +66,7 @@ record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
     static CompletableFuture<Kept> delete(StreamliftClient client, String stream) {
         String home = stream + MARK;
         return home.getBytes(StandardCharsets.UTF_8).length > Limits.MAX_NAME_BYTES
-                ? completedFuture(new Kept(0, 0, Retention.EVERYTHING))
+                ? completedFuture(new Kept(0, 0, Retention.EVERYTHING, 1))
                 : client.retention(home)
                         .get()
                         // Deleting what never was would give it a record.

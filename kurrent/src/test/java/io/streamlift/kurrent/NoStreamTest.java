@@ -35,7 +35,7 @@ class NoStreamTest {
     }
 
     private static Outcome append(long end, AppendResult atZero, AppendResult atFive) {
-        Kept kept = new Kept(5, end, Retention.EVERYTHING.from(5));
+        Kept kept = new Kept(5, end, Retention.EVERYTHING.from(5), 2);
         return new NoStreamAppend("s", at -> completedFuture(at == 0 ? atZero : atFive), () -> completedFuture(kept))
                 .run()
                 .join();
@@ -48,7 +48,7 @@ class NoStreamTest {
     }
 
     private static Outcome appendStoredAt(long position, long first) {
-        Kept kept = new Kept(first, first + 1, Retention.EVERYTHING.from(first));
+        Kept kept = new Kept(first, first + 1, Retention.EVERYTHING.from(first), 2);
         AppendResult stored = new AppendResult.Appended(position, position + 1);
         return new NoStreamAppend(
                         "s", at -> completedFuture(at == position ? stored : CONFLICT), () -> completedFuture(kept))

@@ -45,7 +45,15 @@ final class RetainCall extends StreamCall {
         int ask = change.onlyAsks() ? Request.Retain.ONLY_ASK : Request.Retain.ASK_BEFORE_CHANGING;
         return basis == null
                 ? new Request.Retain(id, stream, route.epoch(), insist, ask, expected, Retention.EVERYTHING)
-                : new Request.Retain(id, stream, route.epoch(), insist, epochOf(basis), expected, wanted(basis));
+                : new Request.Retain(
+                        id,
+                        stream,
+                        route.epoch(),
+                        insist,
+                        epochOf(basis),
+                        expected,
+                        wanted(basis),
+                        change.isExclusive());
     }
 
     @Override
@@ -63,6 +71,13 @@ final class RetainCall extends StreamCall {
     void answered(Response response, Link link, Dispatcher dispatcher) {
         if (!(response instanceof Response.Retained now)) {
             failOn(response);
+        } else if (hasOnlyEndedAMove(made != null ? made : now)) {
+            // That epoch is this call's own, so the condition carries over to it.
+            change = change.onlyIn(change.onlyInEpoch() + 1);
+            made = null;
+            inDoubt = false;
+            proposeAgain(
+                    new Response.Retained(now.id(), now.record(), now.firstPosition(), now.nextPosition()), dispatcher);
         } else if (made != null && epochOf(now) >= epochOf(made)) {
             // The leader that made it had not yet looked at what its age limit hides.
             long first = Math.min(made.nextPosition(), Math.max(made.firstPosition(), now.firstPosition()));
@@ -81,19 +96,37 @@ final class RetainCall extends StreamCall {
         } else {
             // An attempt can have made only the epoch after its basis, and this is another's.
             inDoubt &= change.limits() == null || epochOf(now) <= epochOf(basis);
-            if (holds(now)) {
-                basis = now;
-                consent.renew();
-                dispatcher.retry(this, "the stream's record kept changing");
-            }
+            proposeAgain(now, dispatcher);
         }
+    }
+
+    private void proposeAgain(Response.Retained now, Dispatcher dispatcher) {
+        if (holds(now)) {
+            basis = now;
+            if (!isSafeHoweverLate()) {
+                consent.renew();
+            }
+            dispatcher.retry(this, "the stream's record kept changing");
+        }
+    }
+
+    /** Whether its condition keeps it from taking events, or undoing changes, that come after its caller has given up. */
+    private boolean isSafeHoweverLate() {
+        boolean namesTheEnd = expected != Request.ANY_POSITION && expected != Request.STREAM_EXISTS;
+        return change.isExclusive() || (namesTheEnd && change.limits() == null);
+    }
+
+    private boolean hasOnlyEndedAMove(Response.Retained answer) {
+        return change.isExclusive()
+                && answer.made()
+                && !change.isMetBy(answer.record().retention());
     }
 
     @Override
     void rejected(Response.Failure failure, Dispatcher dispatcher) {
         if (failure.code() == ErrorCode.NO_SUCH_STREAM && basis == null) {
             begin(ABSENT, dispatcher);
-        } else if (failure.code() == ErrorCode.DELETED && made != null) {
+        } else if (failure.code() == ErrorCode.DELETED && made != null && !hasOnlyEndedAMove(made)) {
             finish(made);
         } else {
             super.rejected(failure, dispatcher);
@@ -107,6 +140,7 @@ final class RetainCall extends StreamCall {
     private boolean isDoneIn(Response.Retained now) {
         return now.made()
                 || (!change.forGood()
+                        && !change.isExclusive()
                         && change.isMetBy(now.record().retention())
                         && (expected == Request.ANY_POSITION || expected == now.nextPosition()));
     }
@@ -140,8 +174,12 @@ final class RetainCall extends StreamCall {
      * new epoch opens it again. So an attempt that the record does not show by now has failed.
      */
     private boolean holds(Response.Retained now) {
-        if (change.onlyInEpoch() != RetentionChange.ANY_EPOCH && epochOf(now) != change.onlyInEpoch()) {
-            fail(ErrorCode.REFUSED, RetentionChange.OVERTAKEN);
+        if (change.isExclusive() && epochOf(now) != change.onlyInEpoch()) {
+            if (inDoubt) {
+                fail(ErrorCode.UNKNOWN, "the stream's record has changed, perhaps by an earlier attempt");
+            } else {
+                finish(now);
+            }
             return false;
         }
         if (Request.isAsExpected(expected, now.record().retention(), now.nextPosition())) {

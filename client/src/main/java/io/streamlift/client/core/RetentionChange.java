@@ -10,12 +10,12 @@ import org.jspecify.annotations.Nullable;
  * @param before the events below it go: 0 for none, and {@link Request#END} for all that the stream has now
  * @param limits the new limits, or null to leave them
  * @param onlyAsks true only of {@link #NONE}. Any other takes a new epoch, even if it changes nothing
- * @param onlyInEpoch unless it is {@link #ANY_EPOCH}, the change is refused as {@link #OVERTAKEN} once the record has another
+ * @param onlyInEpoch unless it is {@link #ANY_EPOCH}, the change is made only to the record of this epoch. An answer that is not
+ *     {@code made} then shows the record that it met instead
  */
 public record RetentionChange(
         long before, @Nullable Limits limits, boolean forGood, boolean onlyAsks, int onlyInEpoch) {
     public static final int ANY_EPOCH = 0;
-    public static final String OVERTAKEN = "the stream's record has changed meanwhile";
 
     /** Changes nothing, and so only asks. */
     public static final RetentionChange NONE = new RetentionChange(0, null, false, true, ANY_EPOCH);
@@ -26,6 +26,11 @@ public record RetentionChange(
 
     public RetentionChange onlyIn(int epoch) {
         return new RetentionChange(before, limits, forGood, onlyAsks, epoch);
+    }
+
+    /** Whether it succeeds only if no other change has come between its epoch and it. */
+    public boolean isExclusive() {
+        return onlyInEpoch != ANY_EPOCH;
     }
 
     /** Either may be {@link Retention#UNLIMITED}. */

@@ -115,7 +115,8 @@ class RetainTest {
         afterAsking = () -> record = record.retaining(record.retention());
 
         assertThat(run(Request.ANY_POSITION, keep(3).onlyIn(1)))
-                .isEqualTo(new Response.Failure(0, ErrorCode.REFUSED, RetentionChange.OVERTAKEN));
+                .isInstanceOfSatisfying(
+                        Response.Retained.class, met -> assertThat(met.made()).isFalse());
         assertThat(record.retention()).isEqualTo(Retention.EVERYTHING);
     }
 

@@ -125,14 +125,29 @@ public sealed interface Request {
      * @param expected and only if the stream's committed end is this, unless it is {@link #ANY_POSITION}. With
      *     {@link #STREAM_EXISTS}, the change also deletes every event that the stream has when it is made
      * @param wanted its first position must not be beyond the end; the leader raises it past whatever has gone already
+     * @param exclusive whether the answer must say if this very request made the next epoch. That may also be one which only
+     *     ends a move that stood in the change's way
      */
-    record Retain(long id, StreamName stream, int epoch, boolean insist, int ifEpoch, long expected, Retention wanted)
+    record Retain(
+            long id,
+            StreamName stream,
+            int epoch,
+            boolean insist,
+            int ifEpoch,
+            long expected,
+            Retention wanted,
+            boolean exclusive)
             implements Routed {
         /** As {@code ifEpoch}: change nothing, and create nothing. */
         public static final int ONLY_ASK = 0;
 
         /** The same, but it needs the right to make a change: the answer may show that none is needed. */
         public static final int ASK_BEFORE_CHANGING = Integer.MAX_VALUE;
+
+        public Retain(
+                long id, StreamName stream, int epoch, boolean insist, int ifEpoch, long expected, Retention wanted) {
+            this(id, stream, epoch, insist, ifEpoch, expected, wanted, false);
+        }
 
         public boolean onlyAsks() {
             return ifEpoch == ONLY_ASK || ifEpoch == ASK_BEFORE_CHANGING;

@@ -27,6 +27,7 @@ final class RequestCodec {
     private static final int RETAIN = 11;
     private static final int READ_COPY = 12;
     private static final int DEADLINE = 13;
+    private static final int RETAIN_EXCLUSIVE = 28;
 
     private static final int INSIST = 1;
     private static final int HAS_POSITION = 2;
@@ -83,7 +84,7 @@ final class RequestCodec {
                 out.fixed64(subscribe.user());
             }
         } else if (request instanceof Request.Retain retain) {
-            writeRouted(RETAIN, retain, 0, retain.expected(), out);
+            writeRouted(retain.exclusive() ? RETAIN_EXCLUSIVE : RETAIN, retain, 0, retain.expected(), out);
             out.varint(retain.ifEpoch());
             retain.wanted().write(out);
         } else if (request instanceof Request.Restore restore) {
@@ -116,7 +117,7 @@ final class RequestCodec {
         int kind = in.u8();
         long id = in.varlong();
         return switch (kind) {
-            case APPEND, READ, SUBSCRIBE, RETAIN -> readRouted(kind, id, in);
+            case APPEND, READ, SUBSCRIBE, RETAIN, RETAIN_EXCLUSIVE -> readRouted(kind, id, in);
             case CREDIT -> {
                 byte[] name = in.bytes();
                 int bytes = in.varint();
@@ -186,9 +187,10 @@ final class RequestCodec {
                     id, name(id, name), epoch, insist, position, events(id, events), (flags & SETS_METADATA) != 0);
         }
         int amount = in.varint();
-        if (kind == RETAIN) {
+        if (kind == RETAIN || kind == RETAIN_EXCLUSIVE) {
             Retention wanted = Retention.read(in);
-            return new Request.Retain(id, name(id, name), epoch, insist, amount, position, wanted);
+            return new Request.Retain(
+                    id, name(id, name), epoch, insist, amount, position, wanted, kind == RETAIN_EXCLUSIVE);
         }
         if (kind == SUBSCRIBE) {
             LastEvent after =

@@ -44,7 +44,7 @@ public sealed interface Response {
      *
      * @param firstPosition that of the first event that is kept, by every rule; {@code nextPosition} if none is
      * @param nextPosition the committed end
-     * @param made whether this very request has made the record. Said only of a change that has a condition, or deletes for good
+     * @param made whether this very request has made the record. Said only of a change that has a condition, is exclusive or deletes for good
      */
     record Retained(long id, StreamRecord record, long firstPosition, long nextPosition, boolean made)
             implements Response {

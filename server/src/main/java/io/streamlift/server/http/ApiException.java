@@ -57,6 +57,14 @@ final class ApiException extends RuntimeException {
                 out -> out.writeNumberProperty("next_position", next));
     }
 
+    static ApiException wrongEpoch(String message, Consumer<JsonGenerator> present) {
+        return new ApiException(409, "wrong_epoch", message, Map.of(), present);
+    }
+
+    static ApiException conditionRequired(String message, Consumer<JsonGenerator> present) {
+        return new ApiException(400, "condition_required", message, Map.of(), present);
+    }
+
     static ApiException lost(String message) {
         return new ApiException(410, "lost", message);
     }

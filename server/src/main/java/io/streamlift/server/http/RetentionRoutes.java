@@ -1,5 +1,6 @@
 package io.streamlift.server.http;
 
+import io.netty.handler.codec.http.QueryStringDecoder;
 import io.streamlift.client.Keeper;
 import io.streamlift.client.Kept;
 import io.streamlift.client.StreamliftClient;
@@ -8,24 +9,30 @@ import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.server.access.Caller;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
-/** Deleting from one stream, and limiting what it keeps. */
+/**
+ * Deleting from one stream, and limiting what it keeps.
+ *
+ * <p>A request that a proxy has held up looks like a new one. So each change must name something that keeps it from taking
+ * later events: a deletion names where the stream ends, new limits the epoch that they replace, and a truncation its position.
+ */
 record RetentionRoutes(StreamliftClient client, ApiRequest request, Caller caller) {
     /** A change waits for the registry and an election. */
     private static final Duration DEADLINE = Duration.ofSeconds(10);
 
     static final String EXPECTED = "expected_position";
     static final String FOR_GOOD = "for_good";
+    private static final String EXPECTED_EPOCH = "expected_epoch";
     private static final String BEFORE = "before";
     private static final String MAX_AGE = "max_age_seconds";
     private static final String MAX_COUNT = "max_count";
@@ -40,11 +47,25 @@ record RetentionRoutes(StreamliftClient client, ApiRequest request, Caller calle
 
     CompletableFuture<Reply> limit(String stream) {
         caller.require(Right.ADMIN, stream);
-        Map<String, Long> body = numbers(List.of(MAX_AGE, MAX_COUNT, EXPECTED));
+        Map<String, Long> body = numbers(List.of(MAX_AGE, MAX_COUNT, EXPECTED, EXPECTED_EPOCH));
+        long maxAgeMillis = 1_000 * limit(body, MAX_AGE);
+        long maxCount = limit(body, MAX_COUNT);
+        Long epoch = body.get(EXPECTED_EPOCH);
+        if (epoch == null) {
+            return refuse(stream, kept -> {
+                byte[] example = Json.object(out -> {
+                    body.forEach(out::writeNumberProperty);
+                    out.writeNumberProperty(EXPECTED_EPOCH, kept.epoch());
+                });
+                return "a change of limits must name " + EXPECTED_EPOCH
+                        + ", so that it cannot undo a later one if it is delayed." + " The stream's epoch is "
+                        + kept.epoch() + ", so send " + new String(example, StandardCharsets.UTF_8);
+            });
+        }
         return change(
                 stream,
                 body.get(EXPECTED),
-                keeper -> keeper.limit(1_000 * limit(body, MAX_AGE), limit(body, MAX_COUNT)));
+                keeper -> keeper.expectingEpoch(epoch.intValue()).limit(maxAgeMillis, maxCount));
     }
 
     CompletableFuture<Reply> truncate(String stream) {
@@ -65,7 +86,27 @@ record RetentionRoutes(StreamliftClient client, ApiRequest request, Caller calle
             default -> throw ApiException.malformed(FOR_GOOD + " must be true or false");
         };
         long expected = request.number(EXPECTED, 0, Limits.MAX_POSITION, StreamliftClient.ANY_POSITION);
+        if (expected == StreamliftClient.ANY_POSITION) {
+            String path = new QueryStringDecoder(request.head().uri()).rawPath();
+            String example = "DELETE " + path + "?" + (forGood ? FOR_GOOD + "=true&" : "") + EXPECTED + "=";
+            return refuse(
+                    stream,
+                    kept -> "a deletion must name " + EXPECTED
+                            + ", so that it cannot take later events if it is delayed."
+                            + " The stream's next position is " + kept.nextPosition() + ", so send " + example
+                            + kept.nextPosition());
+        }
         return change(stream, expected, forGood ? Keeper::deleteForGood : Keeper::delete);
+    }
+
+    /** Refuses a change that names no condition, with what the caller needs in order to name one. */
+    private CompletableFuture<Reply> refuse(String stream, Function<Kept, String> advice) {
+        return client.withDeadline(request.requester().timeLeft(DEADLINE))
+                .retention(stream)
+                .get()
+                .thenApply(kept -> {
+                    throw ApiException.conditionRequired(advice.apply(kept), out -> write(kept, out));
+                });
     }
 
     private CompletableFuture<Reply> change(
@@ -78,22 +119,27 @@ record RetentionRoutes(StreamliftClient client, ApiRequest request, Caller calle
                         .expecting(expected))
                 .thenApply(RetentionRoutes::reply)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                        failure instanceof CompletionException
-                                        && failure.getCause() instanceof StreamliftException.WrongPosition wrong
-                                ? ApiException.wrongPosition(expected, wrong.nextPosition())
-                                : failure));
+                        switch (failure.getCause()) {
+                            case StreamliftException.WrongPosition wrong ->
+                                ApiException.wrongPosition(expected, wrong.nextPosition());
+                            case StreamliftException.WrongEpoch wrong ->
+                                ApiException.wrongEpoch(
+                                        String.valueOf(wrong.getMessage()), out -> write(wrong.present(), out));
+                            case null, default -> failure;
+                        }));
     }
 
     private Map<String, Long> numbers(List<String> fields) {
         return Json.parse(request.body(), in -> {
-            Map<String, Long> numbers = new HashMap<>();
+            Map<String, Long> numbers = new LinkedHashMap<>();
             in.beginObject("the body");
             for (String field = in.nextField(); field != null; field = in.nextField()) {
                 if (!fields.contains(field)) {
                     throw in.unknownField();
                 }
                 // Null is refused too: JavaScript writes NaN that way, and it would drop a condition or a limit.
-                numbers.put(field, in.number(0, MOST));
+                numbers.put(
+                        field, field.equals(EXPECTED_EPOCH) ? in.number(1, Integer.MAX_VALUE - 1) : in.number(0, MOST));
             }
             return numbers;
         });
@@ -108,12 +154,15 @@ record RetentionRoutes(StreamliftClient client, ApiRequest request, Caller calle
     }
 
     private static Reply reply(Kept kept) {
-        return Reply.json(out -> {
-            out.writeNumberProperty("first_position", kept.firstPosition());
-            out.writeNumberProperty("next_position", kept.nextPosition());
-            writeLimit(out, MAX_AGE, Math.ceilDiv(kept.retention().maxAgeMillis(), 1_000));
-            writeLimit(out, MAX_COUNT, kept.retention().maxCount());
-        });
+        return Reply.json(out -> write(kept, out));
+    }
+
+    private static void write(Kept kept, JsonGenerator out) {
+        out.writeNumberProperty("first_position", kept.firstPosition());
+        out.writeNumberProperty("next_position", kept.nextPosition());
+        out.writeNumberProperty("epoch", kept.epoch());
+        writeLimit(out, MAX_AGE, Math.ceilDiv(kept.retention().maxAgeMillis(), 1_000));
+        writeLimit(out, MAX_COUNT, kept.retention().maxCount());
     }
 
     private static void writeLimit(JsonGenerator out, String field, long limit) {

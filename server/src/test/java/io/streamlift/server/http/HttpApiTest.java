@@ -84,7 +84,7 @@ class HttpApiTest {
         clientIsReady = new CompletableFuture<>();
         try (Socket socket =
                 new Socket(api.address().getAddress(), api.address().getPort())) {
-            String requests = "DELETE /v1/streams/a HTTP/1.1\r\nHost: localhost\r\n\r\n"
+            String requests = "DELETE /v1/streams/a?expected_position=0 HTTP/1.1\r\nHost: localhost\r\n\r\n"
                     + "GET /v1/cluster HTTP/1.1\r\nHost: localhost\r\n\r\n".repeat(behind);
             socket.getOutputStream().write(requests.getBytes(StandardCharsets.US_ASCII));
             clientIsWanted.join();
@@ -319,7 +319,7 @@ class HttpApiTest {
             socket.getOutputStream().write("DELETE /v1/str".getBytes(StandardCharsets.US_ASCII));
             Thread.sleep(2 * Limits.MAX_UNREAD_MILLIS);
             socket.getOutputStream()
-                    .write("eams/a HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"
+                    .write("eams/a?expected_position=0 HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"
                             .getBytes(StandardCharsets.US_ASCII));
 
             assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.US_ASCII))
@@ -332,8 +332,9 @@ class HttpApiTest {
         try (Socket socket =
                 new Socket(api.address().getAddress(), api.address().getPort())) {
             socket.getOutputStream()
-                    .write("GET /v1/none HTTP/1.1\r\nHost: localhost\r\n\r\nDELETE /v1/streams/a HTTP/1.1\r\n"
-                            .getBytes(StandardCharsets.US_ASCII));
+                    .write(
+                            "GET /v1/none HTTP/1.1\r\nHost: localhost\r\n\r\nDELETE /v1/streams/a?expected_position=0 HTTP/1.1\r\n"
+                                    .getBytes(StandardCharsets.US_ASCII));
             assertThat(socket.getInputStream().read()).isEqualTo('H');
             Thread.sleep(2 * Limits.MAX_UNREAD_MILLIS);
             socket.getOutputStream()

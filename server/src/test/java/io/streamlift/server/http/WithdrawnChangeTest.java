@@ -58,6 +58,28 @@ class WithdrawnChangeTest {
     }
 
     @Test
+    void aDeletionThatNamesTheEndIsNotCheckedAgainAfterItHasLostARace() throws Exception {
+        AtomicInteger checks = new AtomicInteger();
+        StreamRecord raced = RECORD.retaining(RECORD.retention());
+        try (var node = new DescribeDeletedTest.ScriptedNode(
+                        new ServerSocket(0, 0, InetAddress.getLoopbackAddress()),
+                        retain -> retain.ifEpoch() == raced.epoch()
+                                ? new Response.Retained(retain.id(), raced.retaining(retain.wanted()), 2, 2, true)
+                                : new Response.Retained(retain.id(), retain.onlyAsks() ? RECORD : raced, 0, 2));
+                StreamliftClient client = StreamliftClient.connect(node.address())) {
+            Thread.ofPlatform().daemon().start(node::accept);
+
+            var deletion = onAMachineThatStoodStillIf(() -> checks.incrementAndGet() > 1)
+                    .forChange(client, Duration.ofSeconds(90))
+                    .retention("s")
+                    .expecting(2)
+                    .delete();
+
+            assertThat(deletion.join().isEmpty()).isTrue();
+        }
+    }
+
+    @Test
     void theMachineStandsStillBeforeAnAdminChangeHasItsTicket() throws Exception {
         AtomicInteger tickets = new AtomicInteger();
 

@@ -73,6 +73,9 @@ class NoStreamRetryTest {
     private CompletableFuture<Kept> kept() {
         Response.Retained kept = stream.retainAndAwait(RetentionChange.NONE);
         return completedFuture(new Kept(
-                kept.firstPosition(), kept.nextPosition(), kept.record().retention()));
+                kept.firstPosition(),
+                kept.nextPosition(),
+                kept.record().retention(),
+                kept.record().epoch()));
     }
 }

@@ -183,6 +183,66 @@ class HttpTest {
     }
 
     @Test
+    void aDeletionNeedsAConditionSoADelayedOneTakesNoLaterEvent() {
+        String stream = "/v1/streams/emptied%2F1";
+        post(node(0), stream + "/events", appendAt(0)).expect(200);
+        JsonNode refusal = delete(node(1), stream + "?for_good=true").expect(400);
+        assertThat(refusal.required("error").asString()).isEqualTo("condition_required");
+        assertThat(refusal.required("next_position").asLong()).isEqualTo(1);
+        assertThat(refusal.required("message").asString())
+                .endsWith("DELETE " + stream + "?for_good=true&expected_position=1");
+        delete(node(1), stream + "?expected_position=1").expect(200);
+        post(node(0), stream + "/events", appendAt(1)).expect(200);
+
+        delete(node(2), stream).expect(400);
+        delete(node(2), stream + "?expected_position=1").expect(409);
+
+        assertThat(positions(get(node(0), stream + "/events").expect(200).get("events")))
+                .containsExactly(1L);
+    }
+
+    @Test
+    void aChangeOfLimitsNeedsTheEpochSoADelayedOneUndoesNoLaterOne() {
+        String limits = "/v1/streams/limited/retention";
+        post(node(0), "/v1/streams/limited/events", appendAt(0)).expect(200);
+        String delayed = "{\"max_count\":1,\"expected_epoch\":1}";
+        JsonNode refusal = put(node(1), limits, "{\"max_count\": 1}").expect(400);
+        assertThat(refusal.required("epoch").asInt()).isEqualTo(1);
+        assertThat(refusal.required("message").asString()).endsWith(delayed);
+        put(node(1), limits, "{\"max_count\": 1000, \"expected_epoch\": 1}").expect(200);
+
+        // The stream ends where it did, so a position would not stop it.
+        put(node(2), limits, "{\"max_count\": 1, \"expected_position\": 1}").expect(400);
+        JsonNode conflict = put(node(2), limits, delayed).expect(409);
+
+        assertThat(conflict.toString()).contains("\"error\":\"wrong_epoch\"", "\"epoch\":2", "\"max_count\":1000");
+        assertThat(get(node(3), limits).expect(200).required("max_count").asLong())
+                .isEqualTo(1000);
+    }
+
+    @Test
+    void racingChangesAreAnsweredAtANodeThatReachesNoPeer() {
+        post(node(0), "/v1/streams/cut/events", appendAt(0)).expect(200);
+        LocalProcess owner = cluster.homeOf("cut");
+        cluster.local.faults().cutFromNodes(owner);
+        try {
+            HttpRequest deletion = request(owner, "/v1/streams/cut?expected_position=1")
+                    .DELETE()
+                    .build();
+            var racers = Stream.generate(() -> http.sendAsync(deletion, HttpResponse.BodyHandlers.ofString()))
+                    .limit(3)
+                    .toList();
+
+            assertThat(racers)
+                    .allSatisfy(racer -> assertThat(racer.join().statusCode())
+                            .as(racer.join().body())
+                            .isEqualTo(200));
+        } finally {
+            cluster.local.faults().healAll();
+        }
+    }
+
+    @Test
     void operatorsSeeTheClusterAndControlWaves() throws Exception {
         post(node(0), "/v1/waves", "{\"prefix\": \"\", \"factor\": 1, \"onto\": [\"nowhere\"]}")
                 .expect(400);
@@ -227,6 +287,14 @@ class HttpTest {
 
     private Answer post(LocalProcess node, String path, String body) {
         return untilCertain(request(node, path).POST(HttpRequest.BodyPublishers.ofString(body)));
+    }
+
+    private Answer put(LocalProcess node, String path, String body) {
+        return untilCertain(request(node, path).PUT(HttpRequest.BodyPublishers.ofString(body)));
+    }
+
+    private Answer delete(LocalProcess node, String path) {
+        return untilCertain(request(node, path).DELETE());
     }
 
     /** Retries 503 and 504, as the API asks of every caller. */

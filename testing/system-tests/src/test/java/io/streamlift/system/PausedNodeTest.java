@@ -26,8 +26,10 @@ class PausedNodeTest {
                         .contains("HTTP/1.1");
                 sleeper.pause();
                 TestCluster.eventually("the node is paused", sleeper::isPaused);
-                caller.http("DELETE /v1/streams/hung-up", "\r\n").close();
-                Socket open = caller.http("DELETE /v1/streams/behind-a-proxy", "\r\n");
+                // They name the end that the streams will have when the node wakes, so only their age can stop them.
+                caller.http("DELETE /v1/streams/hung-up?expected_position=2", "\r\n")
+                        .close();
+                Socket open = caller.http("DELETE /v1/streams/behind-a-proxy?expected_position=2", "\r\n");
                 caller.grpc(caller.delete(1, "grpc")).shutdownOutput();
                 Thread.sleep(2_500);
                 streams.forEach(

@@ -12,6 +12,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
@@ -31,7 +32,14 @@ record HttpApi(String name, List<String> everyUrl, boolean remote, HttpClient ht
         implements Api {
     static final JsonMapper JSON = new JsonMapper();
 
-    private record Reply(Outcome outcome, JsonNode body, String detail) {}
+    private static final int NO_EPOCH = 0;
+    private static final Duration CONFLICTS_LAST = Duration.ofSeconds(2);
+
+    private record Reply(Outcome outcome, JsonNode body, String detail) {
+        boolean isError(String code) {
+            return body.path("error").asString("").equals(code);
+        }
+    }
 
     @Override
     public AppendAnswer append(String stream, long expected, List<Event> events) {
@@ -72,13 +80,46 @@ record HttpApi(String name, List<String> everyUrl, boolean remote, HttpClient ht
         return Thread.startVirtualThread(new EventSource(this, stream, from, tail))::interrupt;
     }
 
+    /** A change with no condition is refused with the one that it needs. It is then sent with that, and again after each conflict. */
     @Override
     public ChangeAnswer change(String stream, Change change) {
+        long dueNanos = System.nanoTime() + CONFLICTS_LAST.toNanos();
+        boolean limits = change.kind() == Change.Kind.LIMIT;
+        String ownConflict = limits ? "wrong_epoch" : "wrong_position";
+        Reply reply = sendChange(stream, change, change.hasCondition() ? change.expected() : Entry.NOWHERE, NO_EPOCH);
+        if (reply.isError("condition_required")) {
+            do {
+                long expected = change.hasCondition()
+                        ? change.expected()
+                        : limits
+                                ? Entry.NOWHERE
+                                : reply.body().required("next_position").asLong();
+                reply = sendChange(
+                        stream,
+                        change,
+                        expected,
+                        limits ? reply.body().required("epoch").asInt() : NO_EPOCH);
+            } while (reply.isError(ownConflict) && System.nanoTime() - dueNanos < 0);
+            if (reply.isError(ownConflict)) {
+                return new ChangeAnswer(Outcome.REFUSED, Entry.NOWHERE, Entry.NOWHERE, reply.detail());
+            }
+        }
+        return new ChangeAnswer(
+                reply.outcome(),
+                reply.body().path("first_position").asLong(Entry.NOWHERE),
+                reply.body().path("next_position").asLong(Entry.NOWHERE),
+                reply.detail());
+    }
+
+    private Reply sendChange(String stream, Change change, long expected, int epoch) {
         ObjectNode body = JSON.createObjectNode();
         String condition = "";
-        if (change.hasCondition()) {
-            body.put("expected_position", change.expected());
-            condition = "&expected_position=" + change.expected();
+        if (expected != Entry.NOWHERE) {
+            body.put("expected_position", expected);
+            condition = "&expected_position=" + expected;
+        }
+        if (epoch != NO_EPOCH) {
+            body.put("expected_epoch", epoch);
         }
         if (change.amount() != Change.UNLIMITED || change.kind() == Change.Kind.TRUNCATE) {
             body.put(change.kind() == Change.Kind.TRUNCATE ? "before" : "max_count", change.amount());
@@ -87,7 +128,7 @@ record HttpApi(String name, List<String> everyUrl, boolean remote, HttpClient ht
             body.put("max_age_seconds", change.seconds());
         }
         HttpRequest.BodyPublisher json = HttpRequest.BodyPublishers.ofString(body.toString());
-        Reply reply = send(
+        return send(
                 switch (change.kind()) {
                     case LOOK -> request(name, stream, "/retention");
                     case TRUNCATE -> request(name, stream, "/truncate").POST(json);
@@ -97,11 +138,6 @@ record HttpApi(String name, List<String> everyUrl, boolean remote, HttpClient ht
                     case DELETE_FOR_GOOD ->
                         request(name, stream, "?for_good=true" + condition).DELETE();
                 });
-        return new ChangeAnswer(
-                reply.outcome(),
-                reply.body().path("first_position").asLong(Entry.NOWHERE),
-                reply.body().path("next_position").asLong(Entry.NOWHERE),
-                reply.detail());
     }
 
     HttpRequest.Builder request(String url, String stream, String rest) {

@@ -147,6 +147,11 @@ public final class SimClient {
         Keeping keeping = stream.history().keeping();
         Change asked = keeping.called(change, expected);
         call(stream, asked, to -> core.retain(stream.name(), expected, change, timeoutMillis, to), response -> {
+            if (change.isExclusive() && response instanceof Response.Retained met && !met.made()) {
+                keeping.ended(asked, new Response.Failure(0, ErrorCode.REFUSED, "it met " + met.record()));
+                done.accept(response);
+                return;
+            }
             switch (response) {
                 case Response.Retained retained -> {
                     keeping.retained(asked, retained);

@@ -65,6 +65,9 @@ final class Deleter {
             expected = Request.STREAM_EXISTS;
             change = new RetentionChange(Request.END, null, dice.chance(0.1));
         }
+        if (change.limits() != null && end % 2 == 0) {
+            change = change.onlyIn(Math.max(1, stream.record().epoch()));
+        }
         for (int writers = dice.between(0, 4); writers > 0; writers--) {
             later(dice.spread(Duration.ofNanos(300_000), Duration.ofMillis(500)), () -> load.appendIfExists(stream));
         }
