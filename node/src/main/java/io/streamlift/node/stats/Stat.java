@@ -72,6 +72,7 @@ public enum Stat {
     COPY_BUDGET_BYTES_PER_SECOND(true),
     CLIENT_WINDOW(true),
     FITNESS(true),
+    AGE_CLOCK_LAG_SECONDS(true),
     PEERS_TO_COMPARE(true),
     UNPROVEN_REPLICAS(true);
 
