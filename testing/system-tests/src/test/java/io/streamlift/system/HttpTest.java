@@ -1,11 +1,15 @@
 package io.streamlift.system;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.Events;
 import io.streamlift.local.LocalProcess;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -124,6 +128,28 @@ class HttpTest {
         assertThat(answer.expect(410).required("error").asString()).isEqualTo("lost");
     }
 
+    /** That is what nginx speaks to a node, unless it is told otherwise. */
+    @Test
+    void aTailForHttp10HasNoChunksAndTellsProxiesNotToBufferIt() throws Exception {
+        post(node(0), "/v1/streams/proxied/events", appendAt(0)).expect(200);
+        URI node = URI.create(node(0).http());
+        try (Socket socket = new Socket(node.getHost(), node.getPort())) {
+            socket.getOutputStream()
+                    .write("GET /v1/streams/proxied/events HTTP/1.0\r\nAccept: text/event-stream\r\n\r\n"
+                            .getBytes(UTF_8));
+
+            List<String> lines = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))
+                    .lines()
+                    .takeWhile(line -> !line.startsWith("data: "))
+                    .toList();
+
+            assertThat(lines)
+                    .contains("x-accel-buffering: no", "cache-control: no-store", "connection: close")
+                    .noneMatch(line -> line.startsWith("transfer-encoding"))
+                    .endsWith("", ": open", "", "id: 0");
+        }
+    }
+
     @Test
     void aReaderThatStallsWhileMoreThanItsBuffersIsWrittenMissesNothing() throws Exception {
         try (Stream<String> lines = tail(node(0), "/v1/streams/slow/events?from=end")) {
@@ -154,6 +180,66 @@ class HttpTest {
             owner.start();
         }
         assertThat(positions(get(other, events).expect(200).get("events"))).containsExactly(0L);
+    }
+
+    @Test
+    void aDeletionNeedsAConditionSoADelayedOneTakesNoLaterEvent() {
+        String stream = "/v1/streams/emptied%2F1";
+        post(node(0), stream + "/events", appendAt(0)).expect(200);
+        JsonNode refusal = delete(node(1), stream + "?for_good=true").expect(400);
+        assertThat(refusal.required("error").asString()).isEqualTo("condition_required");
+        assertThat(refusal.required("next_position").asLong()).isEqualTo(1);
+        assertThat(refusal.required("message").asString())
+                .endsWith("DELETE " + stream + "?for_good=true&expected_position=1");
+        delete(node(1), stream + "?expected_position=1").expect(200);
+        post(node(0), stream + "/events", appendAt(1)).expect(200);
+
+        delete(node(2), stream).expect(400);
+        delete(node(2), stream + "?expected_position=1").expect(409);
+
+        assertThat(positions(get(node(0), stream + "/events").expect(200).get("events")))
+                .containsExactly(1L);
+    }
+
+    @Test
+    void aChangeOfLimitsNeedsTheEpochSoADelayedOneUndoesNoLaterOne() {
+        String limits = "/v1/streams/limited/retention";
+        post(node(0), "/v1/streams/limited/events", appendAt(0)).expect(200);
+        String delayed = "{\"max_count\":1,\"expected_epoch\":1}";
+        JsonNode refusal = put(node(1), limits, "{\"max_count\": 1}").expect(400);
+        assertThat(refusal.required("epoch").asInt()).isEqualTo(1);
+        assertThat(refusal.required("message").asString()).endsWith(delayed);
+        put(node(1), limits, "{\"max_count\": 1000, \"expected_epoch\": 1}").expect(200);
+
+        // The stream ends where it did, so a position would not stop it.
+        put(node(2), limits, "{\"max_count\": 1, \"expected_position\": 1}").expect(400);
+        JsonNode conflict = put(node(2), limits, delayed).expect(409);
+
+        assertThat(conflict.toString()).contains("\"error\":\"wrong_epoch\"", "\"epoch\":2", "\"max_count\":1000");
+        assertThat(get(node(3), limits).expect(200).required("max_count").asLong())
+                .isEqualTo(1000);
+    }
+
+    @Test
+    void racingChangesAreAnsweredAtANodeThatReachesNoPeer() {
+        post(node(0), "/v1/streams/cut/events", appendAt(0)).expect(200);
+        LocalProcess owner = cluster.homeOf("cut");
+        cluster.local.faults().cutFromNodes(owner);
+        try {
+            HttpRequest deletion = request(owner, "/v1/streams/cut?expected_position=1")
+                    .DELETE()
+                    .build();
+            var racers = Stream.generate(() -> http.sendAsync(deletion, HttpResponse.BodyHandlers.ofString()))
+                    .limit(3)
+                    .toList();
+
+            assertThat(racers)
+                    .allSatisfy(racer -> assertThat(racer.join().statusCode())
+                            .as(racer.join().body())
+                            .isEqualTo(200));
+        } finally {
+            cluster.local.faults().healAll();
+        }
     }
 
     @Test
@@ -201,6 +287,14 @@ class HttpTest {
 
     private Answer post(LocalProcess node, String path, String body) {
         return untilCertain(request(node, path).POST(HttpRequest.BodyPublishers.ofString(body)));
+    }
+
+    private Answer put(LocalProcess node, String path, String body) {
+        return untilCertain(request(node, path).PUT(HttpRequest.BodyPublishers.ofString(body)));
+    }
+
+    private Answer delete(LocalProcess node, String path) {
+        return untilCertain(request(node, path).DELETE());
     }
 
     /** Retries 503 and 504, as the API asks of every caller. */
