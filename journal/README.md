@@ -15,8 +15,13 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [How copied history reaches the disk](catch-up-path.md)
 - [Targets that are up but of no use](bad-targets.md)
 - [Deleting and retention](deleting.md)
+- [Making a delayed deletion harmless](conditions-over-http.md)
 - [Getting streams back from a disk that was set aside](salvage.md)
 - [What a forced recovery leaves behind](recovering-streams.md)
+
+## Upgrades and backups
+
+- [The first upgrade](first-upgrade.md)
 
 ## Speed
 
@@ -51,6 +56,9 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Remembering where moved streams are](route-cache.md)
 - [The process around the core](node-process.md)
 - [TLS and tokens](security.md)
+- [A lease on the tokens](token-lease.md)
+- [Certificates that change and expire](certificates.md)
+- [Routine care: drains, native libraries and small traps](routine-care.md)
 - [Tails that may not create their stream](waiting-tails.md)
 - [Serving stock KurrentDB clients](grpc.md)
 - [Sharing a port's connections and memory among callers](port-budgets.md)

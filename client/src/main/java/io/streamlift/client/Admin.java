@@ -94,6 +94,11 @@ public final class Admin {
         return sendForWave(new AdminRequest.Drain(UUID.randomUUID(), node, capBytesPerSecond));
     }
 
+    /** Takes a drain back, whether or not it has ended. A {@link #rebalance} then gives the node its share again. */
+    public CompletableFuture<Void> undrain(String node) {
+        return send(new AdminRequest.Undrain(node), RegistryReply.Done.class).thenAccept(done -> {});
+    }
+
     /** Starts a wave that spreads the streams over all nodes. A cap of 0 is none. */
     public CompletableFuture<WaveStatus> rebalance(long capBytesPerSecond) {
         return sendForWave(new AdminRequest.Rebalance(UUID.randomUUID(), capBytesPerSecond));
@@ -126,7 +131,10 @@ public final class Admin {
         return send(new AdminRequest.ListTokens(0), RegistryReply.Tokens.class).thenApply(RegistryReply.Tokens::tokens);
     }
 
-    /** Each node acts on it at its next heartbeat, about half a second later, and ends the token's tails. */
+    /**
+     * Completes once at least half of the nodes hold the revocation. The others end the token's connections and tails within
+     * about half a second, or within 60 s if they are cut off. After {@code UNKNOWN}, repeat it.
+     */
     public CompletableFuture<TokenInfo> revokeToken(long id) {
         return send(new AdminRequest.RevokeToken(id), RegistryReply.Tokens.class)
                 .thenApply(reply -> reply.tokens().get(0));

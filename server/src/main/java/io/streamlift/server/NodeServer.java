@@ -11,11 +11,14 @@ import io.streamlift.node.host.ClientLink;
 import io.streamlift.node.host.Host;
 import io.streamlift.node.host.LocalWatermark;
 import io.streamlift.node.host.NodeSettings;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.tls.Role;
 import io.streamlift.registry.link.MembersFile;
 import io.streamlift.registry.link.RegistryLink;
 import io.streamlift.server.access.Authenticator;
+import io.streamlift.server.access.CertificateWatch;
 import io.streamlift.server.access.GrpcDoorkeeper;
 import io.streamlift.server.fault.FaultSwitch;
 import io.streamlift.server.http.HttpApi;
@@ -151,6 +154,16 @@ public final class NodeServer {
                 loops.size(),
                 options.registry());
         node.start();
+        if (options.tls() != null) {
+            new CertificateWatch(Role.NODE, options.name(), options.tls(), this::askOnceServing).start();
+        }
+    }
+
+    /** Until it has booted, the node may be speaking to another cluster's registry, or under the name of a node that is running. */
+    private CompletableFuture<RegistryReply> askOnceServing(AdminRequest request) {
+        return serving.isDone()
+                ? registry.ask(request)
+                : CompletableFuture.completedFuture(new RegistryReply.Unavailable("this node is starting"));
     }
 
     /**
@@ -207,12 +220,6 @@ public final class NodeServer {
         LOG.info("Stopped");
     }
 
-    private void checkTokens() {
-        if (isServing()) {
-            gate.askPeersIfCutOff(request -> ownClient().admin().send(request, RegistryReply.Tokens.class));
-        }
-    }
-
     private boolean isServing() {
         return serving.isDone() && !stopping;
     }
@@ -253,9 +260,10 @@ public final class NodeServer {
         @Override
         public void serving(int id, UUID cluster) {
             Endpoint endpoint = new Serving(id, cluster, node);
+            acceptor.repeat(
+                    TOKEN_CHECK_MILLIS, gate.join(new ClientTokenPeers(id, node::view, NodeServer.this::ownClient)));
             port.serve(endpoint);
             serving.complete(endpoint);
-            acceptor.repeat(TOKEN_CHECK_MILLIS, NodeServer.this::checkTokens);
             Warnings warnings = new Warnings(LOG::warn, LOG::info);
             acceptor.repeat(Warnings.CHECK_MILLIS, () -> warnings.check(stats().values()));
             LOG.info(

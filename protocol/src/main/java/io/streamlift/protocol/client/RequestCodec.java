@@ -27,6 +27,8 @@ final class RequestCodec {
     private static final int RETAIN = 11;
     private static final int READ_COPY = 12;
     private static final int DEADLINE = 13;
+    private static final int SYNC_TOKENS = 32;
+    private static final int RETAIN_EXCLUSIVE = 28;
 
     private static final int INSIST = 1;
     private static final int HAS_POSITION = 2;
@@ -91,7 +93,7 @@ final class RequestCodec {
                 out.varint(subscribe.seenInEpoch());
             }
         } else if (request instanceof Request.Retain retain) {
-            writeRouted(RETAIN, retain, 0, retain.expected(), out);
+            writeRouted(retain.exclusive() ? RETAIN_EXCLUSIVE : RETAIN, retain, 0, retain.expected(), out);
             out.varint(retain.ifEpoch());
             retain.wanted().write(out);
         } else if (request instanceof Request.Restore restore) {
@@ -110,6 +112,10 @@ final class RequestCodec {
         } else if (request instanceof Request.Administer administer) {
             writeHead(ADMINISTER, administer, out);
             RegistryCodec.writeRequest(administer.request(), out);
+        } else if (request instanceof Request.SyncTokens sync) {
+            writeHead(SYNC_TOKENS, sync, out);
+            out.varint(sync.from());
+            out.varint(sync.version());
         } else if (request instanceof Request.Deadline deadline) {
             writeHead(DEADLINE, deadline, out);
             out.varint(deadline.nodeMillis());
@@ -124,7 +130,7 @@ final class RequestCodec {
         int kind = in.u8();
         long id = in.varlong();
         return switch (kind) {
-            case APPEND, READ, SUBSCRIBE, RETAIN -> readRouted(kind, id, in);
+            case APPEND, READ, SUBSCRIBE, RETAIN, RETAIN_EXCLUSIVE -> readRouted(kind, id, in);
             case CREDIT -> {
                 byte[] name = in.bytes();
                 int bytes = in.varint();
@@ -138,6 +144,7 @@ final class RequestCodec {
                 long from = in.varlong();
                 yield new Request.ReadCopy(id, name(id, name), from);
             }
+            case SYNC_TOKENS -> new Request.SyncTokens(id, in.varint(), in.varlong());
             case PING -> new Request.Ping(id);
             case DEADLINE -> new Request.Deadline(in.varlong());
             case FETCH_VIEW -> new Request.FetchView(id);
@@ -194,9 +201,10 @@ final class RequestCodec {
                     id, name(id, name), epoch, insist, position, events(id, events), (flags & SETS_METADATA) != 0);
         }
         int amount = in.varint();
-        if (kind == RETAIN) {
+        if (kind == RETAIN || kind == RETAIN_EXCLUSIVE) {
             Retention wanted = Retention.read(in);
-            return new Request.Retain(id, name(id, name), epoch, insist, amount, position, wanted);
+            return new Request.Retain(
+                    id, name(id, name), epoch, insist, amount, position, wanted, kind == RETAIN_EXCLUSIVE);
         }
         if (kind == SUBSCRIBE) {
             LastEvent after =

@@ -12,6 +12,7 @@ import io.streamlift.protocol.registry.AdminRequest.DryRun;
 import io.streamlift.protocol.registry.AdminRequest.Explain;
 import io.streamlift.protocol.registry.AdminRequest.GetActivity;
 import io.streamlift.protocol.registry.AdminRequest.GetWave;
+import io.streamlift.protocol.registry.AdminRequest.ListByPrefix;
 import io.streamlift.protocol.registry.AdminRequest.ListPending;
 import io.streamlift.protocol.registry.AdminRequest.ListStreams;
 import io.streamlift.protocol.registry.AdminRequest.ListStreamsOn;
@@ -32,6 +33,7 @@ import io.streamlift.protocol.registry.AdminRequest.SetGracePeriod;
 import io.streamlift.protocol.registry.AdminRequest.SetWaveCap;
 import io.streamlift.protocol.registry.AdminRequest.StartWave;
 import io.streamlift.protocol.registry.AdminRequest.Status;
+import io.streamlift.protocol.registry.AdminRequest.Undrain;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
@@ -141,6 +143,7 @@ final class AdminRequestCodec {
             out.string(drain.node());
             out.fixed64(drain.capBytesPerSecond());
         });
+        codec.add(170, Undrain.class, in -> new Undrain(in.string()), (undrain, out) -> out.string(undrain.node()));
         codec.add(57, Rebalance.class, in -> new Rebalance(in.uuid(), in.fixed64()), (rebalance, out) -> {
             out.uuid(rebalance.token());
             out.fixed64(rebalance.capBytesPerSecond());
@@ -186,6 +189,16 @@ final class AdminRequestCodec {
                     Optionals.writeName(list.after(), out);
                     out.fixed32(list.limit());
                 });
+        codec.add(
+                181,
+                ListByPrefix.class,
+                in -> new ListByPrefix(in.string(), Optionals.readName(in), in.fixed32(), in.bool()),
+                (list, out) -> {
+                    out.string(list.prefix());
+                    Optionals.writeName(list.after(), out);
+                    out.fixed32(list.limit());
+                    out.bool(list.withHidden());
+                });
     }
 
     private static void addTokens(Union<RegistryRequest> codec) {
@@ -200,10 +213,24 @@ final class AdminRequestCodec {
                 });
         codec.add(
                 97, RevokeToken.class, in -> new RevokeToken(in.fixed64()), (revoke, out) -> out.fixed64(revoke.id()));
-        codec.add(98, ListTokens.class, in -> new ListTokens(in.fixed64(), in.bool()), (list, out) -> {
+        codec.add(
+                171,
+                AdminRequest.ReportCertificate.class,
+                in -> new AdminRequest.ReportCertificate(ServerCertificate.read(in)),
+                (report, out) -> report.certificate().write(out));
+        codec.add(
+                172, AdminRequest.ListCertificates.class, in -> new AdminRequest.ListCertificates(), (list, out) -> {});
+        codec.add(98, ListTokens.class, AdminRequestCodec::readListTokens, (list, out) -> {
             out.fixed64(list.knownVersion());
-            out.bool(list.anyNewer());
+            out.bool(false);
         });
+    }
+
+    /** Its last byte is a flag that is no longer used. */
+    private static ListTokens readListTokens(WireReader in) {
+        long knownVersion = in.fixed64();
+        in.bool();
+        return new ListTokens(knownVersion);
     }
 
     static void writeRecover(Recover recover, WireWriter out) {

@@ -78,6 +78,10 @@ public final class RequestLimits {
             checkWave(run.spec());
         } else if (request instanceof AdminRequest.Drain drain) {
             checkLabel(drain.node());
+        } else if (request instanceof AdminRequest.Undrain undrain) {
+            checkLabel(undrain.node());
+        } else if (request instanceof AdminRequest.ReportCertificate report) {
+            checkLabel(report.certificate().name());
         } else if (request instanceof AdminRequest.Retire retire) {
             checkLabel(retire.node());
         } else if (request instanceof AdminRequest.ProbePeers probe) {
@@ -92,6 +96,8 @@ public final class RequestLimits {
             checkLabel(member.name());
         } else if (request instanceof AdminRequest.RemoveMember member) {
             checkLabel(member.name());
+        } else if (request instanceof AdminRequest.ListByPrefix list) {
+            checkPrefix(list.prefix());
         } else if (request instanceof AdminRequest.Explain explain) {
             atMost(explain.streams().size(), MAX_EXPLAINED, "streams to explain at a time");
         } else if (request instanceof AdminRequest.CreateToken token) {

@@ -30,7 +30,8 @@ public final class Meta {
         AUTHOR,
         DROP_TALLY,
         /** Only the first release wrote these, and nothing reads them. */
-        HOLD
+        HOLD,
+        CERTIFICATE
     }
 
     private final KeyValueStore store;

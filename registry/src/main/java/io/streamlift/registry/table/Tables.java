@@ -16,6 +16,7 @@ public final class Tables {
     public final RecordTable records;
     public final DropTable drops;
     public final TokenTable tokens;
+    public final CertificateTable certificates;
     public final TicketTable tickets;
 
     /** How many records there are of each shape. */
@@ -34,6 +35,7 @@ public final class Tables {
         census.forEach((shape, _) -> records.noteQuorum(shape.quorum()));
         drops = new DropTable(store, writes, meta, nodes);
         tokens = new TokenTable(meta);
+        certificates = new CertificateTable(meta);
         tickets = new TicketTable(meta);
     }
 
