@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 
@@ -20,7 +21,10 @@ class ReleasedProtocolTest {
     private static final Path SAMPLES = Path.of("../testing/releases/fc342921/client-protocol.txt.gz");
 
     /** Flags that only the release's servers had a use for. They are still read, and ignored. */
-    private static final List<String> IGNORED_FLAGS = List.of(".request.anyNewer=", ".setsMetadata=");
+    private static final List<String> IGNORED_FLAGS = List.of(".request.anyNewer=", ".setsMetadata=", ".holdsAppends=");
+
+    /** The same goes for the times of its hold on appends, in a record's last recovery. */
+    private static final Pattern HOLD = Pattern.compile(".*\\.blindUntil(Wall)?Millis=.*");
 
     @Test
     void everyReleasedMessageKeepsItsBytesAndItsMeaning() throws IOException {
@@ -41,13 +45,15 @@ class ReleasedProtocolTest {
     }
 
     private static List<String> withoutIgnoredFlags(List<String> columns) {
+        List<String> ignored = columns.stream()
+                .filter(column -> IGNORED_FLAGS.stream().anyMatch(column::startsWith)
+                        || HOLD.matcher(column).matches())
+                .toList();
         List<String> kept = new ArrayList<>(columns);
-        for (String flag : IGNORED_FLAGS) {
-            kept.remove(flag + false);
-            if (kept.remove(flag + true)) {
-                // The message is encoded again without the flag.
-                kept.remove(1);
-            }
+        kept.removeAll(ignored);
+        if (!ignored.stream().allMatch(column -> column.endsWith("=false") || column.endsWith("=0"))) {
+            // The message is encoded again without them.
+            kept.remove(1);
         }
         return kept;
     }
