@@ -296,6 +296,18 @@ paths:
           content: { application/json: { schema: { type: object, properties: { status: { const: serving }, fitness: { enum: [fit, busy, slow] } } } } }
         "503": { $ref: "#/components/responses/Error", description: "It is starting or stopping, or is not fit though that was required." }
 
+  /readyz:
+    get:
+      operationId: readiness
+      tags: [operations]
+      summary: Whether this node has caught up since its start, so that the next may be restarted.
+      security: []
+      responses:
+        "200":
+          description: It has.
+          content: { application/json: { schema: { type: object, properties: { status: { const: ready } } } } }
+        "503": { $ref: "#/components/responses/Error", description: "It is starting, catching up or stopping." }
+
   /metrics:
     get:
       operationId: nodeMetrics

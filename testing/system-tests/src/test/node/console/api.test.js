@@ -112,7 +112,7 @@ test("waves, and the streams that they have yet to move", async () => {
 });
 
 test("the cluster, and the node's own pages", async () => {
-  for (const path of ["/v1/cluster", "/healthz", "/metrics", "/metrics/cluster", "/", "/openapi.yaml"])
+  for (const path of ["/v1/cluster", "/healthz", "/readyz", "/metrics", "/metrics/cluster", "/", "/openapi.yaml"])
     await call(`GET ${path}`);
   await call("GET /console/{file}", { subject: "app.js" });
 });

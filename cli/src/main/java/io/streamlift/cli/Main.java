@@ -21,6 +21,7 @@ import io.streamlift.cli.wave.RebalanceCommand;
 import io.streamlift.cli.wave.WaveCommand;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.net.Addresses;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -74,6 +75,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
+        Addresses.shortenJvmCache();
         // Building every command's parser takes a third of a second, which a server's start would wait for.
         List<Class<?>> named = COMMANDS.stream()
                 .filter(command -> args.length > 0

@@ -1,7 +1,7 @@
 package io.streamlift.client;
 
 import io.streamlift.client.core.ClientCore;
-import io.streamlift.client.nio.Addresses;
+import io.streamlift.protocol.net.Addresses;
 import java.time.Duration;
 import java.util.List;
 

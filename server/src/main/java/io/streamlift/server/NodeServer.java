@@ -11,6 +11,7 @@ import io.streamlift.node.host.ClientLink;
 import io.streamlift.node.host.Host;
 import io.streamlift.node.host.LocalWatermark;
 import io.streamlift.node.host.NodeSettings;
+import io.streamlift.protocol.net.Addresses;
 import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.registry.link.MembersFile;
@@ -24,7 +25,6 @@ import io.streamlift.server.loop.Loop;
 import io.streamlift.server.loop.MachineLoad;
 import io.streamlift.server.metrics.NodeMetrics;
 import io.streamlift.server.metrics.Warnings;
-import io.streamlift.server.net.Addresses;
 import io.streamlift.server.net.Endpoint;
 import io.streamlift.server.net.NativePort;
 import io.streamlift.server.net.PeerLinks;
@@ -68,6 +68,7 @@ public final class NodeServer {
     private final MachineLoad machine = new MachineLoad();
     private final List<Loop> loops;
     private final RegistryLink registry;
+    private final ReadinessLatch readiness;
     private final Authenticator gate;
     private final NativePort port;
     private final KurrentApi kurrent;
@@ -101,6 +102,7 @@ public final class NodeServer {
                 options.tls(),
                 new MembersFile(options.dataDir().resolve(DiskStorage.REGISTRY_MEMBERS)));
         gate = new Authenticator(options.tls(), registry::ask);
+        readiness = new ReadinessLatch(acceptor, registry::ask);
         port = new NativePort(Addresses.resolve(options.listen()), gate, acceptor, loops, heapBytes / 4);
 
         Optional<SslContext> peerTls = gate.peerTls();
@@ -241,6 +243,7 @@ public final class NodeServer {
                     options.tls().expiry().getEpochSecond());
         }
         stats.put("registry_connected", registry.leader().isPresent() ? 1L : 0L);
+        stats.put("ready", readiness.isReady() ? 1L : 0L);
         stats.put("client_buffer_bytes", port.clientBytesHeld());
         stats.put("grpc_calls", (long) kurrent.openCalls());
         stats.put("grpc_held_bytes", kurrent.heldBytes());
@@ -254,6 +257,7 @@ public final class NodeServer {
         public void serving(int id, UUID cluster) {
             Endpoint endpoint = new Serving(id, cluster, node);
             port.serve(endpoint);
+            readiness.start(id);
             serving.complete(endpoint);
             acceptor.repeat(TOKEN_CHECK_MILLIS, NodeServer.this::checkTokens);
             Warnings warnings = new Warnings(LOG::warn, LOG::info);

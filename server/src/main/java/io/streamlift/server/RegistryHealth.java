@@ -25,7 +25,7 @@ import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
 
-/** {@code GET /healthz} of a registry member: 200 once it votes, and until then 503 with what it is waiting for. */
+/** {@code GET /healthz} and {@code GET /readyz} of a registry member: 200 once it votes, and until then 503 with what it is waiting for. */
 public final class RegistryHealth extends SimpleChannelInboundHandler<HttpObject> {
     private static final JsonFactory JSON = new JsonFactory();
 
@@ -53,9 +53,10 @@ public final class RegistryHealth extends SimpleChannelInboundHandler<HttpObject
     protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
         if (part instanceof HttpRequest request && !answered) {
             answered = true;
-            FullHttpResponse response = request.uri().startsWith("/healthz")
-                    ? health()
-                    : new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.NOT_FOUND);
+            FullHttpResponse response =
+                    request.uri().startsWith("/healthz") || request.uri().startsWith("/readyz")
+                            ? health()
+                            : new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.NOT_FOUND);
             response.headers()
                     .setInt(HttpHeaderNames.CONTENT_LENGTH, response.content().readableBytes())
                     .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);

@@ -1,11 +1,11 @@
 package io.streamlift.cli.serve;
 
+import io.streamlift.protocol.net.Addresses;
 import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.tls.Tls;
 import io.streamlift.server.Compilers;
 import io.streamlift.server.NodeOptions;
 import io.streamlift.server.NodeServer;
-import io.streamlift.server.net.Addresses;
 import io.streamlift.sim.rehearsal.Rehearsal;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

@@ -1,5 +1,6 @@
 package io.streamlift.cli.serve;
 
+import io.streamlift.protocol.net.Addresses;
 import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.tls.Tls;
 import io.streamlift.registry.raft.VoteWatermarkFile;
@@ -9,7 +10,6 @@ import io.streamlift.server.Compilers;
 import io.streamlift.server.RegistryHealth;
 import io.streamlift.server.fault.FaultSwitch;
 import io.streamlift.server.loop.Halt;
-import io.streamlift.server.net.Addresses;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

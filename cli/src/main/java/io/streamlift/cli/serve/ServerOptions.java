@@ -1,7 +1,7 @@
 package io.streamlift.cli.serve;
 
+import io.streamlift.protocol.net.Addresses;
 import io.streamlift.server.loop.Halt;
-import io.streamlift.server.net.Addresses;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.streamlift.cli.serve;
 
+import io.streamlift.protocol.net.Addresses;
 import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.tls.Tls;
-import io.streamlift.server.net.Addresses;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;

@@ -149,7 +149,11 @@ public final class IoLoop {
 
     private void ready(SelectionKey key) {
         asleep.set(false);
-        ((Socket) key.attachment()).ready();
+        if (key.attachment() instanceof Socket socket) {
+            socket.ready();
+        } else {
+            ((PendingSocket) key.attachment()).ready();
+        }
     }
 
     private void runTasks(int limit) {

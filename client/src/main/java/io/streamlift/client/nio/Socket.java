@@ -6,14 +6,13 @@ import io.streamlift.client.core.Transport;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ClientCodec;
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.net.Dialer;
 import io.streamlift.protocol.wire.FrameReader;
 import io.streamlift.protocol.wire.Frames;
 import io.streamlift.protocol.wire.Hello;
 import io.streamlift.protocol.wire.MalformedException;
 import java.io.EOFException;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
@@ -21,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +36,7 @@ final class Socket implements Transport.Channel {
     private final Queue<ByteBuffer> backlog = new ArrayDeque<>();
     private final @Nullable TlsLayer tls;
     private long backlogBytes;
+    private @Nullable CompletableFuture<SocketChannel> dialling;
     private @Nullable SocketChannel channel;
     private boolean greeted;
     private boolean closed;
@@ -47,22 +48,15 @@ final class Socket implements Transport.Channel {
         tls = shared.tls == null ? null : new TlsLayer(shared.tls, this::write, this::takeFrames);
     }
 
-    void connect(InetSocketAddress address) {
-        if (closed) {
-            return;
-        }
-        try {
-            SocketChannel opened = SocketChannel.open();
-            channel = opened;
-            opened.configureBlocking(false);
-            opened.setOption(StandardSocketOptions.TCP_NODELAY, true);
-            opened.register(shared.selector, SelectionKey.OP_CONNECT, this);
-            if (opened.connect(address)) {
-                greet();
+    void dial(String address) {
+        dialling = Dialer.dial(address, shared.loop, resolved -> PendingSocket.connect(resolved, shared.selector));
+        var unused = dialling.whenComplete((connected, failure) -> {
+            if (failure == null) {
+                greet(connected);
+            } else {
+                breakSoon(failure);
             }
-        } catch (IOException e) {
-            breakNow(e);
-        }
+        });
     }
 
     @Override
@@ -87,12 +81,11 @@ final class Socket implements Transport.Channel {
     public void close() {
         closed = true;
         backlog.clear();
-        try {
-            if (channel != null) {
-                channel.close();
-            }
-        } catch (IOException e) {
-            System.getLogger(Socket.class.getName()).log(System.Logger.Level.DEBUG, "a socket did not close", e);
+        if (dialling != null) {
+            dialling.cancel(false);
+        }
+        if (channel != null) {
+            Sockets.close(channel);
         }
     }
 
@@ -115,9 +108,6 @@ final class Socket implements Transport.Channel {
 
     void ready() {
         try {
-            if (!closed && key().isConnectable() && requireNonNull(channel).finishConnect()) {
-                greet();
-            }
             if (!closed && key().isReadable()) {
                 read();
             }
@@ -131,25 +121,32 @@ final class Socket implements Transport.Channel {
         }
     }
 
-    /** For when the core is on the stack, or this is not its thread. */
-    void breakSoon(Exception cause) {
-        shared.loop.execute(() -> breakNow(cause));
+    /** For when the core may be on the stack. */
+    private void breakSoon(Throwable cause) {
+        if (!closed) {
+            shared.loop.execute(() -> breakNow(cause));
+        }
     }
 
-    private void breakNow(Exception cause) {
+    private void breakNow(Throwable cause) {
         if (!closed) {
             close();
             inbound.broke(Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
         }
     }
 
-    private void greet() throws IOException {
-        key().interestOps(SelectionKey.OP_READ);
+    private void greet(SocketChannel connected) {
+        channel = connected;
+        key().interestOps(SelectionKey.OP_READ).attach(this);
         ByteBuffer greeting = ByteBuffer.wrap(Frames.wrap(hello.encode()));
-        if (tls == null) {
-            write(greeting);
-        } else {
-            tls.begin(greeting);
+        try {
+            if (tls == null) {
+                write(greeting);
+            } else {
+                tls.begin(greeting);
+            }
+        } catch (IOException e) {
+            breakSoon(e);
         }
     }
 

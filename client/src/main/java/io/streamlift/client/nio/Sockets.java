@@ -4,29 +4,22 @@ import io.streamlift.client.core.Transport;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ClientCodec;
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.net.Addresses;
 import io.streamlift.protocol.wire.Hello;
 import io.streamlift.protocol.wire.WireWriter;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** The real {@link Transport}, and what the sockets of one loop share. */
 final class Sockets implements Transport {
     static final int BUFFER_BYTES = 256 << 10;
-
-    /** Looking up a name can block for seconds, which must not stall the connections that work. */
-    private static final Executor RESOLVER = Executors.newCachedThreadPool(task -> {
-        Thread thread = new Thread(task, "streamlift-resolver");
-        thread.setDaemon(true);
-        return thread;
-    });
 
     final Selector selector;
     final Executor loop;
@@ -42,6 +35,7 @@ final class Sockets implements Transport {
     Sockets(Selector selector, Executor loop, long maxBacklogBytes, @Nullable SSLContext tls, String token) {
         this.tls = tls == null ? null : new TlsLayer.Shared(tls);
         this.token = token;
+        Addresses.shortenJvmCache();
         this.selector = selector;
         this.loop = loop;
         this.maxBacklogBytes = maxBacklogBytes;
@@ -55,23 +49,27 @@ final class Sockets implements Transport {
     @Override
     public Channel open(String address, Hello hello, Inbound inbound) {
         Socket socket = new Socket(this, hello.withToken(token), inbound);
-        RESOLVER.execute(() -> {
-            try {
-                InetSocketAddress unresolved = Addresses.parse(address);
-                InetAddress host = InetAddress.getByName(unresolved.getHostString());
-                loop.execute(() -> socket.connect(new InetSocketAddress(host, unresolved.getPort())));
-            } catch (UnknownHostException | IllegalArgumentException e) {
-                socket.breakSoon(e);
-            }
-        });
+        socket.dial(address);
         return socket;
+    }
+
+    static void close(SocketChannel channel) {
+        try {
+            channel.close();
+        } catch (IOException e) {
+            System.getLogger(Sockets.class.getName()).log(System.Logger.Level.DEBUG, "a socket did not close", e);
+        }
     }
 
     void keepAliveIfDue() {
         long now = nowMillis();
         if (now - keptAliveMillis >= Limits.KEEP_ALIVE_MILLIS) {
             keptAliveMillis = now;
-            selector.keys().forEach(key -> ((Socket) key.attachment()).keepAlive());
+            for (SelectionKey key : selector.keys()) {
+                if (key.attachment() instanceof Socket socket) {
+                    socket.keepAlive();
+                }
+            }
         }
     }
 

@@ -2,13 +2,13 @@ package io.streamlift.registry.link;
 
 import io.netty.channel.EventLoop;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.net.Addresses;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.tls.Tls;
 import io.streamlift.registry.state.Registry;
-import io.streamlift.registry.wire.Addresses;
 import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.Connection;

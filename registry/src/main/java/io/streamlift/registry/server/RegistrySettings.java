@@ -1,8 +1,8 @@
 package io.streamlift.registry.server;
 
+import io.streamlift.protocol.net.Addresses;
 import io.streamlift.protocol.tls.Tls;
 import io.streamlift.registry.state.MemberNames;
-import io.streamlift.registry.wire.Addresses;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;

@@ -9,6 +9,7 @@ import io.streamlift.protocol.registry.ClusterStatus.NodeStatus;
 import io.streamlift.protocol.registry.ClusterTime;
 import io.streamlift.protocol.registry.Readiness;
 import io.streamlift.protocol.registry.RegistryReply.Cluster;
+import io.streamlift.protocol.registry.RegistryReply.Done;
 import io.streamlift.protocol.registry.RegistryReply.Streams;
 import io.streamlift.protocol.registry.StreamCondition;
 import io.streamlift.protocol.registry.StreamEntry;
@@ -86,6 +87,13 @@ final class ClusterReports {
                 count(StreamCondition.WAITING, availability) - unknown,
                 unknown,
                 count(StreamCondition.LOST, availability)));
+    }
+
+    Done requireReady(int node) {
+        Rejection.require(nodes.exists(node) && nodes.isUp(node), "the node is not up");
+        Readiness readiness = new Availability(nodes).of(node);
+        Rejection.require(readiness == Readiness.READY, "the node is " + readiness);
+        return new Done("the node is ready");
     }
 
     Streams list(ListStreams request) {

@@ -1,13 +1,8 @@
 package io.streamlift.registry.wire;
 
-import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
@@ -15,61 +10,54 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.wire.Hello;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
-import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The calling end of one connection to a member. Use it only on its event loop. Once closed it stays closed. */
 public final class Connection extends FrameHandler {
-    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     private static final int MAX_UNANSWERED = 8192;
 
     private final Map<Long, Consumer<@Nullable Answer>> unanswered = new LinkedHashMap<>();
+    private final CompletableFuture<Channel> dialling;
+    private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private final Runnable onReady;
     private @Nullable Channel channel;
     private boolean closed;
     private long lastNumber;
     private long quietSinceNanos = System.nanoTime();
 
-    private Connection(Runnable onReady) {
+    private Connection(CompletableFuture<Channel> dialling, Runnable onReady) {
+        this.dialling = dialling;
         this.onReady = onReady;
     }
 
     /** Begins to connect. {@code onReady} runs once the member has answered the greeting, which a paused one never does. */
     public static Connection open(EventLoop loop, @Nullable SslContext tls, String address, Runnable onReady) {
-        Connection connection = new Connection(onReady);
-        InetSocketAddress target;
-        try {
-            target = Addresses.parse(address);
-        } catch (IllegalArgumentException e) {
-            LOG.warn("cannot reach a registry member: {}", e.getMessage());
-            connection.close();
-            return connection;
-        }
-        ChannelFuture connecting = new Bootstrap()
-                .group(loop)
-                .channel(NioSocketChannel.class)
-                .option(ChannelOption.TCP_NODELAY, true)
-                .handler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        if (tls != null) {
-                            channel.pipeline().addLast(tls.newHandler(channel.alloc()));
-                        }
-                        channel.pipeline().addLast(connection);
-                    }
-                })
-                .connect(target);
-        connection.channel = connecting.channel();
-        var _ = connecting.addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-        var _ = connecting.channel().closeFuture().addListener(_ -> connection.close());
+        Connection connection = new Connection(Channels.dial(loop, NioSocketChannel.class, address), onReady);
+        var _ = connection.dialling.whenComplete((channel, failure) -> {
+            if (failure == null) {
+                connection.greet(channel, tls);
+            } else {
+                connection.close();
+            }
+        });
         return connection;
+    }
+
+    private void greet(Channel connected, @Nullable SslContext tls) {
+        channel = connected;
+        if (tls != null) {
+            connected.pipeline().addLast(tls.newHandler(connected.alloc()));
+        }
+        connected.pipeline().addLast(this);
+        var _ = connected.closeFuture().addListener(_ -> close());
+        var _ = connected.writeAndFlush(
+                greeting(Hello.registryUser(Hello.ANY_CLUSTER).encode()));
     }
 
     public boolean isReady() {
@@ -81,11 +69,7 @@ public final class Connection extends FrameHandler {
     }
 
     public void whenClosed(Runnable action) {
-        if (closed || channel == null) {
-            action.run();
-        } else {
-            var _ = channel.closeFuture().addListener(_ -> action.run());
-        }
+        var _ = ended.thenRun(action);
     }
 
     /** How long the member has owed a greeting or an answer without sending a byte; 0 if it owes nothing. */
@@ -119,18 +103,14 @@ public final class Connection extends FrameHandler {
             return;
         }
         closed = true;
+        dialling.cancel(false);
         if (channel != null) {
             var _ = channel.close();
         }
         List<Consumer<@Nullable Answer>> callbacks = List.copyOf(unanswered.values());
         unanswered.clear();
         callbacks.forEach(callback -> callback.accept(null));
-    }
-
-    @Override
-    public void channelActive(ChannelHandlerContext context) {
-        var _ = context.writeAndFlush(
-                greeting(Hello.registryUser(Hello.ANY_CLUSTER).encode()));
+        ended.complete(null);
     }
 
     @Override

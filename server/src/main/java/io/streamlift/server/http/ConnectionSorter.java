@@ -21,7 +21,8 @@ final class ConnectionSorter extends ByteToMessageDecoder {
     /** HTTP/2 reserves this method, so that no HTTP/1 request begins with it. gRPC's connections always do. */
     private static final String HTTP2 = "PRI ";
 
-    private static final List<String> HEALTH_CHECKS = List.of("GET /healthz", "HEAD /healthz");
+    private static final List<String> HEALTH_CHECKS =
+            List.of("GET /healthz", "HEAD /healthz", "GET /readyz", "HEAD /readyz");
     private static final int DECIDING_BYTES = 13;
 
     private final EventLoopGroup apiThreads;

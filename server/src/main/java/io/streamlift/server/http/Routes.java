@@ -36,6 +36,7 @@ final class Routes {
             get("/console/{file}", open(Pages::console)),
             get("/openapi.yaml", open(_ -> Pages.openApi())),
             get("/healthz", (request, _) -> completedFuture(health(request))).withParameters("require"),
+            get("/readyz", open(_ -> readiness())),
             get("/metrics", (request, _) -> asCaller(request, _ -> completedFuture(nodeMetrics()))),
             get("/metrics/cluster", cluster((routes, _) -> routes.metrics())),
             post("/v1/streams/{name}/events", streams(StreamRoutes::append)).withBody(),
@@ -159,6 +160,15 @@ final class Routes {
             out.writeStringProperty("status", "serving");
             out.writeStringProperty("fitness", word);
         });
+    }
+
+    private Reply readiness() {
+        requireServing();
+        if (metrics.get().values().getOrDefault("ready", 0L) == 0) {
+            throw ApiException.refused(
+                    "this node serves, but cannot stand in for a peer yet; `streamlift node list` shows why");
+        }
+        return Reply.json(out -> out.writeStringProperty("status", "ready"));
     }
 
     private void requireServing() {

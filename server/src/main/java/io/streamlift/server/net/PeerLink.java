@@ -1,18 +1,14 @@
 package io.streamlift.server.net;
 
-import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslContext;
 import io.streamlift.protocol.wire.Frames;
 import io.streamlift.protocol.wire.Hello;
 import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.registry.wire.Channels;
 import io.streamlift.server.loop.Loop;
 import io.streamlift.server.loop.Sockets;
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -35,7 +31,7 @@ final class PeerLink {
     /** So high that it is never reached, and the distance to it measures the backlog. */
     private static final int HIGH_WATER_BYTES = 1 << 30;
 
-    /** For looking up names and for the arithmetic of a TLS handshake, neither of which should hold up appends. */
+    /** For the arithmetic of a TLS handshake, which should not hold up appends. */
     private static final Executor OFF_LOOP = Thread::startVirtualThread;
 
     private final Loop loop;
@@ -62,7 +58,7 @@ final class PeerLink {
         }
         if (attempt == null) {
             attempt = new Attempt();
-            loop.schedule(pauseMillis, attempt::resolve);
+            loop.schedule(pauseMillis, attempt::dialOnceServing);
         }
         attempt.send(frame);
     }
@@ -97,16 +93,8 @@ final class PeerLink {
             return open == null ? waitingBytes : Math.max(0, HIGH_WATER_BYTES + 1L - open.bytesBeforeUnwritable());
         }
 
-        void resolve() {
-            String target = address;
-            var _ = node.thenApplyAsync(_ -> Addresses.resolve(target), OFF_LOOP)
-                    .whenComplete((resolved, unknown) -> loop.execute(() -> {
-                        if (unknown == null) {
-                            dial(resolved);
-                        } else {
-                            fail();
-                        }
-                    }));
+        void dialOnceServing() {
+            var _ = node.thenRunAsync(this::dial, loop);
         }
 
         void fail() {
@@ -127,26 +115,15 @@ final class PeerLink {
             });
         }
 
-        private void dial(InetSocketAddress resolved) {
-            ChannelFuture dialling = new Bootstrap()
-                    .group(loop.eventLoop())
-                    .channel(Sockets.connection())
-                    .option(ChannelOption.TCP_NODELAY, true)
-                    .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
-                    .option(ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(0, HIGH_WATER_BYTES))
-                    .handler(new ChannelInitializer<>() {
-                        @Override
-                        protected void initChannel(Channel channel) {
-                            Sockets.failWhenStuck(channel);
-                            tls.ifPresent(context ->
-                                    channel.pipeline().addLast(context.newHandler(channel.alloc(), OFF_LOOP)));
-                            channel.pipeline().addLast(new Replies(channel));
-                        }
-                    })
-                    .connect(resolved);
-            var _ = dialling.addListener(_ -> {
-                if (dialling.isSuccess()) {
-                    connected(dialling.channel());
+        private void dial() {
+            if (failed) {
+                return;
+            }
+            CompletableFuture<Channel> dialling = Channels.dial(loop.eventLoop(), Sockets.connection(), address);
+            loop.schedule(CONNECT_MILLIS, () -> dialling.cancel(false));
+            var _ = dialling.whenComplete((channel, failure) -> {
+                if (failure == null) {
+                    connected(channel);
                 } else {
                     fail();
                 }
@@ -158,6 +135,10 @@ final class PeerLink {
                 var _ = channel.close();
                 return;
             }
+            channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(0, HIGH_WATER_BYTES));
+            Sockets.failWhenStuck(channel);
+            tls.ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc(), OFF_LOOP)));
+            channel.pipeline().addLast(new Replies(channel));
             open = channel;
             Endpoint self = node.join();
             write(channel, Hello.peer(self.cluster(), self.id(), peer).encode());

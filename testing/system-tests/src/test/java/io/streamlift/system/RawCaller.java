@@ -3,9 +3,9 @@ package io.streamlift.system;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.net.Addresses;
 import io.streamlift.protocol.wire.Frames;
 import io.streamlift.protocol.wire.Hello;
-import io.streamlift.server.net.Addresses;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
