@@ -11,11 +11,13 @@ import io.streamlift.node.host.ClientLink;
 import io.streamlift.node.host.Host;
 import io.streamlift.node.host.LocalWatermark;
 import io.streamlift.node.host.NodeSettings;
+import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.net.Addresses;
 import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.registry.link.MembersFile;
 import io.streamlift.registry.link.RegistryLink;
+import io.streamlift.registry.wire.RegistryTls;
 import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.access.GrpcDoorkeeper;
 import io.streamlift.server.fault.FaultSwitch;
@@ -28,6 +30,7 @@ import io.streamlift.server.metrics.Warnings;
 import io.streamlift.server.net.Endpoint;
 import io.streamlift.server.net.NativePort;
 import io.streamlift.server.net.PeerLinks;
+import io.streamlift.server.net.Relays;
 import io.streamlift.storage.disk.DiskStorage;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -65,12 +68,14 @@ public final class NodeServer {
     private final NodeOptions options;
     private final DiskStorage storage;
     private final Loop acceptor = new Loop("acceptor");
+    private final Loop relayLoop = new Loop("relay");
     private final MachineLoad machine = new MachineLoad();
     private final List<Loop> loops;
     private final RegistryLink registry;
     private final ReadinessLatch readiness;
     private final Authenticator gate;
     private final NativePort port;
+    private final Relays relays;
     private final KurrentApi kurrent;
     private final HttpApi http;
     private final Node node;
@@ -106,6 +111,11 @@ public final class NodeServer {
         port = new NativePort(Addresses.resolve(options.listen()), gate, acceptor, loops, heapBytes / 4);
 
         Optional<SslContext> peerTls = gate.peerTls();
+        relays = new Relays(
+                relayLoop,
+                new Relays.Destinations(this::isNodeAt, peerTls),
+                new Relays.Destinations(registry::isMemberAt, Optional.ofNullable(RegistryTls.calling(options.tls()))));
+        port.relayWith(relays);
         List<Host> hosts = new ArrayList<>();
         for (Loop loop : loops) {
             PeerLinks peers = new PeerLinks(loop, hosts.size(), serving, peerTls, heapBytes / 2 / loops.size());
@@ -204,6 +214,7 @@ public final class NodeServer {
         }
         http.close();
         acceptor.close();
+        relayLoop.close();
         loops.forEach(Loop::close);
         storage.close();
         LOG.info("Stopped");
@@ -213,6 +224,19 @@ public final class NodeServer {
         if (isServing()) {
             gate.askPeersIfCutOff(request -> ownClient().admin().send(request, RegistryReply.Tokens.class));
         }
+    }
+
+    private boolean isNodeAt(String address) {
+        return node.view().nodes().stream()
+                .anyMatch(peer ->
+                        peer.state() != NodeInfo.State.RETIRED && peer.address().equals(address));
+    }
+
+    private List<String> addressesOfPeers(int self) {
+        return node.view().nodes().stream()
+                .filter(peer -> peer.id() != self && peer.state() == NodeInfo.State.UP)
+                .map(NodeInfo::address)
+                .toList();
     }
 
     private boolean isServing() {
@@ -243,6 +267,8 @@ public final class NodeServer {
                     options.tls().expiry().getEpochSecond());
         }
         stats.put("registry_connected", registry.leader().isPresent() ? 1L : 0L);
+        stats.put("registry_relayed", registry.isRelayed() ? 1L : 0L);
+        stats.put("relayed_connections", relays.connections());
         stats.put("ready", readiness.isReady() ? 1L : 0L);
         stats.put("client_buffer_bytes", port.clientBytesHeld());
         stats.put("grpc_calls", (long) kurrent.openCalls());
@@ -258,6 +284,7 @@ public final class NodeServer {
             Endpoint endpoint = new Serving(id, cluster, node);
             port.serve(endpoint);
             readiness.start(id);
+            registry.relayThrough(() -> addressesOfPeers(id), gate.peerTls().orElse(null));
             serving.complete(endpoint);
             acceptor.repeat(TOKEN_CHECK_MILLIS, NodeServer.this::checkTokens);
             Warnings warnings = new Warnings(LOG::warn, LOG::info);

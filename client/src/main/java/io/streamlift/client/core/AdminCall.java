@@ -60,7 +60,7 @@ final class AdminCall extends NodeCall {
             failOn(response);
             return;
         }
-        dispatcher.relayed(link.node, !(administered.reply() instanceof RegistryReply.Unavailable));
+        dispatcher.noteRegistryAnswer(link.node, !(administered.reply() instanceof RegistryReply.Unavailable));
         if (administered.reply() instanceof RegistryReply.Unavailable unavailable) {
             inDoubt = true;
             dispatcher.retryAfterPause(this, "the registry did not answer: " + unavailable.reason());

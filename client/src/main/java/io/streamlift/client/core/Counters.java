@@ -15,6 +15,8 @@ final class Counters {
         MISSED_DEADLINES,
         BROKEN_CONNECTIONS,
         SILENT_NODES,
+        /** Connections that were made through a peer, because the node did not answer directly. */
+        RELAYED_CONNECTIONS,
         /** Calls that were taken to another node because theirs was slow, and had no room for them. */
         DIVERTED_CALLS,
         /** Calls that were refused because they had waited too long for room in a node's window. */

@@ -11,19 +11,15 @@ import io.streamlift.protocol.wire.Hello;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Carries each call from attempt to attempt: what an answer means, when to try again, and when to stop. */
 final class Dispatcher {
-    private static final long TICK_MILLIS = 50;
+    static final long TICK_MILLIS = 50;
     private static final String NO_LEADER = "no leader was reached";
     private static final long VIEW_TIMEOUT_MILLIS = 2_000;
     private static final long MILLIS_BETWEEN_VIEWS = 200;
@@ -40,29 +36,20 @@ final class Dispatcher {
     /** Nodes that were all away come back when the registry does, and so within about this long of each other. */
     private static final long GATHERING_MILLIS = 1_000;
 
-    /** The sequence number keeps calls that are due together in the order they were paused. */
-    private record Pause(long untilMillis, long sequence, Call call, boolean rationed) {}
-
     private final Transport transport;
-    private final SplittableRandom random;
     private final Links links;
     private final Router router;
+    private final NodeChooser chooser;
     private final Seeds seeds;
     private final Counters counters = new Counters();
     private final RetryBudgets rations = new RetryBudgets(this::dispatch);
     private final Searches searches = new Searches(this::dispatch);
-    private final Queue<Pause> paused =
-            new PriorityQueue<>(Comparator.comparingLong(Pause::untilMillis).thenComparingLong(Pause::sequence));
-
+    private final Backoff backoff;
     /** Calls with no node to go to. They cost nothing until a connection opens or a view arrives. */
     private final List<Call> parked = new ArrayList<>();
 
     private final Queue<Call> shed = new ArrayDeque<>();
 
-    /** The nodes that last failed to reach the registry, the earliest first. */
-    private final Set<Integer> cutOffNodes = new LinkedHashSet<>();
-
-    private long pauses;
     private long returns;
     private long nextTickMillis = Long.MIN_VALUE;
     private long nextViewMillis = Long.MIN_VALUE;
@@ -74,10 +61,13 @@ final class Dispatcher {
 
     Dispatcher(Transport transport, List<String> seedAddresses, int maxRoutes, SplittableRandom random) {
         this.transport = transport;
-        this.random = random;
-        this.links = new Links(transport, this);
-        this.router = new Router(new RouteCache(maxRoutes, random.split()), links);
-        this.seeds = new Seeds(transport, seedAddresses, random.nextInt(), this::adopt, this::denied);
+        RouteCache routes = new RouteCache(maxRoutes, random.split());
+        int firstTurn = random.nextInt();
+        this.backoff = new Backoff(random);
+        this.links = new Links(transport, this, firstTurn);
+        this.chooser = new NodeChooser(links, random);
+        this.router = new Router(routes, links);
+        this.seeds = new Seeds(transport, seedAddresses, firstTurn, this::adopt, this::denied);
     }
 
     static int ticks(long millis) {
@@ -170,6 +160,9 @@ final class Dispatcher {
     void unanswered(Call call, int node) {
         attemptEnded(call);
         counters.count(Counters.Of.UNANSWERED_ATTEMPTS);
+        if (call instanceof AdminCall) {
+            chooser.noteRegistryAnswer(node, false);
+        }
         passOver(call, node);
         pause(call, links.nameOf(node) + " did not answer", true);
     }
@@ -204,9 +197,7 @@ final class Dispatcher {
     private void pause(Call call, String problem, boolean rationed) {
         call.setbacks++;
         call.lastProblem = problem;
-        long longest = Math.min(call.maxPauseMillis(), Math.max(4, 1L << Math.min(call.setbacks - 1, 20)));
-        long until = transport.nowMillis() + random.nextLong(longest / 2, longest + 1);
-        paused.add(new Pause(Math.min(until, call.deadlineMillis), pauses++, call, rationed));
+        backoff.add(call, rationed, transport.nowMillis());
     }
 
     /**
@@ -227,16 +218,8 @@ final class Dispatcher {
 
     /** A node is usable again, so calls need not sit out their pauses. Their rations still hold. */
     void nodeReturned() {
-        removeAll(paused).forEach(this::resume);
+        backoff.removeAll().forEach(this::resume);
         returns++;
-    }
-
-    private static List<Pause> removeAll(Queue<Pause> queue) {
-        List<Pause> all = new ArrayList<>();
-        while (!queue.isEmpty()) {
-            all.add(queue.remove());
-        }
-        return all;
     }
 
     /** A node has turned down the client's credentials, and so would the others: waiting for one is pointless. */
@@ -261,8 +244,8 @@ final class Dispatcher {
             return Long.MAX_VALUE;
         }
         long now = transport.nowMillis();
-        while (!paused.isEmpty() && paused.element().untilMillis() <= now) {
-            resume(paused.remove());
+        while (backoff.nextDueMillis() <= now) {
+            resume(backoff.removeNext());
         }
         if (now >= nextTickMillis) {
             nextTickMillis = now + TICK_MILLIS;
@@ -273,9 +256,7 @@ final class Dispatcher {
         if (!shed.isEmpty()) {
             return now;
         }
-        return paused.isEmpty()
-                ? nextTickMillis
-                : Math.min(nextTickMillis, paused.element().untilMillis());
+        return Math.min(nextTickMillis, backoff.nextDueMillis());
     }
 
     void disconnect(long holdOffMillis) {
@@ -293,7 +274,7 @@ final class Dispatcher {
         reportShed();
         rations.dispatchAll();
         searches.dispatchAll();
-        removeAll(paused).forEach(pause -> dispatch(pause.call()));
+        backoff.removeAll().forEach(pause -> dispatch(pause.call()));
     }
 
     boolean isConnecting() {
@@ -317,7 +298,7 @@ final class Dispatcher {
         return counters;
     }
 
-    private void resume(Pause pause) {
+    private void resume(Backoff.Pause pause) {
         if (pause.rationed() && pause.call() instanceof StreamCall call) {
             markWaited(call);
             rations.enqueue(call, router.groupOf(call), transport.nowMillis());
@@ -362,27 +343,12 @@ final class Dispatcher {
         if (call instanceof StreamCall streamCall) {
             return router.choose(streamCall, view);
         }
-        NodeCall nodeCall = (NodeCall) call;
-        if (nodeCall.node != NodeList.NOBODY) {
-            return links.isUsable(nodeCall.node) ? nodeCall.node : NodeList.NOBODY;
-        }
-        int other =
-                links.anyUsable(random.nextInt(), node -> node != nodeCall.lastAsked && !cutOffNodes.contains(node));
-        if (other == NodeList.NOBODY) {
-            other = cutOffNodes.stream()
-                    .filter(node -> node != nodeCall.lastAsked && links.isUsable(node))
-                    .findFirst()
-                    .orElse(NodeList.NOBODY);
-        }
-        return other != NodeList.NOBODY ? other : links.anyUsable(0, node -> true);
+        return chooser.choose((NodeCall) call);
     }
 
-    /** Notes whether a node has had an answer from the registry for this client. One that has not is asked after all others. */
-    void relayed(int node, boolean answered) {
-        cutOffNodes.remove(node);
-        if (!answered) {
-            cutOffNodes.add(node);
-        }
+    /** See {@link NodeChooser#noteRegistryAnswer}. */
+    void noteRegistryAnswer(int node, boolean answered) {
+        chooser.noteRegistryAnswer(node, answered);
     }
 
     private void tick(long now) {
@@ -426,7 +392,7 @@ final class Dispatcher {
             refreshView(from);
         }
         if (redirect.leader() != from && redirect.record().quorum().contains(from)) {
-            links.heardOfByPeer(redirect.leader());
+            links.heardOfByPeer(redirect.leader(), from);
         }
         boolean onward = router.follow(call, from, redirect);
         call.unlocated = !redirect.record().exists() && redirect.leader() == NodeList.NOBODY && !call.awaitsCreation;

@@ -6,7 +6,6 @@ import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.protocol.wire.Hello;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,6 +24,7 @@ final class Links {
 
     private final Transport transport;
     private final Dispatcher dispatcher;
+    private final int firstRelayTurn;
     private final List<Link> all = new ArrayList<>();
     private final Queue<Link> toFlush = new ArrayDeque<>();
 
@@ -37,7 +37,8 @@ final class Links {
     private long slowedUntilMillis = Long.MIN_VALUE;
     private int slowedNode = NodeList.NOBODY;
 
-    Links(Transport transport, Dispatcher dispatcher) {
+    Links(Transport transport, Dispatcher dispatcher, int firstRelayTurn) {
+        this.firstRelayTurn = firstRelayTurn;
         this.transport = transport;
         this.dispatcher = dispatcher;
     }
@@ -141,21 +142,42 @@ final class Links {
         return nowMillis < recoveringUntilMillis || (node != slowedNode && nowMillis < slowedUntilMillis);
     }
 
-    /** See {@link Link#heardOfByPeer}. */
-    void heardOfByPeer(int node) {
+    /** As {@link #isUsable}, for the node that a call needs. If it is not, a way to it through a relay is looked for. */
+    boolean need(int node) {
+        boolean usable = isUsable(node);
+        Link link = usable ? null : existing(node);
+        if (link != null) {
+            link.paths.want();
+        }
+        return usable;
+    }
+
+    /** See {@link PathFinder#recommend}. */
+    void heardOfByPeer(int node, int peer) {
         Link link = existing(node);
         if (link != null) {
-            link.heardOfByPeer();
+            link.paths.recommend(peer);
         }
+    }
+
+    /** Whether this client reaches the node directly, as far as it knows. */
+    boolean mayRelay(int node) {
+        Link link = existing(node);
+        return link == null ? isListedUp(node) : !link.isDown() && !link.isRelayed();
+    }
+
+    /** Whether the registry heard the node when it made the view. */
+    boolean isListedUp(int node) {
+        NodeInfo info = view == null ? null : view.node(node);
+        return info != null && info.state() == NodeInfo.State.UP;
     }
 
     boolean mayConnect(int node) {
         return view != null && !view.isRetired(node) && dispatcher.isConnecting();
     }
 
-    Transport.Channel open(int node, Transport.Inbound inbound) {
-        ClusterView known = requireNonNull(view);
-        return transport.open(requireNonNull(known.node(node)).address(), Hello.client(known.cluster(), node), inbound);
+    Connection open(int node, int relay, Transport.Inbound listener) {
+        return new Connection(transport, requireNonNull(view), node, relay, listener);
     }
 
     void flushSoon(Link link) {
@@ -173,6 +195,7 @@ final class Links {
     }
 
     void cutAll(String reason) {
+        all.forEach(link -> link.paths.stop());
         List.copyOf(all).forEach(link -> link.cut(reason));
     }
 
@@ -181,7 +204,7 @@ final class Links {
     }
 
     private Link add(int node, boolean down) {
-        Link link = new Link(node, down, this, dispatcher);
+        Link link = new Link(node, down, this, dispatcher, firstRelayTurn + node);
         byNode[node] = link;
         all.add(link);
         return link;

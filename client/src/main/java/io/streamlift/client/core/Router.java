@@ -62,10 +62,11 @@ final class Router {
         Route route = call.route;
         boolean bySlot = route.quorum().isEmpty();
         int first = firstChoice(call);
-        call.awaitsCreation &= links.isUsable(first);
+        boolean usable = links.need(first);
+        call.awaitsCreation &= usable;
         boolean hasTurn = call.vouchedFor || !call.tried.contains(first);
         call.vouchedFor = false;
-        if (hasTurn && links.isUsable(first)) {
+        if (hasTurn && usable) {
             // The nodes that were only asked in passing keep their turn to create it.
             call.tried = call.awaitsCreation ? NodeList.EMPTY : call.tried;
             call.awaitsCreation = false;

@@ -40,6 +40,7 @@ final class ScriptedCluster implements Transport {
     final List<Seen> seen = new ArrayList<>();
     final ClientCore client;
     int connectionsOpened;
+    long relayedCalls;
 
     private final List<Node> nodes = new ArrayList<>();
     private final Queue<Task> tasks =
@@ -60,6 +61,8 @@ final class ScriptedCluster implements Transport {
         UUID cluster = ID;
         boolean dead;
         boolean paused;
+        boolean cutFromClient;
+        boolean cutFromPeers;
 
         /** If positive, the link to it takes this long for each append, and keeps what is sent after it waiting. */
         long millisPerAppend;
@@ -125,26 +128,45 @@ final class ScriptedCluster implements Transport {
 
     private final class Wire implements Channel {
         final Node node;
+        /** The node itself, or its relay. */
+        final Node dialled;
+
         final Inbound inbound;
         long unwrittenBytes;
         long busyUntilMillis;
+        boolean carriedCalls;
+        boolean closed;
 
-        Wire(Node node, Inbound inbound) {
+        Wire(Node node, Node dialled, Inbound inbound) {
+            this.dialled = dialled;
             this.node = node;
             this.inbound = inbound;
         }
 
         @Override
         public void send(List<Request> requests) {
+            carriedCalls |= requests.stream().anyMatch(Request.ForStream.class::isInstance);
             if (node.millisPerAppend > 0) {
                 requests.forEach(this::sendSlowly);
                 return;
             }
             later(() -> {
-                if (!node.dead && !node.paused) {
+                if (!node.dead && !dialled.dead && passes()) {
+                    relayedCalls += dialled.equals(node)
+                            ? 0
+                            : requests.stream()
+                                    .filter(Request.Routed.class::isInstance)
+                                    .count();
                     requests.forEach(request -> deliver(node.serve(request)));
                 }
             });
+        }
+
+        boolean passes() {
+            return !node.paused
+                    && !dialled.paused
+                    && !dialled.cutFromClient
+                    && (dialled.equals(node) || !dialled.cutFromPeers);
         }
 
         private void sendSlowly(Request request) {
@@ -165,7 +187,12 @@ final class ScriptedCluster implements Transport {
 
         /** Deliveries go on, as they may from a real socket, for the core to ignore. */
         @Override
-        public void close() {}
+        public void close() {
+            if (!carriedCalls) {
+                node.wires.remove(this);
+            }
+            closed = true;
+        }
 
         void deliver(List<Response> responses) {
             if (!responses.isEmpty()) {
@@ -192,13 +219,14 @@ final class ScriptedCluster implements Transport {
 
     @Override
     public Channel open(String address, Hello hello, Inbound inbound) {
-        Node node = node(Integer.parseInt(address.substring("node:".length())));
-        Wire wire = new Wire(node, inbound);
+        Node dialled = nodeAt(address);
+        Node node = hello.isRelayed() ? nodeAt(hello.relayTo()) : dialled;
+        Wire wire = new Wire(node, dialled, inbound);
         connectionsOpened++;
         later(() -> {
-            if (node.dead) {
+            if (node.dead || dialled.dead) {
                 inbound.broke("connection refused");
-            } else if (!node.paused) {
+            } else if (wire.passes() && !wire.closed) {
                 node.wires.add(wire);
                 inbound.greeted(hello.answer(node.cluster, node.id));
                 inbound.received(List.of(node.window));
@@ -207,8 +235,20 @@ final class ScriptedCluster implements Transport {
         return wire;
     }
 
+    private Node nodeAt(String address) {
+        return node(Integer.parseInt(address.substring("node:".length())));
+    }
+
     Node node(int id) {
         return nodes.get(id - 1);
+    }
+
+    /** The connections that have carried calls for streams, as opposed to pings alone. */
+    long connectionsUsed() {
+        return nodes.stream()
+                .flatMap(node -> node.wires.stream())
+                .filter(wire -> wire.carriedCalls)
+                .count();
     }
 
     Node addNode() {

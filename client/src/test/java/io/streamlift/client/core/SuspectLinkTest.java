@@ -28,7 +28,7 @@ class SuspectLinkTest {
         List<Response> heard = subscribe(STREAM);
         long attempt = cluster.requests(Request.Subscribe.class).get(0).id();
         subscribe(StreamName.of("replicated"));
-        int connections = cluster.connectionsOpened;
+        long connections = cluster.connectionsUsed();
         cluster.seen.clear();
 
         silent.paused = true;
@@ -38,7 +38,7 @@ class SuspectLinkTest {
         cluster.run(5);
 
         assertThat(cluster.takePath()).containsExactly("2!");
-        assertThat(cluster.connectionsOpened).as("only to node 2").isEqualTo(connections + 1);
+        assertThat(cluster.connectionsUsed()).as("only to node 2").isEqualTo(connections + 1);
         assertThat(heard).last().isInstanceOf(Response.Delivery.class);
     }
 
@@ -62,7 +62,7 @@ class SuspectLinkTest {
     }
 
     @Test
-    void aConnectionThatStaysSilentIsReplacedAfterTenSeconds() {
+    void aConnectionThatStaysSilentIsReplacedOnceTheNodeAnswersOnAnother() {
         silent.answers(request -> new Response.Subscribed(request.id(), 0, ALONE));
         cluster.node(2).redirects(1, 1, 1);
         cluster.node(3).redirects(1, 1, 1);
@@ -70,10 +70,8 @@ class SuspectLinkTest {
         cluster.seen.clear();
 
         loseTheConnectionSilently();
-        cluster.run(8_000);
         assertThat(cluster.takePath()).isEmpty();
-
-        cluster.run(2_000);
+        cluster.run(1_000);
         assertThat(cluster.takePath()).last().asString().startsWith("1");
     }
 

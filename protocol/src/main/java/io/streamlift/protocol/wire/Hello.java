@@ -11,8 +11,10 @@ import java.util.UUID;
  * @param from the caller's node id, or 0 if it is no node
  * @param to the node id it expects at this address, or 0 for any
  * @param token a client's, or empty
+ * @param relayTo empty, or the address of the node or registry member that this greeting is meant for. The node that receives it then
+ *     passes it on, and after it all bytes in both directions
  */
-public record Hello(int version, Role role, UUID cluster, int from, int to, String token) {
+public record Hello(int version, Role role, UUID cluster, int from, int to, String token, String relayTo) {
     /** The version of the client protocol. It never rises: the protocol only gains new kinds of requests. */
     public static final int CLIENT_VERSION = 8;
     /** The version of the messages between nodes, and between a node and the registry. */
@@ -73,6 +75,10 @@ public record Hello(int version, Role role, UUID cluster, int from, int to, Stri
         }
     }
 
+    public Hello(int version, Role role, UUID cluster, int from, int to, String token) {
+        this(version, role, cluster, from, to, token, "");
+    }
+
     public static Hello client(UUID cluster, int to) {
         return new Hello(CLIENT_VERSION, Role.CLIENT, cluster, 0, to, "");
     }
@@ -94,6 +100,7 @@ public record Hello(int version, Role role, UUID cluster, int from, int to, Stri
                 in.uuid(),
                 in.varint(),
                 in.varint(),
+                in.hasMore() ? in.string() : "",
                 in.hasMore() ? in.string() : "");
     }
 
@@ -105,11 +112,22 @@ public record Hello(int version, Role role, UUID cluster, int from, int to, Stri
         out.varint(from);
         out.varint(to);
         out.string(token);
+        if (isRelayed()) {
+            out.string(relayTo);
+        }
         return out.toByteArray();
     }
 
     public Hello withToken(String text) {
-        return new Hello(version, role, cluster, from, to, text);
+        return new Hello(version, role, cluster, from, to, text, relayTo);
+    }
+
+    public Hello withRelayTo(String address) {
+        return new Hello(version, role, cluster, from, to, token, address);
+    }
+
+    public boolean isRelayed() {
+        return !relayTo.isEmpty();
     }
 
     /** The reply of the process with this identity. Whether it serves the role is for the process to check. */

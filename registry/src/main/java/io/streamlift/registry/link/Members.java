@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ final class Members {
     private final @Nullable MembersFile file;
     private final MembersFile.Contents remembered;
     private final Runnable onLeader;
+    private final MemberPaths paths;
     private final Map<String, Connection> connections = new LinkedHashMap<>();
     private final Set<Connection> asked = new HashSet<>();
 
@@ -47,10 +49,11 @@ final class Members {
     private final int preference = ThreadLocalRandom.current().nextInt(1 << 16);
 
     private int turn = preference;
-    private List<String> learnt;
+    private volatile List<String> learnt;
     private long searchedNanos = System.nanoTime() - REFRESH_GAP_NANOS;
     private UUID cluster = Hello.ANY_CLUSTER;
     private volatile @Nullable String leader;
+    private volatile boolean relayed;
 
     Members(
             EventLoop loop,
@@ -63,6 +66,7 @@ final class Members {
         this.seeds = seeds;
         this.file = file;
         this.onLeader = onLeader;
+        paths = new MemberPaths(loop, tls, this::offer);
         remembered = file == null ? MembersFile.Contents.NONE : file.contents();
         learnt = remembered.addresses();
     }
@@ -77,11 +81,20 @@ final class Members {
         remember();
     }
 
-    /** Everywhere that a member may be: the configured addresses, and those that members have given. */
+    /** Everywhere that a member may be: the configured addresses, and those that members have given. Any thread. */
     Set<String> addresses() {
         Set<String> addresses = new LinkedHashSet<>(seeds);
         addresses.addAll(learnt);
         return addresses;
+    }
+
+    void relayThrough(Supplier<List<String>> peers, @Nullable SslContext peerTls) {
+        paths.relayThrough(peers, peerTls);
+    }
+
+    /** Any thread. */
+    boolean isLeaderRelayed() {
+        return leader != null && relayed;
     }
 
     /** Any thread. */
@@ -152,7 +165,27 @@ final class Members {
                 connections.put(address, Connection.open(loop, tls, address, () -> locate(address)));
             } else {
                 locate(address);
+                if (connection.isRelayed() && leader != null) {
+                    paths.tryDirect(address);
+                }
             }
+        }
+        if (leader == null) {
+            paths.tryRelayed(addresses.stream()
+                    .filter(address -> !requireNonNull(connections.get(address)).isReady())
+                    .toList());
+        }
+    }
+
+    /** Takes the connection if the member has none that works, or only a relayed one. The calls on that are sent again. */
+    private void offer(String address, Connection offered) {
+        Connection present = connections.get(address);
+        if (present != null && (!present.isReady() || (present.isRelayed() && !offered.isRelayed()))) {
+            connections.put(address, offered);
+            present.close();
+            locate(address);
+        } else {
+            offered.close();
         }
     }
 
@@ -169,6 +202,7 @@ final class Members {
     }
 
     void close() {
+        paths.close();
         List.copyOf(connections.values()).forEach(Connection::close);
     }
 
@@ -195,6 +229,8 @@ final class Members {
                 if (leads) {
                     learnt = members;
                     leader = address;
+                    relayed = connection.isRelayed();
+                    paths.leaderFound();
                     remember();
                     onLeader.run();
                 } else {

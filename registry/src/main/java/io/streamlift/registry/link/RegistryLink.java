@@ -1,6 +1,7 @@
 package io.streamlift.registry.link;
 
 import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.net.Addresses;
 import io.streamlift.protocol.registry.NodeRequest;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,6 +119,20 @@ public final class RegistryLink implements AutoCloseable {
             unavailable(question, "the link to the registry is closed");
         }
         return question.reply;
+    }
+
+    /** From now on, a member that does not answer is also tried through the nodes at these addresses, with that TLS. */
+    public void relayThrough(Supplier<List<String>> peers, @Nullable SslContext peerTls) {
+        loop.execute(() -> members.relayThrough(peers, peerTls));
+    }
+
+    /** Whether the leader is reached through a node. */
+    public boolean isRelayed() {
+        return members.isLeaderRelayed();
+    }
+
+    public boolean isMemberAt(String address) {
+        return members.addresses().contains(address);
     }
 
     /** See {@link MarkFile#isHanging}. */

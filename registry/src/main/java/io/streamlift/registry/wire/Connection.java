@@ -25,20 +25,29 @@ public final class Connection extends FrameHandler {
     private final Map<Long, Consumer<@Nullable Answer>> unanswered = new LinkedHashMap<>();
     private final CompletableFuture<Channel> dialling;
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
+    private final Hello hello;
     private final Runnable onReady;
     private @Nullable Channel channel;
     private boolean closed;
     private long lastNumber;
     private long quietSinceNanos = System.nanoTime();
 
-    private Connection(CompletableFuture<Channel> dialling, Runnable onReady) {
+    private Connection(CompletableFuture<Channel> dialling, Hello hello, Runnable onReady) {
+        this.hello = hello;
         this.dialling = dialling;
         this.onReady = onReady;
     }
 
     /** Begins to connect. {@code onReady} runs once the member has answered the greeting, which a paused one never does. */
     public static Connection open(EventLoop loop, @Nullable SslContext tls, String address, Runnable onReady) {
-        Connection connection = new Connection(Channels.dial(loop, NioSocketChannel.class, address), onReady);
+        return open(loop, tls, address, "", onReady);
+    }
+
+    /** The same, but {@code address} and {@code tls} are those of a node, which is to relay the connection to the member at {@code relayTo}. */
+    public static Connection open(
+            EventLoop loop, @Nullable SslContext tls, String address, String relayTo, Runnable onReady) {
+        Hello hello = Hello.registryUser(Hello.ANY_CLUSTER).withRelayTo(relayTo);
+        Connection connection = new Connection(Channels.dial(loop, NioSocketChannel.class, address), hello, onReady);
         var _ = connection.dialling.whenComplete((channel, failure) -> {
             if (failure == null) {
                 connection.greet(channel, tls);
@@ -56,12 +65,15 @@ public final class Connection extends FrameHandler {
         }
         connected.pipeline().addLast(this);
         var _ = connected.closeFuture().addListener(_ -> close());
-        var _ = connected.writeAndFlush(
-                greeting(Hello.registryUser(Hello.ANY_CLUSTER).encode()));
+        var _ = connected.writeAndFlush(greeting(hello.encode()));
     }
 
     public boolean isReady() {
         return isGreeted() && !closed;
+    }
+
+    public boolean isRelayed() {
+        return hello.isRelayed();
     }
 
     public boolean isClosed() {
@@ -124,7 +136,7 @@ public final class Connection extends FrameHandler {
         Hello.Reply reply = Hello.Reply.decode(payload);
         if (reply.accepted()) {
             channel.eventLoop().execute(onReady);
-        } else {
+        } else if (!isRelayed()) {
             complain(channel, "it will not serve as a registry member: " + reply.refusal());
         }
         return reply.accepted();

@@ -117,20 +117,22 @@ final class Handshake extends ChannelInboundHandlerAdapter {
 
     private void greet(Hello hello, Endpoint node) {
         Hello.Reply reply = hello.answer(node.cluster(), node.id());
-        if (hello.role() == Hello.Role.REGISTRY_USER) {
+        if (hello.isRelayed()) {
+            greetForRelay(hello, node);
+        } else if (hello.role() == Hello.Role.REGISTRY_USER) {
             refuse("this is a node, not a member of the registry");
         } else if (!reply.accepted()) {
             sayFarewell(reply);
         } else if (hello.role() == Hello.Role.CLIENT) {
             identify(hello, caller -> {
                 slot.identify(caller.identity(channel.remoteAddress()));
-                if (provenRole().equals(Optional.of(Role.NODE))) {
+                if (hello.token().isEmpty() && provenRole().equals(Optional.of(Role.NODE))) {
                     slot.pin(0); // A node's own client, which serves its HTTP and gRPC callers.
                 }
                 NativePort.Lane lane = port.laneForClient();
                 moveTo(lane.loop(), () -> admitWhenThereIsRoom(reply, node, caller, lane));
             });
-        } else if (port.gate().isSecured() && !provenRole().equals(Optional.of(Role.NODE))) {
+        } else if (!mayBeNode()) {
             deny("only a node's certificate can open a peer's connection");
         } else {
             // Replication must not give way to clients.
@@ -140,6 +142,40 @@ final class Handshake extends ChannelInboundHandlerAdapter {
             accept(reply);
             peerHello = hello;
         }
+    }
+
+    private void greetForRelay(Hello hello, Endpoint node) {
+        Hello.Reply reply = hello.answer(node.cluster(), hello.to());
+        Relays relays = port.relays();
+        if (!reply.accepted()) {
+            sayFarewell(reply);
+        } else if (relays == null || hello.role() == Hello.Role.PEER) {
+            refuse("this node does not relay that kind of connection");
+        } else if (hello.role() == Hello.Role.CLIENT) {
+            identify(hello, caller -> relay(relays, hello, caller.identity(channel.remoteAddress())));
+        } else if (mayBeNode()) {
+            relay(relays, hello, Role.NODE);
+        } else {
+            deny("only a node's certificate can open a connection to the registry");
+        }
+    }
+
+    private void relay(Relays relays, Hello hello, Object identity) {
+        if (!relays.knows(hello)) {
+            sayFarewell(Hello.Reply.refuse("this node knows no such server to relay to"));
+            return;
+        }
+        moveTo(relays.loop(), () -> {
+            // It takes a second socket.
+            if (slot.identify(identity).hold(1)) {
+                relays.relay(
+                        channel, hello, early, port.memory().open(this::evict).identifyAs(slot));
+            }
+        });
+    }
+
+    private boolean mayBeNode() {
+        return !port.gate().isSecured() || provenRole().equals(Optional.of(Role.NODE));
     }
 
     /**

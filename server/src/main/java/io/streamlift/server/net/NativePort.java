@@ -37,6 +37,7 @@ public final class NativePort {
     private final Budget connections = Budget.ofHeap(HEAP_BYTES_A_CONNECTION, 1, Descriptors.forNativePort());
     private final Channel listener;
     private volatile @Nullable Endpoint node;
+    private volatile @Nullable Relays relays;
     private int nextClientLane;
 
     /** One loop's share of the port. Clients have an intake of their own, so that they cannot crowd out replication. */
@@ -87,6 +88,11 @@ public final class NativePort {
         node = serving;
     }
 
+    /** Until this is called, the port relays no connection. */
+    public void relayWith(Relays relaying) {
+        relays = relaying;
+    }
+
     public InetSocketAddress address() {
         return (InetSocketAddress) listener.localAddress();
     }
@@ -102,6 +108,11 @@ public final class NativePort {
     @Nullable
     Endpoint node() {
         return node;
+    }
+
+    @Nullable
+    Relays relays() {
+        return relays;
     }
 
     Authenticator gate() {

@@ -64,7 +64,7 @@ final class Keyring {
 
     /** For asking nodes and registry members alike how they are. */
     Probe probe() {
-        return new Probe(exists() ? Tls.load(authorityFile()).context(Role.NODE, Role.REGISTRY) : null, "");
+        return exists() ? Probe.trusting(authorityFile()) : Probe.with(Credentials.NONE);
     }
 
     /** The cluster must be serving. */

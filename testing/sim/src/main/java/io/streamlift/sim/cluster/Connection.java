@@ -11,8 +11,8 @@ import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.Hello;
 import io.streamlift.sim.check.SessionWatch;
 import io.streamlift.sim.check.StreamHistory;
+import io.streamlift.sim.world.Network;
 import io.streamlift.sim.world.Violation;
-import io.streamlift.sim.world.Wire;
 import io.streamlift.sim.world.World;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -30,22 +30,25 @@ final class Connection implements Transport.Channel, SessionWatch.Surroundings {
     private final SimClient client;
     private final SimNode machine;
     private final Transport.Inbound inbound;
-    private final Wire.Pipe up;
-    private final Wire.Pipe down;
+    private final @Nullable SimNode relay;
+    private final Hops up;
+    private final Hops down;
     private final SessionWatch watch;
     private final Map<Long, Request.ForStream> subjects = new HashMap<>();
     private @Nullable Life life;
+    private boolean reachedRelay;
     private @Nullable ClientSession session;
     private boolean closedAtNode;
 
-    Connection(SimClient client, SimNode machine, Hello hello, Transport.Inbound inbound) {
+    Connection(SimClient client, SimNode machine, @Nullable SimNode relay, Hello hello, Transport.Inbound inbound) {
         this.cluster = machine.cluster;
         this.world = cluster.world();
         this.client = client;
         this.machine = machine;
         this.inbound = inbound;
-        this.up = client.endpoint().to(machine.endpoint()).openPipe(this::breakBothEnds);
-        this.down = machine.endpoint().to(client.endpoint()).openPipe(this::breakBothEnds);
+        this.relay = relay;
+        this.up = hops(client.endpoint(), machine.endpoint());
+        this.down = hops(machine.endpoint(), client.endpoint());
         this.watch = new SessionWatch(world, machine.name(), this);
         up.send(0, () -> accept(hello));
     }
@@ -100,6 +103,35 @@ final class Connection implements Transport.Channel, SessionWatch.Surroundings {
         tellClientItBroke();
     }
 
+    /** The relay's machine has closed both of its sockets. */
+    void resetAtRelay(SimNode at) {
+        at.endpoint().to(machine.endpoint()).carry(0, this::closeAtNode);
+        at.endpoint().to(client.endpoint()).carry(0, () -> client.execute(() -> inbound.broke("connection reset")));
+    }
+
+    private Hops hops(Network.Endpoint from, Network.Endpoint to) {
+        SimNode via = relay;
+        return via == null
+                ? new Hops(from, to, this::breakBothEnds)
+                : new Hops(from, via.endpoint(), to, () -> relayingLife(via), this::breakBothEnds);
+    }
+
+    /** The process that took the greeting, for as long as it holds the connection. */
+    private @Nullable Life relayingLife(SimNode via) {
+        Life running = via.life();
+        if (!reachedRelay && running != null && running.isServing()) {
+            running.relayed.add(this);
+        }
+        reachedRelay = true;
+        if (running != null && running.relayed.contains(this)) {
+            return running;
+        }
+        if (via.isPowered()) {
+            resetAtRelay(via);
+        }
+        return null;
+    }
+
     private boolean isWritable() {
         return !closedAtNode && down.unsentBytes() < WRITABLE_BYTES;
     }
@@ -139,6 +171,9 @@ final class Connection implements Transport.Channel, SessionWatch.Surroundings {
         });
         for (Request request : requests) {
             watch.received(request);
+            if (relay != null && request instanceof Request.Routed) {
+                cluster.count("relayed_requests");
+            }
             if (request instanceof Request.ForStream forStream) {
                 subjects.putIfAbsent(request.id(), forStream);
                 Narrator.client(world, machine, "<- ", client, forStream.stream(), request);

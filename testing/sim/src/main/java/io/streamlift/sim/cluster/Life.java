@@ -25,6 +25,11 @@ final class Life implements Node.Listener {
     /** Stands for the threads that read sockets. */
     final Executor input;
 
+    /** The connections that it relays to other nodes. */
+    final Set<Connection> relayed = new LinkedHashSet<>();
+
+    final RegistryPath registryPath;
+
     private final World world;
     private final Set<Connection> connections = new LinkedHashSet<>();
     private final Set<SimNode> callers = new LinkedHashSet<>();
@@ -38,6 +43,7 @@ final class Life implements Node.Listener {
         this.world = machine.cluster.world();
         this.process = new SimProcess(world, machine.dice.fork(), this::escaped);
         this.input = process.newLoop();
+        this.registryPath = new RegistryPath(machine);
         List<Host> hosts = new ArrayList<>();
         for (int shard = 0; shard < machine.hardware.shards(); shard++) {
             hosts.add(new SimHost(this, process.newLoop()));
@@ -112,6 +118,8 @@ final class Life implements Node.Listener {
 
     void resetConnections() {
         List.copyOf(connections).forEach(Connection::reset);
+        relayed.forEach(connection -> connection.resetAtRelay(machine));
+        relayed.clear();
         for (SimNode caller : callers) {
             Life other = caller.life();
             if (other != null) {

@@ -270,7 +270,10 @@ public final class SimClient {
 
         @Override
         public Channel open(String address, Hello hello, Inbound inbound) {
-            return new Connection(SimClient.this, cluster.node(address), hello, inbound);
+            SimNode dialled = cluster.node(address);
+            return hello.isRelayed()
+                    ? new Connection(SimClient.this, cluster.node(hello.relayTo()), dialled, hello, inbound)
+                    : new Connection(SimClient.this, dialled, null, hello, inbound);
         }
     }
 }

@@ -10,7 +10,6 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.sim.world.SimProcess;
-import io.streamlift.sim.world.Wire;
 import io.streamlift.sim.world.World;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -86,13 +85,12 @@ final class SimHost implements Host {
         }
         Question question = new Question(request, reply);
         loop.schedule(REGISTRY_PATIENCE_MILLIS, () -> question.answer(new RegistryReply.Unavailable("timed out")));
-        SimRegistry registry = cluster.registry();
-        Wire back = registry.endpoint().to(machine.endpoint());
-        Consumer<RegistryReply> respond = answer -> {
-            question.givenMillis = machine.clock.wallMillis() - machine.clock.skewMillis();
-            back.carry(0, () -> loop.execute(() -> question.answer(answer)));
-        };
-        machine.endpoint().to(registry.endpoint()).carry(0, () -> registry.receive(request, respond));
+        life.registryPath.carry(
+                loop,
+                back -> cluster.registry().receive(request, answer -> {
+                    question.givenMillis = machine.clock.wallMillis() - machine.clock.skewMillis();
+                    back.execute(() -> loop.execute(() -> question.answer(answer)));
+                }));
     }
 
     @Override

@@ -55,6 +55,7 @@ public final class SimulatedCluster {
     private @Nullable SimClient patientClient;
     private int heals;
     private boolean cachesAreFull;
+    private boolean relaysRegistryTraffic;
 
     public SimulatedCluster(World world) {
         this.world = world;
@@ -113,6 +114,18 @@ public final class SimulatedCluster {
 
     boolean cachesAreFull() {
         return cachesAreFull;
+    }
+
+    /**
+     * From now on a cut between a node and the registry takes only the direct path, and the node goes through a peer, as a real one
+     * does. Until then such a cut stands for the loss of every path, which is the harder case.
+     */
+    public void relayRegistryTraffic() {
+        relaysRegistryTraffic = true;
+    }
+
+    boolean relaysRegistryTraffic() {
+        return relaysRegistryTraffic;
     }
 
     /** Starts the machines one by one, so that their ids follow their order. */

@@ -59,6 +59,9 @@ public final class Simulation {
         if (hardships.fullCaches()) {
             cluster.keepCachesFull();
         }
+        if (seed % 2 == 0) {
+            cluster.relayRegistryTraffic();
+        }
         for (int i = 1; i <= mix.nodes(); i++) {
             cluster.addNode("n" + i, drawHardware(mix, dice));
         }

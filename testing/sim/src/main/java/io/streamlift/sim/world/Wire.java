@@ -55,6 +55,10 @@ public final class Wire {
         cut = kind;
     }
 
+    public boolean isCut() {
+        return cut != null;
+    }
+
     public void mend() {
         cut = null;
         heldBytes = 0;

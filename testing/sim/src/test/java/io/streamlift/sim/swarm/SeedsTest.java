@@ -35,6 +35,8 @@ class SeedsTest {
                         "history_mended",
                         "sim_freed_copy_checks",
                         "sim_late_answers",
+                        "sim_relayed_requests",
+                        "sim_relayed_registry_requests",
                         "sim_late_answer_drills",
                         "sim_rot_drills",
                         "sim_forced_recoveries",
