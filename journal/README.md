@@ -49,6 +49,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Slow is not dead: windows, suspect links and fitness](overload.md)
 - [Remembering where moved streams are](route-cache.md)
 - [The process around the core](node-process.md)
+- [Host names, and when the next server may restart](host-names.md)
+- [Partial partitions: relaying, and repairing around a node](relaying.md)
 - [TLS and tokens](security.md)
 - [Tails that may not create their stream](waiting-tails.md)
 - [Serving stock KurrentDB clients](grpc.md)

@@ -243,7 +243,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A clean stop without the registry was worse than a kill](unheard-farewell-loses-the-proof.md)
 - [A node that had been paused let in a token that was revoked meanwhile](paused-node-honours-a-revoked-token.md)
 - [The registry stops if a suspended member returns while another is down (open)](suspended-member-returns-as-another-dies.md)
-- [A caller that cannot reach a stream's leader is not served by the other members (open)](caller-cut-off-from-the-leader-alone.md)
+- [A caller that cannot reach a stream's leader is not served by the other members](caller-cut-off-from-the-leader-alone.md)
 - [A start that was killed before it heard of its boot made the next one count as a reboot](killed-start-counts-as-a-reboot.md)
 - [Two builds with different messages both called their protocol version 6](messages-changed-under-one-version.md)
 - [`streamlift append` exited with 0 and stored nothing, if an event began with "-h"](event-taken-for-a-plea-for-help.md)
@@ -277,7 +277,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Accepting the loss after a retirement by force reported success and changed nothing](late-acceptance-of-loss-does-nothing.md)
 - [A wave said that it waited for repair, but not that repair had too few nodes](wave-waits-for-a-repair-that-cannot-run.md)
 - [A node with a left copy could not be retired or replaced while a crashed peer waited for it](retirement-waits-for-a-report-that-cannot-come.md)
-- [A dead node cannot be retired while a peer gets no answers from the registry (open)](retirement-waits-for-an-unanswered-peer.md)
-- [A tail whose only node falls silent ends after 20 s, and not 10 (open)](silent-owner-doubles-a-tails-wait.md)
+- [A dead node cannot be retired while a peer gets no answers from the registry](retirement-waits-for-an-unanswered-peer.md)
+- [A tail whose only node falls silent ends after 20 s, and not 10](silent-owner-doubles-a-tails-wait.md)
 - [The streams of a node that starts late are not listed as waiting (open)](late-starter-is-not-listed.md)
 - [A node rewrote the directory of an older version, and then refused it](refused-start-rewrites-an-old-directory.md)

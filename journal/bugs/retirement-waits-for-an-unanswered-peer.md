@@ -1,4 +1,4 @@
-# A dead node cannot be retired while a peer gets no answers from the registry (open)
+# A dead node cannot be retired while a peer gets no answers from the registry
 
 **Found by.** A tester who cut one link in one direction.
 
@@ -10,4 +10,6 @@ It succeeds once the link is mended, or once that peer is stopped or wholly cut 
 **An attempt that failed.** Force was made to count such a peer as down. The retirement then went through, but a peer that is down may have crashed, so every stream that the two shared had to be recovered by hand, though a majority of its disks was sound.
 That is worse than waiting, so it was taken out.
 
-**Test.** `FrozenStreamIssues.aDeadNodeIsRetiredByForceWhileItsPeerGetsNoAnswersFromTheRegistry`.
+**Fix.** The peer now gets its answers [through another node](../relaying.md). The retirement still waits if no node can relay for it; stopping it ends that wait.
+
+**Test.** `PartialCutTest.aDeadNodeIsRetiredByForceWhileItsPeerGetsNoAnswersFromTheRegistry`.

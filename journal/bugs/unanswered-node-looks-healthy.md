@@ -18,8 +18,9 @@ The other was a node whose heartbeats are lost, beside dead witnesses, whose str
 The node now says in its answer to an inspection whether it lacks witnesses, and that decides the list (`aNodeThatTheRegistryDoesNotHearSaysWhetherItLacksWitnesses`). The registry cannot know, so it counts those streams as unknown.
 This took wire version 8, and a node that is out of touch with the registry now keeps pinging its witnesses.
 
-**Still open** (`FrozenStreamIssues`). That count should say "waiting". And in a partition that leaves no node on the registry's side in touch with a stream's nodes, the stream is counted and listed as waiting, though it serves the clients on its own side.
+**What that left open.** That count should say "waiting". And in a partition that leaves no node on the registry's side in touch with a stream's nodes, the stream is counted and listed as waiting, though it serves the clients on its own side.
 The registry hears the same whether those nodes are dead or cut off. The list could ask them all the same, but would then wait a second for each page of a dead node's streams. That was not tried.
+Since then, a node with a live peer [reaches the registry through it](../relaying.md) and serves, and a stream whose nodes are silent is called "unreachable" (`PartialCutTest`).
 
 **A third gap,** which `FailureTest` found on a fast machine. A node that was cut off from the registry just after its first heartbeat was listed as waiting though it served, since that heartbeat had said that it lacked the time of day.
 For a node that is down, the list now takes the node's own word. The count still goes by that heartbeat.

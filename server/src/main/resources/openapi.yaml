@@ -184,7 +184,7 @@ paths:
       summary: Streams in some condition, or that a wave has yet to move, in name order.
       description: Give either condition or wave. Needs the admin right on the whole cluster.
       parameters:
-        - { name: condition, in: query, schema: { enum: [syncing, degraded, waiting, lost] } }
+        - { name: condition, in: query, schema: { enum: [syncing, degraded, waiting, unreachable, lost] }, description: "`waiting` includes the unreachable streams." }
         - { name: wave, in: query, schema: { type: integer } }
         - { name: after, in: query, description: From the previous page., schema: { type: string } }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 200, default: 20 } }
@@ -439,6 +439,7 @@ components:
         stream: { type: string }
         epoch: { type: integer }
         factor: { $ref: "#/components/schemas/Factor" }
+        unreachable: { type: boolean, description: Too few of its nodes answer to tell whether it serves. }
         why: { type: string, description: What is being done for the stream or why nothing is. }
         replicas:
           type: array
@@ -485,13 +486,14 @@ components:
         grace_seconds: { type: integer, description: How long a node may be down before repair starts. }
         streams:
           type: object
-          required: [total, by_factor, syncing, degraded, waiting, lost]
+          required: [total, by_factor, syncing, degraded, waiting, unreachable, lost]
           properties:
             total: { $ref: "#/components/schemas/Count" }
             by_factor: { type: object, additionalProperties: { $ref: "#/components/schemas/Count" } }
             syncing: { $ref: "#/components/schemas/Count", description: Being copied to further nodes. No cause for alarm. }
             degraded: { $ref: "#/components/schemas/Count", description: Serving with a member down. }
-            waiting: { $ref: "#/components/schemas/Count", description: Not serving until a node comes back. }
+            waiting: { $ref: "#/components/schemas/Count", description: "Not serving until a node comes back, or unreachable but not `unknown`." }
+            unreachable: { $ref: "#/components/schemas/Count", description: "Those of `waiting` and `unknown` whose nodes are silent. They may serve on the far side of a partition." }
             unknown: { $ref: "#/components/schemas/Count", description: "Their node runs but cannot reach the registry. They serve, unless they need it just now." }
             lost: { $ref: "#/components/schemas/Count", description: Their majority is retired. }
         nodes:

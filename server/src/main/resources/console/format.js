@@ -43,3 +43,9 @@ export function untrusted(text, most = 300) {
 }
 
 export const sum = (items, of) => items.reduce((total, item) => total + of(item), 0);
+
+/** The API counts an unreachable stream as waiting or unknown too. The console shows it once. */
+export const countOf = (streams, condition) =>
+  condition === "waiting"
+    ? streams.waiting + (streams.unknown ?? 0) - countOf(streams, "unreachable")
+    : (streams[condition] ?? 0);

@@ -1,6 +1,6 @@
 // Answers "is the upgrade safe, and when will it end?" in words. Nothing here touches the page.
 
-import { clock, count, duration, millis, plural, some, sum } from "./format.js";
+import { clock, count, countOf, duration, millis, plural, some, sum } from "./format.js";
 import { isActive, p99Before, p99Now, paceOf } from "./pace.js";
 
 /** Moves avoid a disk from 90%, so this leaves time to act. */
@@ -78,10 +78,18 @@ function* ofStreams({ streams, nodes, grace_seconds }) {
       link: "#/streams/lost",
     };
   }
-  if (streams.waiting > 0) {
+  if (streams.unreachable > 0) {
     yield {
       level: "bad",
-      title: `${are(streams.waiting)} unavailable`,
+      title: `${are(streams.unreachable)} unreachable`,
+      advice: `The registry is out of touch with ${down || "their nodes"}. If that is a partition, they may serve the clients on its far side. Retire a node only if its disk is gone for good: streams that have no majority without it are then lost.`,
+      link: "#/streams/unreachable",
+    };
+  }
+  if (countOf(streams, "waiting") > 0) {
+    yield {
+      level: "bad",
+      title: `${are(countOf(streams, "waiting"))} unavailable`,
       advice: `They wait for ${down || "nodes that cannot reach each other"}, and serve again when that is back. Retire a node only if its disk is gone for good: streams that have no majority without it are then lost.`,
       link: "#/streams/waiting",
     };
@@ -90,7 +98,7 @@ function* ofStreams({ streams, nodes, grace_seconds }) {
     yield {
       level: "warn",
       title: `${are(streams.degraded)} short of a copy`,
-      advice: `They still serve. Repair starts by itself once a node has been down for ${duration(grace_seconds)}. Restart no other node until then.`,
+      advice: `They still serve. Repair starts by itself once a node has been down or cut off for ${duration(grace_seconds)}. Restart no other node until then.`,
       link: "#/streams/degraded",
     };
   }

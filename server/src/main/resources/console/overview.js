@@ -2,7 +2,7 @@
 
 import { chart } from "./chart.js";
 import { card, figure, h } from "./dom.js";
-import { bytes, count, millis, percent, plural, sum } from "./format.js";
+import { bytes, count, countOf, millis, percent, plural, sum } from "./format.js";
 import { inService, judge } from "./judge.js";
 import { nodeMap } from "./nodes.js";
 import { isActive, p99Before, p99Now } from "./pace.js";
@@ -150,9 +150,9 @@ function streams({ streams, default_factor }) {
       "div.conditions",
       Object.entries(CONDITIONS).map(([name, { level, meaning }]) =>
         h(
-          `a.${streams[name] > 0 ? level : "plain"}`,
+          `a.${countOf(streams, name) > 0 ? level : "plain"}`,
           { href: `#/streams/${name}`, title: meaning },
-          h("strong", count(streams[name])),
+          h("strong", count(countOf(streams, name))),
           name,
         ),
       ),

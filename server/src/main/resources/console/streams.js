@@ -2,16 +2,20 @@
 
 import { get } from "./api.js";
 import { card, h, table } from "./dom.js";
-import { count, untrusted } from "./format.js";
+import { count, countOf, untrusted } from "./format.js";
 import { isActive } from "./pace.js";
 import { redraw } from "./watch.js";
 
 export const CONDITIONS = {
   syncing: { level: "busy", meaning: "Being copied to further nodes. They are as safe as they were before." },
-  degraded: { level: "warn", meaning: "One of their nodes is down or retired. The rest still serve them." },
+  degraded: { level: "warn", meaning: "One of their nodes is down, cut off or retired. The rest still serve them." },
   waiting: {
     level: "bad",
     meaning: "Too few of their nodes are up, proven and in touch. They serve again when one comes back.",
+  },
+  unreachable: {
+    level: "bad",
+    meaning: "Their nodes are silent. They may be dead, or serve on the far side of a partition.",
   },
   lost: { level: "bad", meaning: "Most of their nodes are retired. Only an operator can bring them back." },
 };
@@ -37,7 +41,8 @@ export function streamsPage(condition, wave) {
   function results() {
     if (problem) return h("p.problem", `The list cannot be had: ${problem}.`);
     if (!page) return h("p.empty", "Looking…");
-    const rows = page.streams.map((stream) => [
+    const shown = page.streams.filter((stream) => condition !== "waiting" || !stream.unreachable);
+    const rows = shown.map((stream) => [
       h("a.name", { href: streamLink(stream.stream) }, untrusted(stream.stream)),
       stream.replicas.map((replica) => replica.node + (replica.state === "up" ? "" : ` (${replica.state})`)).join(", "),
       h("span.prose", stream.why),
@@ -59,7 +64,7 @@ export function streamsPage(condition, wave) {
         h(
           "div.choices",
           Object.keys(CONDITIONS).map((name) =>
-            tab(name, name === condition, name, h("span.note", count(cluster.streams[name]))),
+            tab(name, name === condition, name, h("span.note", count(countOf(cluster.streams, name)))),
           ),
           waves
             .filter(isActive)

@@ -32,7 +32,7 @@ test("someone who comes in mid-wave sees its past and what holds it up, and can 
   const frozen = nodes[3];
   process.kill(frozen.pid, "SIGSTOP");
   t.after(() => process.kill(frozen.pid, "SIGCONT"));
-  await eventually("the node is missed", async () => (await api("GET", "/v1/cluster")).streams.waiting > 0);
+  await eventually("the node is missed", async () => (await api("GET", "/v1/cluster")).streams.unreachable > 0);
   const wave = await api("POST", "/v1/waves", { prefix: "chat/", factor: 3 });
   await eventually("the wave has a past", async () => {
     const { points } = await api("GET", "/v1/cluster/activity");
@@ -40,7 +40,7 @@ test("someone who comes in mid-wave sees its past and what holds it up, and can 
   });
 
   const page = await open(t, "");
-  await sees(page, ".verdict.bad h1", /streams are unavailable. The upgrade is held up/);
+  await sees(page, ".verdict.bad h1", /streams are unreachable. The upgrade is held up/);
   await sees(page, ".verdict li", `streams wait for nodes that are down: ${frozen.name}`);
   assert.match(await page.locator("path.progress").last().getAttribute("d"), /L.*L.*L/);
   assert.match(await page.locator("path.p99").getAttribute("d"), /^M[\d.]+,[\d.]+/);

@@ -41,6 +41,19 @@ public final class Admin {
         return send(new AdminRequest.Status(), RegistryReply.Cluster.class).thenApply(RegistryReply.Cluster::status);
     }
 
+    /** The {@link #status}, and how many streams are unreachable. */
+    public CompletableFuture<ClusterReport> report() {
+        return status().thenCompose(status -> {
+            long most = status.waiting() + status.unknown();
+            // The count is from a moment later than the status, and must not contradict it.
+            return most == 0
+                    ? CompletableFuture.completedFuture(new ClusterReport(status, 0))
+                    : send(new AdminRequest.CountUnreachable(), RegistryReply.Unreachable.class)
+                            .thenApply(count -> new ClusterReport(
+                                    status, Math.min(most, Math.max(status.unknown(), count.streams()))));
+        });
+    }
+
     /** Append latency and the progress of waves over that time, at most a day, and each node's load. */
     public CompletableFuture<Timeline> activity(int seconds) {
         return send(new AdminRequest.GetActivity(seconds), RegistryReply.Recent.class)

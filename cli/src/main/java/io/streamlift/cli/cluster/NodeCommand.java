@@ -8,6 +8,7 @@ import io.streamlift.cli.session.Target;
 import io.streamlift.cli.wave.Cap;
 import io.streamlift.cli.wave.Watch;
 import io.streamlift.client.BlockingClient;
+import io.streamlift.client.ClusterReport;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.AdminRequest;
@@ -42,6 +43,7 @@ public final class NodeCommand {
             long degraded,
             long waiting,
             long unknown,
+            long unreachable,
             long lost) {}
 
     record Verdict(boolean safe, long unreplicated, long atRisk, String reason) {}
@@ -102,10 +104,13 @@ public final class NodeCommand {
                     "A node that is up may not be ready to stand in for a peer: it is unproven (after a restart),"
                             + " unreachable for some peer, full, catching up, backlogged, or on a wrong clock."
                             + " The cluster is healthy if every process is up and"
-                            + " ready, and no stream is degraded, waiting or lost. Retired nodes are shown while any stream lists them.")
+                            + " ready, and no stream is degraded, waiting, unreachable or lost. Retired nodes are shown while any stream lists them.")
     void list(@Mixin Target target, @Mixin Output output) {
-        ClusterStatus status = target.ask(new AdminRequest.Status(), RegistryReply.Cluster.class)
-                .status();
+        ClusterReport report;
+        try (Session session = target.connect()) {
+            report = BlockingClient.await(session.client().admin().report());
+        }
+        ClusterStatus status = report.status();
         List<Entry> nodes = status.nodes().stream()
                 .filter(node -> node.info().state() != NodeInfo.State.RETIRED || node.replicas() > 0)
                 .map(Entry::of)
@@ -124,6 +129,7 @@ public final class NodeCommand {
                         status.degraded(),
                         status.waiting(),
                         status.unknown(),
+                        report.unreachable(),
                         status.lost()),
                 String.format(
                         Locale.ROOT,
@@ -134,12 +140,14 @@ public final class NodeCommand {
                         factors,
                         status.syncing(),
                         status.degraded(),
-                        status.waiting(),
+                        report.waiting(),
                         status.lost(),
-                        status.unknown() == 0
+                        report.unreachable() == 0
                                 ? ""
-                                : "; unknown for " + status.unknown()
-                                        + ", whose nodes run but cannot reach the registry"));
+                                : String.format(
+                                        Locale.ROOT,
+                                        "; %,d unreachable, whose nodes are silent",
+                                        report.unreachable())));
     }
 
     @Command(

@@ -34,8 +34,13 @@ final class ListStreamsCommand implements Runnable {
 
     // A filter, off so that the list is whole. Turn it on to find the streams that an outage has stopped. The gain was
     // not measured. See journal/statuses.md.
-    @Option(names = "--waiting", description = "They cannot serve until some node returns or is retired; says which.")
+    @Option(
+            names = "--waiting",
+            description = "They cannot serve until some node returns or is retired, or are unreachable; says which.")
     boolean waiting;
+
+    @Option(names = "--unreachable", description = "Their nodes are silent: dead, or on the far side of a partition.")
+    boolean unreachable;
 
     // A filter, off so that the list is whole. Turn it on to find the streams that need a recovery. The gain was not
     // measured. See journal/statuses.md.
@@ -75,22 +80,26 @@ final class ListStreamsCommand implements Runnable {
 
     @Override
     public void run() {
-        if (!(degraded || waiting || lost || moving || wave != null)) {
+        if (!(degraded || waiting || unreachable || lost || moving || wave != null)) {
             throw new IllegalArgumentException(
-                    "choose at least one of --degraded, --waiting, --lost, --moving and --wave");
+                    "choose at least one of --degraded, --waiting, --unreachable, --lost, --moving and --wave");
         }
         try (Session session = target.connect()) {
             ClusterStatus status = session.status();
             if (lost) {
                 each(session, status, in(StreamCondition.LOST), found -> print(status, found, "lost", List.of()));
             }
-            if (waiting) {
+            if (waiting || unreachable) {
                 each(session, status, in(StreamCondition.WAITING), found -> {
                     List<String> awaited =
                             ReplicaReport.awaited(status, found.stream().record(), found.replicas());
                     if (!awaited.isEmpty()
                             || ReplicaReport.isHeld(status, found.stream().record(), found.why(), found.replicas())) {
-                        print(status, found, "waiting", awaited);
+                        String condition = ReplicaReport.waitingOrUnreachable(
+                                status, found.stream().record(), found.replicas());
+                        if (waiting || condition.equals("unreachable")) {
+                            print(status, found, condition, awaited);
+                        }
                     }
                 });
             }

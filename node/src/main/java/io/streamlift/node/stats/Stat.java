@@ -72,6 +72,7 @@ public enum Stat {
     COPY_BUDGET_BYTES_PER_SECOND(true),
     CLIENT_WINDOW(true),
     FITNESS(true),
+    PEER_CUT(true),
     PEERS_TO_COMPARE(true),
     UNPROVEN_REPLICAS(true);
 

@@ -36,6 +36,9 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Answered {@code Cluster}. */
     record Status() implements AdminRequest {}
 
+    /** Asks how many streams have a majority only with nodes that are silent. Answered {@code Unreachable}. */
+    record CountUnreachable() implements AdminRequest {}
+
     /** Answered {@code Recent}, for that long a time, or as much of it as the registry remembers. */
     record GetActivity(int seconds) implements AdminRequest {}
 

@@ -5,6 +5,7 @@ import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.registry.AdminRequest.AddMember;
 import io.streamlift.protocol.registry.AdminRequest.CancelWave;
 import io.streamlift.protocol.registry.AdminRequest.CheckRestart;
+import io.streamlift.protocol.registry.AdminRequest.CountUnreachable;
 import io.streamlift.protocol.registry.AdminRequest.CreateToken;
 import io.streamlift.protocol.registry.AdminRequest.Describe;
 import io.streamlift.protocol.registry.AdminRequest.Drain;
@@ -79,6 +80,7 @@ final class AdminRequestCodec {
 
     private static void addCluster(Union<RegistryRequest> codec) {
         codec.add(32, Status.class, in -> new Status(), (status, out) -> {});
+        codec.add(141, CountUnreachable.class, in -> new CountUnreachable(), (count, out) -> {});
         codec.add(90, GetActivity.class, in -> new GetActivity(in.fixed32()), (get, out) -> out.fixed32(get.seconds()));
         codec.add(
                 33,

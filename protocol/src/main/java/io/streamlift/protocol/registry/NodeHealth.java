@@ -21,6 +21,7 @@ import io.streamlift.protocol.wire.WireWriter;
  * @param probe the latest {@link RegistryReply.Probe} that it has heard of, or 0
  * @param reached the peers of that probe that have answered a ping sent after the node heard of it; and the node itself,
  *     once its disk has flushed since then
+ * @param cut whether it is cut off from its peers
  */
 public record NodeHealth(
         boolean audited,
@@ -33,16 +34,63 @@ public record NodeHealth(
         boolean full,
         boolean lacksTime,
         long probe,
-        NodeList reached) {
+        NodeList reached,
+        PeerCut cut) {
     /** Bits of one byte, which in older logs and states is only ever {@code FULL} or 0. */
     private static final int FULL = 1;
 
     private static final int LACKS_TIME = 2;
+    private static final int PARTIAL_CUT = 32;
+    private static final int ISOLATED = 64;
 
     /** The state of a node that has started and has not reported yet. */
     public static final NodeHealth UNKNOWN = withoutTrouble(false);
 
     public static final NodeHealth FINE = withoutTrouble(true);
+
+    /** The report of one event loop, which does not know whether the whole node is cut off. */
+    public NodeHealth(
+            boolean audited,
+            NodeList uncompared,
+            long unprovenReplicas,
+            NodeList witnesses,
+            NodeList lagging,
+            NodeList unreachable,
+            Fitness fitness,
+            boolean full,
+            boolean lacksTime,
+            long probe,
+            NodeList reached) {
+        this(
+                audited,
+                uncompared,
+                unprovenReplicas,
+                witnesses,
+                lagging,
+                unreachable,
+                fitness,
+                full,
+                lacksTime,
+                probe,
+                reached,
+                PeerCut.NONE);
+    }
+
+    public NodeHealth withCut(PeerCut found) {
+        return new NodeHealth(
+                audited,
+                uncompared,
+                unprovenReplicas,
+                witnesses,
+                lagging,
+                unreachable,
+                fitness,
+                full,
+                lacksTime,
+                probe,
+                reached,
+                found);
+    }
 
     private static NodeHealth withoutTrouble(boolean audited) {
         NodeList none = NodeList.EMPTY;
@@ -95,7 +143,10 @@ public record NodeHealth(
                 (flags & FULL) != 0,
                 (flags & LACKS_TIME) != 0,
                 in.varlong(),
-                NodeList.read(in));
+                NodeList.read(in),
+                (flags & ISOLATED) != 0
+                        ? PeerCut.ISOLATED
+                        : (flags & PARTIAL_CUT) != 0 ? PeerCut.PARTIAL : PeerCut.NONE);
     }
 
     public void write(WireWriter out) {
@@ -106,7 +157,10 @@ public record NodeHealth(
         lagging.write(out);
         unreachable.write(out);
         out.u8(fitness.ordinal());
-        out.u8((full ? FULL : 0) | (lacksTime ? LACKS_TIME : 0));
+        out.u8((full ? FULL : 0)
+                | (lacksTime ? LACKS_TIME : 0)
+                | (cut == PeerCut.PARTIAL ? PARTIAL_CUT : 0)
+                | (cut == PeerCut.ISOLATED ? ISOLATED : 0));
         out.varint(probe);
         reached.write(out);
     }

@@ -4,6 +4,7 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Quorums;
 import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.NodeHealth;
+import io.streamlift.protocol.registry.PeerCut;
 import io.streamlift.protocol.registry.Readiness;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
@@ -21,7 +22,8 @@ public final class Availability {
     public Availability(NodeTable nodes) {
         this.nodes = nodes;
         for (NodeEntry node : nodes.all()) {
-            if (node.isUp()) {
+            // An isolated node misses all its peers, through no fault of theirs.
+            if (node.isConnected()) {
                 node.health.unreachable().filter(nodes::exists).stream().forEach(unreachable::set);
                 node.health.lagging().filter(nodes::exists).stream().forEach(lagging::set);
             }
@@ -33,7 +35,7 @@ public final class Availability {
         if (!health.isProven()) {
             return Readiness.UNPROVEN;
         }
-        if (unreachable.get(node) || nodes.get(node).isUnanswered()) {
+        if (unreachable.get(node) || nodes.get(node).isUnanswered() || health.cut() == PeerCut.ISOLATED) {
             return Readiness.UNREACHABLE;
         }
         if (health.full()) {
@@ -79,6 +81,18 @@ public final class Availability {
                 : census.sum(shape -> !nodes.isLost(shape.quorum())
                         && !canServe(shape, this::isInTouch, false)
                         && canServe(shape, id -> nodes.isUp(id) || cutOff.get(id), false));
+    }
+
+    /** Those of {@link #countWaiting} that have a majority only with silent nodes. Nobody can tell whether those serve or are dead. */
+    public long countUnreachable(RecordCounts census) {
+        return census.sum(shape -> {
+            NodeList quorum = shape.quorum();
+            return !quorum.majority(this::isInTouch)
+                    && !nodes.needsRecovery(quorum)
+                    && !(quorum.size() == 1
+                            && nodes.isUp(quorum.get(0))
+                            && nodes.get(quorum.get(0)).lacksWitnesses());
+        });
     }
 
     private boolean isInTouch(int node) {

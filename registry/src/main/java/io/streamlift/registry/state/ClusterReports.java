@@ -11,6 +11,7 @@ import io.streamlift.protocol.registry.Readiness;
 import io.streamlift.protocol.registry.RegistryReply.Cluster;
 import io.streamlift.protocol.registry.RegistryReply.Done;
 import io.streamlift.protocol.registry.RegistryReply.Streams;
+import io.streamlift.protocol.registry.RegistryReply.Unreachable;
 import io.streamlift.protocol.registry.StreamCondition;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
@@ -89,6 +90,10 @@ final class ClusterReports {
                 count(StreamCondition.LOST, availability)));
     }
 
+    Unreachable countUnreachable() {
+        return new Unreachable(new Availability(nodes).countUnreachable(tables.census));
+    }
+
     Done requireReady(int node) {
         Rejection.require(nodes.exists(node) && nodes.isUp(node), "the node is not up");
         Readiness readiness = new Availability(nodes).of(node);
@@ -140,8 +145,9 @@ final class ClusterReports {
         NodeList quorum = shape.quorum();
         return switch (condition) {
             case DEGRADED ->
-                quorum.majority(nodes::isUp)
-                        && (!quorum.all(nodes::isUp) || zones.isCrowded(shape))
+                quorum.size() > 1
+                        && quorum.majority(nodes::isUp)
+                        && (!quorum.all(id -> nodes.isUsableIn(quorum, id)) || zones.isCrowded(shape))
                         && !nodes.needsRecovery(quorum);
             case WAITING -> availability.mayWait(shape);
             case LOST -> nodes.isLost(quorum);

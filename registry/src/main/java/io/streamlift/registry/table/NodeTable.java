@@ -5,6 +5,7 @@ import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Quorums;
 import io.streamlift.protocol.registry.NodeHealth;
+import io.streamlift.protocol.registry.PeerCut;
 import io.streamlift.registry.placement.Placement;
 import io.streamlift.registry.placement.Site;
 import io.streamlift.registry.placement.SlotTables;
@@ -71,6 +72,20 @@ public final class NodeTable {
         return get(id).isUp();
     }
 
+    /** Whether the node is up, and not cut off from the cluster or from a majority of that quorum. */
+    public boolean isUsableIn(NodeList quorum, int id) {
+        NodeEntry node = get(id);
+        return node.isConnected()
+                && (node.health.cut() == PeerCut.NONE
+                        || !quorum.majority(peer -> get(peer).isConnected()
+                                && node.health.unreachable().contains(peer)));
+    }
+
+    /** Whether the node is up, and can be used in any quorum. */
+    public boolean isUsable(int id) {
+        return isUp(id) && get(id).health.cut() == PeerCut.NONE;
+    }
+
     public boolean isLost(NodeList quorum) {
         return Quorums.isLost(quorum, id -> get(id).isRetired());
     }
@@ -94,10 +109,16 @@ public final class NodeTable {
         return Quorums.needsRecovery(quorum, id -> id == node || get(id).isRetired(), id -> get(id).unvouched);
     }
 
-    /** Whether the node is retired, or has been down for longer than the grace period. */
+    /** Whether the node is retired, or has been down or isolated for longer than the grace period. */
     public boolean isOverdue(int id) {
+        return isOverdueIn(NodeList.EMPTY, id);
+    }
+
+    /** The same, or has been cut off from a majority of that quorum for so long. */
+    public boolean isOverdueIn(NodeList quorum, int id) {
         NodeEntry node = get(id);
-        return node.isRetired() || (!node.isUp() && globals.nowMillis - node.downMillis >= globals.graceMillis);
+        return node.isRetired()
+                || (!isUsableIn(quorum, id) && globals.nowMillis - node.downMillis >= globals.graceMillis);
     }
 
     /** How many nodes could hold streams, once they are up. */
@@ -142,8 +163,12 @@ public final class NodeTable {
     public void setHealth(int id, NodeHealth health) {
         NodeEntry node = edit(id);
         boolean wasLastResort = node.isLastResort();
+        PeerCut cutBefore = node.health.cut();
         node.health = health;
-        if (wasLastResort != node.isLastResort()) {
+        if (cutBefore == PeerCut.NONE && health.cut() != PeerCut.NONE) {
+            node.downMillis = globals.nowMillis;
+        }
+        if (cutBefore != health.cut() || wasLastResort != node.isLastResort()) {
             placement = null;
         }
     }
@@ -217,7 +242,7 @@ public final class NodeTable {
     }
 
     private static boolean takesStreams(NodeEntry node) {
-        return node.isUp() && !node.draining && !node.isNearlyFull();
+        return node.isConnected() && !node.draining && !node.isNearlyFull();
     }
 
     private void index(NodeEntry node) {

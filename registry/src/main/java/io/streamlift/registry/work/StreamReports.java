@@ -65,6 +65,10 @@ public final class StreamReports {
             return "it waits for `streamlift stream recover`, since it may have events that are only on the disks of these retired nodes: "
                     + names(quorum.filter(id -> nodes.get(id).isRetired()));
         }
+        NodeList cutOff = quorum.filter(id -> nodes.isUp(id) && !nodes.isUsableIn(quorum, id));
+        if (targets.worker(quorum) == NodeList.NOBODY && !cutOff.isEmpty()) {
+            return "it cannot be moved, since these are cut off from their peers: " + names(cutOff);
+        }
         if (targets.worker(quorum) == NodeList.NOBODY) {
             return "it waits for nodes that are down: " + names(down(quorum));
         }
@@ -91,6 +95,9 @@ public final class StreamReports {
         List<String> reasons = new ArrayList<>();
         if (down(quorum).isEmpty() && new Zones(nodes, waves).isCrowded(shape)) {
             reasons.add("it spans fewer zones than it could");
+        }
+        if (!cutOff.isEmpty()) {
+            reasons.add("these are cut off from its other nodes: " + names(cutOff));
         }
         if (targets.needsRepair(shape)) {
             reasons.add(prospect("repair", quorum, targets.forRepair(stream, shape)));

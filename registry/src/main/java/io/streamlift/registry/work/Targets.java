@@ -7,6 +7,7 @@ import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Shape;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
 /**
  * The quorum that a stream should be given, with the nodes as they are now. A promotion needs every member of the new
@@ -17,6 +18,7 @@ final class Targets {
     private final Zones zones;
     private final Placement anywhere;
     private final Map<Long, Placement> pools = new HashMap<>();
+    private final Map<NodeList, Placement> poolsWithout = new HashMap<>();
 
     Targets(NodeTable nodes, Waves waves) {
         this(nodes, waves, NodeList.EMPTY);
@@ -39,11 +41,10 @@ final class Targets {
                 : NodeList.of(usual.stream().limit(factor).toArray());
     }
 
-    /** The node that gets the stream's jobs, or nobody while too few are up to move it. */
+    /** The node that gets the stream's jobs, or nobody while too few are up and in touch to move it. */
     int worker(NodeList quorum) {
-        return quorum.majority(nodes::isUp) && !nodes.needsRecovery(quorum)
-                ? quorum.first(nodes::isUp)
-                : NodeList.NOBODY;
+        IntPredicate usable = id -> nodes.isUsableIn(quorum, id);
+        return quorum.majority(usable) && !nodes.needsRecovery(quorum) ? quorum.first(usable) : NodeList.NOBODY;
     }
 
     boolean needsRepair(Shape shape) {
@@ -64,7 +65,7 @@ final class Targets {
     }
 
     private boolean hasOverdue(NodeList quorum) {
-        return quorum.count(nodes::isOverdue) > 0;
+        return quorum.count(id -> nodes.isOverdueIn(quorum, id)) > 0;
     }
 
     boolean canAdvance(Wave wave, NodeList quorum) {
@@ -82,7 +83,7 @@ final class Targets {
             case DRAIN -> replace(stream, quorum, wave.drained);
             case REBALANCE -> {
                 NodeList usual = usualQuorum(nodes.slot(stream.slot()), quorum.size());
-                yield usual.all(id -> anywhere.accepts(id) || (quorum.contains(id) && nodes.isUp(id)))
+                yield usual.all(id -> anywhere.accepts(id) || (quorum.contains(id) && nodes.isUsableIn(usual, id)))
                         ? usual
                         : NodeList.EMPTY;
             }
@@ -102,12 +103,12 @@ final class Targets {
     }
 
     private NodeList keptByUpgrade(Wave wave, NodeList quorum) {
-        return quorum.filter(id -> nodes.isUp(id) && !nodes.get(id).draining && wave.allows(id));
+        return quorum.filter(id -> nodes.isUsableIn(quorum, id) && !nodes.get(id).draining && wave.allows(id));
     }
 
     private boolean canReplace(NodeList quorum, int leaving) {
         NodeList kept = keptBesides(quorum, leaving);
-        return kept.all(nodes::isUp) && anywhere.canExtend(kept, quorum.size());
+        return kept.all(id -> nodes.isUsableIn(quorum, id)) && poolFor(quorum).canExtend(kept, quorum.size());
     }
 
     private NodeList replace(StreamName stream, NodeList quorum, int leaving) {
@@ -117,17 +118,30 @@ final class Targets {
     }
 
     private NodeList keptBesides(NodeList quorum, int leaving) {
-        return quorum.filter(id -> id != leaving && !nodes.isOverdue(id));
+        return quorum.filter(id -> id != leaving && !nodes.isOverdueIn(quorum, id));
     }
 
     /** If the stream needs a new first, its slot's home is the best, since clients look there. */
     private NodeList place(StreamName stream, NodeList quorum, NodeList kept, int factor) {
         NodeList usual = nodes.slot(stream.slot());
-        NodeList target = anywhere.extend(kept, factor, usual, stream.slot());
+        NodeList target = poolFor(quorum).extend(kept, factor, usual, stream.slot());
         int home = usual.first(_ -> true);
         return !target.contains(quorum.get(0)) && target.contains(home)
                 ? NodeList.of(home).union(target)
                 : target;
+    }
+
+    /** A member that is cut off from only this quorum still takes other streams, but must not be chosen to replace itself. */
+    private Placement poolFor(NodeList quorum) {
+        NodeList cutOff = quorum.filter(id -> anywhere.accepts(id) && !nodes.isUsableIn(quorum, id));
+        if (cutOff.isEmpty()) {
+            return anywhere;
+        }
+        int worker = worker(quorum);
+        NodeList avoided = worker == NodeList.NOBODY
+                ? cutOff
+                : cutOff.union(nodes.get(worker).health.unreachable());
+        return poolsWithout.computeIfAbsent(avoided, _ -> anywhere.within(id -> !avoided.contains(id)));
     }
 
     private Placement pool(Wave wave) {

@@ -114,7 +114,10 @@ public final class WaveReports {
                 shape -> targets.worker(shape.quorum()) == NodeList.NOBODY && !nodes.needsRecovery(shape.quorum());
         long waiting = waves.remaining(wave, waits);
         if (waiting > 0) {
-            obstacles.add(waiting + " streams wait for nodes that are down: " + names(nodes, node -> !node.isUp()));
+            String cutOff = names(nodes, node -> node.isUp() && !nodes.isUsable(node.id()));
+            obstacles.add(waiting + " streams wait for nodes that are down"
+                    + (cutOff.isEmpty() ? ": " : " or cut off from their peers: ")
+                    + names(nodes, node -> !nodes.isUsable(node.id())));
         }
         long unplaced = waves.remaining(
                 wave,

@@ -66,7 +66,7 @@ public final class WorkFinder {
     private Work scan(NameRange range, BiPredicate<StreamName, Row> inJob, Choice choice) {
         int limit = Math.clamp(request.limit(), 1, MAX_ITEMS);
         List<WorkItem> items = new ArrayList<>();
-        IntPredicate isAway = first -> !tables.nodes.isUp(first);
+        IntPredicate isAway = first -> !tables.nodes.isUsable(first);
         RecordTable.Visitor visitor = (stream, row) -> {
             StreamRecord record = row.record();
             if (targets.worker(record.quorum()) == request.node() && inJob.test(stream, row)) {

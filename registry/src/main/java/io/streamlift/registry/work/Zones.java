@@ -53,7 +53,7 @@ public final class Zones {
     /** Whether a move could spread the quorum now. A rebalance has a goal of its own, and the two would undo each other. */
     boolean canSpread(Shape shape, Placement placement) {
         return isCrowded(shape)
-                && shape.quorum().all(nodes::isUp)
+                && shape.quorum().all(nodes::isUsable)
                 && waves.active().stream().noneMatch(wave -> wave.kind == WaveStatus.Kind.REBALANCE)
                 && !newcomers(shape, placement).isEmpty();
     }

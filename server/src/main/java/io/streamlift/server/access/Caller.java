@@ -92,7 +92,7 @@ public final class Caller {
      */
     public void require(AdminRequest request) {
         switch (request.unwrapped()) {
-            case AdminRequest.Status _ when !revoked -> {}
+            case AdminRequest.Status _, AdminRequest.CountUnreachable _ when !revoked -> {}
             case AdminRequest.Describe(StreamName stream) -> {
                 if (!may(Right.APPEND, stream)) {
                     require(Right.READ, stream.toString());

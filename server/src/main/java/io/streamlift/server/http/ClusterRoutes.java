@@ -2,6 +2,7 @@ package io.streamlift.server.http;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.streamlift.client.Admin;
+import io.streamlift.client.ClusterReport;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.access.Right;
@@ -56,8 +57,8 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
     }
 
     CompletableFuture<Reply> status() {
-        return admin().status()
-                .thenApplyAsync(status -> Reply.json(out -> writeCluster(status, out)), request.thread());
+        return admin().report()
+                .thenApplyAsync(report -> Reply.json(out -> writeCluster(report, out)), request.thread());
     }
 
     CompletableFuture<Reply> activity() {
@@ -67,7 +68,7 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
     }
 
     CompletableFuture<Reply> metrics() {
-        return admin().status()
+        return admin().report()
                 .thenCombine(admin().waves(), Map::entry)
                 .handleAsync(
                         (both, failure) -> Reply.ok(
@@ -136,7 +137,8 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         }
     }
 
-    private static void writeCluster(ClusterStatus status, JsonGenerator out) {
+    private static void writeCluster(ClusterReport report, JsonGenerator out) {
+        ClusterStatus status = report.status();
         out.writeStringProperty("cluster", status.cluster().toString());
         out.writeBooleanProperty("healthy", status.isHealthy());
         out.writeNumberProperty("default_factor", status.defaultFactor());
@@ -153,6 +155,7 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         out.writeNumberProperty("degraded", status.degraded());
         out.writeNumberProperty("waiting", status.waiting());
         out.writeNumberProperty("unknown", status.unknown());
+        out.writeNumberProperty("unreachable", report.unreachable());
         out.writeNumberProperty("lost", status.lost());
         out.writeEndObject();
         Json.objects(out, "nodes", status.nodes(), ClusterRoutes::writeNode);

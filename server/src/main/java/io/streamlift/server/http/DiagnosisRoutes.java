@@ -38,7 +38,16 @@ record DiagnosisRoutes(StreamliftClient client, ApiRequest request, Caller calle
     /** The registry reads some 8,000 records for a page. So one request costs it half a million, at most. */
     private static final int MAX_PAGES = 64;
 
-    private record Finding(StreamEntry stream, String why, List<ReplicaReport> replicas, boolean waits) {}
+    /** {@code outage} is "waiting", "unreachable", or empty if the stream serves. */
+    private record Finding(StreamEntry stream, String why, List<ReplicaReport> replicas, String outage) {
+        boolean isIn(String condition) {
+            return switch (condition) {
+                case "waiting" -> !outage.isEmpty();
+                case "unreachable" -> outage.equals(condition);
+                default -> true;
+            };
+        }
+    }
 
     CompletableFuture<Reply> replicas(String stream) {
         caller.require(Right.ADMIN, stream);
@@ -55,14 +64,14 @@ record DiagnosisRoutes(StreamliftClient client, ApiRequest request, Caller calle
 
     CompletableFuture<Reply> list() {
         caller.requireClusterAdmin();
-        boolean onlyWaiting = request.parameter("condition").equals("waiting");
+        String condition = request.parameter("condition");
         return search(pager(), after(), MAX_PAGES)
                 .thenCompose(page -> examine(page.streams(), admin(), () -> DEADLINE, (findings, out) -> {
                     Json.objects(
                             out,
                             "streams",
                             findings.stream()
-                                    .filter(found -> found.waits || !onlyWaiting)
+                                    .filter(found -> found.isIn(condition))
                                     .toList(),
                             DiagnosisRoutes::write);
                     if (page.resumeAfter() != null) {
@@ -84,9 +93,10 @@ record DiagnosisRoutes(StreamliftClient client, ApiRequest request, Caller calle
         StreamCondition condition = switch (name) {
             case "syncing" -> StreamCondition.MOVING;
             case "degraded" -> StreamCondition.DEGRADED;
-            case "waiting" -> StreamCondition.WAITING;
+            case "waiting", "unreachable" -> StreamCondition.WAITING;
             case "lost" -> StreamCondition.LOST;
-            default -> throw ApiException.malformed("condition must be syncing, degraded, waiting or lost");
+            default ->
+                throw ApiException.malformed("condition must be syncing, degraded, waiting, unreachable or lost");
         };
         return after -> new AdminRequest.ListStreams(condition, after, limit);
     }
@@ -142,7 +152,11 @@ record DiagnosisRoutes(StreamliftClient client, ApiRequest request, Caller calle
             ClusterStatus status, StreamEntry stream, String reason, List<ReplicaReport> replicas) {
         boolean waits = ReplicaReport.isHeld(status, stream.record(), reason, replicas)
                 || !ReplicaReport.awaited(status, stream.record(), replicas).isEmpty();
-        return new Finding(stream, ReplicaReport.explain(reason, replicas), replicas, waits);
+        return new Finding(
+                stream,
+                ReplicaReport.explain(reason, replicas),
+                replicas,
+                waits ? ReplicaReport.waitingOrUnreachable(status, stream.record(), replicas) : "");
     }
 
     private CompletableFuture<List<List<ReplicaReport>>> inspect(
@@ -162,6 +176,7 @@ record DiagnosisRoutes(StreamliftClient client, ApiRequest request, Caller calle
         out.writeStringProperty("stream", finding.stream.stream().toString());
         out.writeNumberProperty("epoch", finding.stream.record().epoch());
         out.writeNumberProperty("factor", finding.stream.record().factor());
+        out.writeBooleanProperty("unreachable", finding.isIn("unreachable"));
         out.writeStringProperty("why", finding.why);
         Json.objects(out, "replicas", finding.replicas, DiagnosisRoutes::write);
     }

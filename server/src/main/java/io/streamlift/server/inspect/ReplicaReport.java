@@ -174,6 +174,18 @@ public record ReplicaReport(
     }
 
     /**
+     * The word for a stream that is not known to serve: "unreachable" if too few of its members have answered to tell, and otherwise
+     * "waiting".
+     */
+    public static String waitingOrUnreachable(ClusterStatus status, StreamRecord record, List<ReplicaReport> replicas) {
+        long answered = replicas.stream()
+                .limit(record.factor())
+                .filter(replica -> replica.epoch != null)
+                .count();
+        return 2 * answered > record.factor() || status.needsRecovery(record.quorum()) ? "waiting" : "unreachable";
+    }
+
+    /**
      * Whether the stream takes no appends because it has just been recovered. The registry only guesses who leads it, so
      * its word counts only if no member that could lead has answered.
      */

@@ -1,6 +1,7 @@
 package io.streamlift.server.metrics;
 
 import io.prometheus.metrics.model.snapshots.Labels;
+import io.streamlift.client.ClusterReport;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.ClusterStatus.NodeStatus;
@@ -23,13 +24,18 @@ public final class ClusterMetrics {
         return begin(false).bytes();
     }
 
-    public static byte[] of(ClusterStatus status, List<WaveStatus> waves) {
+    public static byte[] of(ClusterReport report, List<WaveStatus> waves) {
+        ClusterStatus status = report.status();
         Exposition out = begin(true);
         out.value(
                 PREFIX + "healthy",
                 "Whether every process is up and ready, and no stream is degraded, waiting or lost.",
                 oneIf(status.isHealthy()));
         addStreams(out, status);
+        out.value(
+                PREFIX + "streams_unreachable",
+                "Streams whose nodes are silent, so that nobody can tell whether they serve.",
+                report.unreachable());
         addNodes(out, status.nodes());
         out.gauges(
                 PREFIX + "registry_member_up",
@@ -66,7 +72,7 @@ public final class ClusterMetrics {
                 status.degraded());
         out.value(
                 PREFIX + "streams_waiting",
-                "At most how many streams cannot serve until a node comes back.",
+                "At most how many streams cannot serve until a node comes back, the unreachable ones included.",
                 status.waiting() + status.unknown());
         out.value(
                 PREFIX + "streams_lost",

@@ -27,6 +27,14 @@ public final class Warnings {
                             + " Check that the registry's members run, and the network to them",
                     "The registry is in reach again"),
             new Trouble(
+                    (before, now) -> of(before, "registry_relayed") + of(now, "registry_relayed") == 2,
+                    "The registry's leader is in reach only through a peer. Check the network between this node and the registry",
+                    "The registry is no longer reached through a peer"),
+            new Trouble(
+                    (_, now) -> of(now, "peer_cut") > 0,
+                    "This node is cut off from several peers that are up. Check the network; after the grace period, the streams that it shares with them get new copies elsewhere",
+                    "This node is no longer cut off from its peers"),
+            new Trouble(
                     rose("requests_overloaded_total"),
                     "Refusing requests for lack of room; clients retry them. If it lasts, check this node's disk and"
                             + " processor, or add nodes and run 'streamlift rebalance'",

@@ -12,12 +12,22 @@ class WarningsTest {
     private final List<String> log = new ArrayList<>();
     private final Warnings warnings = new Warnings(line -> log.add("WARN " + line), line -> log.add("INFO " + line));
     private final Map<String, Long> figures = new HashMap<>(Map.of(
-            "registry_connected", 1L,
-            "requests_overloaded_total", 0L,
-            "requests_timed_out_total", 0L,
-            "history_damaged_total", 0L,
-            "disk_used_bytes", 10L,
-            "disk_free_bytes", 90L));
+            "registry_connected",
+            1L,
+            "registry_relayed",
+            0L,
+            "peer_cut",
+            0L,
+            "requests_overloaded_total",
+            0L,
+            "requests_timed_out_total",
+            0L,
+            "history_damaged_total",
+            0L,
+            "disk_used_bytes",
+            10L,
+            "disk_free_bytes",
+            90L));
 
     @Test
     void anHourOfComingAndGoingTakesTwoLines() {

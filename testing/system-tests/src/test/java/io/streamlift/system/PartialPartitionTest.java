@@ -10,6 +10,7 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.local.Probe;
 import io.streamlift.protocol.access.Grant;
+import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;

@@ -193,6 +193,11 @@ public final class SimRegistry {
         return ((RegistryReply.Cluster) ask(new AdminRequest.Status())).status();
     }
 
+    /** What {@code /readyz} waits for. */
+    public boolean isReady(SimNode node) {
+        return ask(new NodeRequest.CheckReady(node.id())) instanceof RegistryReply.Done;
+    }
+
     long workedMillis() {
         return state.clockMillis();
     }

@@ -3,19 +3,16 @@ package io.streamlift.sim.scenario;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.Retention;
-import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.known.ExpectedToFail;
-import io.streamlift.sim.world.Wire;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -27,34 +24,6 @@ import org.junit.jupiter.api.extension.ExtendWith;
 class FrozenStreamIssues {
     private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c", "d");
     private final SimStream stream = cluster.createStreamOn("a");
-
-    @Test
-    void aStreamWhoseNodeHasLostTheRegistryAndItsWitnessesIsCountedAsWaiting() {
-        stream.appendAndAwaitAck("first");
-        cluster.runFor(ofSeconds(5));
-        cluster.cut(cluster.node("a").endpoint(), cluster.registry().endpoint());
-        List.of("c", "d").forEach(name -> cluster.node(name).crash());
-        cluster.runFor(ofSeconds(10));
-
-        assertThat(cluster.registry().status().waiting())
-                .as("the streams that are counted as waiting")
-                .isOne();
-    }
-
-    @Test
-    void aStreamThatServesOnTheFarSideOfAPartitionIsNotCountedAsWaiting() {
-        cluster.runFor(ofSeconds(5));
-        for (String far : List.of("a", "b", "c")) {
-            cluster.cut(cluster.node(far).endpoint(), cluster.registry().endpoint());
-            cluster.cut(cluster.node(far).endpoint(), cluster.node("d").endpoint());
-        }
-        cluster.runFor(ofSeconds(15));
-        stream.appendAndAwaitAck("served");
-
-        assertThat(cluster.registry().status().waiting())
-                .as("the streams that are counted as waiting")
-                .isZero();
-    }
 
     @Test
     void aNodeThatStartsAloneAfterTheWholeClusterWasDownTakesAppends() {
@@ -237,27 +206,6 @@ class FrozenStreamIssues {
         assertThat(cluster.await(stream.append("second")))
                 .as("an append, while two members of three are up")
                 .isEqualTo(SimClient.Outcome.STORED);
-    }
-
-    @Test
-    void aDeadNodeIsRetiredByForceWhileItsPeerGetsNoAnswersFromTheRegistry() {
-        replicate();
-        cluster.registry().endpoint().to(cluster.node("a").endpoint()).cut(Wire.Cut.DROPS);
-        cluster.runFor(ofSeconds(1));
-        cluster.node("c").crash();
-        cluster.runFor(ofSeconds(15));
-
-        assertThatCode(() -> assertThat(cluster.node("c").askToRetire(true)).isInstanceOf(RegistryReply.Done.class))
-                .doesNotThrowAnyException();
-    }
-
-    @Test
-    void aClientThatReachesAllButTheLeaderIsServed() {
-        replicate();
-
-        cluster.cut(cluster.client().endpoint(), cluster.node("a").endpoint());
-
-        assertThat(cluster.await(stream.append("second"))).isEqualTo(SimClient.Outcome.STORED);
     }
 
     private void replicate() {

@@ -1,0 +1,37 @@
+# Partial partitions: relaying, and repairing around a node
+
+## The problem
+
+A caller that was cut off from one leader was refused for as long as the cut lasted. A node that was cut off from the registry alone was marked down, and could hold up a retirement.
+A node that was cut off from its peers alone kept its streams on two working copies with "0 degraded", made every node look unreachable, and stalled its own drain.
+
+## Relaying
+
+| option | outcome |
+|---|---|
+| A follower takes over for the caller | Rejected earlier: two such callers would pass the lead back and forth. |
+| Followers forward requests in peer messages | Not built. Rights, deadlines, windows and a tail's credit belong to a connection, and each would need a second form. The bytes would also compete with replication. |
+| A tunnel with TLS inside TLS | Not built. It hides the token from the relay, but every node is trusted with tokens anyway. |
+| A peer passes on the greeting, and then copies bytes | Chosen. The far end sees an ordinary connection, so every kind of request works, the registry's too. The direct path gains no work. |
+
+The client races the relayed connection against the one that it has, and changes only when the node has answered a ping on the new one. A greeting would not do: a node that wakes from a pause accepts all the waiting connections at once,
+and every client would then send its requests and open its tails again. For the same reason a direct attempt starts together with each relayed one. Going back waits for the calls in flight, so none is sent twice.
+
+The cost is that a dead node is looked for through its peers too: one connection for each client that needs it, every 2 s and then every 10 s once the registry lists it as down.
+
+The simulator runs the client's real code. It does not run the link to the registry, so `RegistryPath` plays that part, in every second seed. In the others a cut from the registry takes every path, as it did before, since that is the harder case for safety.
+
+## A node that its peers cannot reach
+
+| option | outcome |
+|---|---|
+| Mark it down | Not built. "Down" also lets another process take its name, and its streams at factor 1 do serve. |
+| Let the registry find the culprit in the graph of broken links | Not built. It knows only of the links that are in use, so two bad links of 139 look the same as a total cut. It would also change how an old log replays. |
+| The node reports it | Chosen. A pong proves both directions, so the node sees every kind of cut, and can ping a sample of 32 to learn whether it is on the smaller side. Old heartbeats never have the new bits. |
+
+A verdict for the whole node misses an even split, and a node that is cut from just the two others of one quorum. So the registry also judges each quorum, by the peers that such a node names.
+
+## "Unreachable"
+
+The registry hears the same from a dead node as from one beyond a partition, and called the streams of both "waiting". Taking them out of that count would have silenced every alert on it for a dead node.
+So the released counts keep their values, a new one says how many of those are unreachable, and what people read shows the two apart. The status's bytes are fixed for released clients, so the count is a second query, made only if anything waits.
