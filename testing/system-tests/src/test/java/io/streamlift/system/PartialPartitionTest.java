@@ -60,8 +60,10 @@ class PartialPartitionTest implements PodScenario {
                 load.takeSlowest("warming up");
             }
 
-            scene.cutTheClientFromANode();
+            cluster.network.cut(PodCluster.CLIENT, "n1");
             requirePrompt(loads, "the client is cut from n1");
+            scene.tryTheRelay();
+            requirePrompt(loads, "large appends are relayed");
             cluster.network.cut("n2", "n1");
             requirePrompt(loads, "n2, which serves HTTP, is cut from n1");
             scene.cutANodeFromTheRegistry();
@@ -83,11 +85,9 @@ class PartialPartitionTest implements PodScenario {
     }
 
     private record Scene(PodCluster cluster, StreamliftClient client, Probe http) {
-        void cutTheClientFromANode() {
+        void tryTheRelay() {
             String forbidden = homedOnN1("other-");
             String large = homedOnN1("s-large-");
-            cluster.network.cut(PodCluster.CLIENT, "n1");
-
             byte[] data = new byte[900_000];
             new SplittableRandom(1).nextBytes(data);
             Stream.generate(() -> client.waitingForRoom().append(large, List.of(Events.binary("large", data))))
