@@ -369,6 +369,12 @@ class Cluster:
         await asyncio.gather(*(host.filter(f"ip saddr {{ {', '.join(other.ip for other in far)} }} {rule}")
                                for near, far in ((some, others), (others, some)) if far for host in near))
 
+    async def hide_from_registry(self, nodes, rule="drop"):
+        """Also takes the greeting, "SLFT" with role 2, by which they would have a peer relay them. So the cluster must be plain."""
+        greeting = f"ip saddr {{ {', '.join(node.ip for node in nodes)} }} tcp dport {self.port} @ih,64,32 0x534c4654 @ih,104,8 2"
+        await asyncio.gather(*(peer.filter(f"{greeting} {rule}") for peer in self.nodes))
+        await self.cut(nodes, self.members, rule)
+
     async def heal(self):
         if harmed := [host for host in (*self.servers, self.java_host) if host.rules]:
             self.say("the network is whole")

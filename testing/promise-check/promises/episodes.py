@@ -371,8 +371,23 @@ async def slow_disk(o):
 
 @episode
 async def client_loses_node(o):
-    await o.c.cut([o.node()], [o.c.java_host])
-    await sleep(o.random.uniform(4, 16))
+    with o.must_serve(28):
+        await o.c.cut([o.node()], [o.c.java_host])
+        await sleep(o.random.uniform(4, 16))
+
+
+@episode
+async def node_loses_registry(o):
+    """It stays up while a peer relays for it, and its streams serve either way."""
+    c, node = o.c, o.node()
+    for harm, state in ((lambda: c.cut([node], c.members), "up"), (lambda: c.hide_from_registry([node]), "down")):
+        with o.must_serve(29):
+            await harm()
+            await sleep(8)
+        shown = [n["state"] for n in (await c.status())["nodes"] if n["name"] == node.name][-1]
+        o.finding(49, shown == state, f"{node}, cut from the registry, is {shown} and not {state}")
+        await o.settle()
+        node = o.random.choice(o.others(node))
 
 
 @episode
@@ -691,7 +706,7 @@ async def old_disk(o):
         await c.cut([lagging], [node, knowing])
         await sleep(1.5)
         if unseen:
-            await c.cut([node], c.members)
+            await c.hide_from_registry([node])
         copy = await node.copy_disk()
         await sleep(o.random.choice((0.2, 1.5)) if unseen else 3)
         await node.stop()
@@ -786,7 +801,7 @@ async def old_disk_at_factor_1(o):
     c, node = o.c, o.node()
     async with o.all_at_three():
         stream = await o.own_stream(1, [node], recorded=False)
-        await c.cut([node], c.members)
+        await c.hide_from_registry([node])
         await sleep(0.7)
         copy = await node.copy_disk()
         status, _ = await o.post(stream, "acknowledged", via=[node])

@@ -94,7 +94,8 @@ async def copy_of_a_running_node(o):
         twin.start()
         await twin.serving(12)
         if frozen:
-            await o.c.cut([node], o.random.choice((o.c.members, o.c.members + o.others(node))))
+            await o.c.hide_from_registry([node])
+            await o.c.cut([node], o.random.choice(([], o.others(node))))
             node.signal("CONT")
         answers = [await o.post(stream, server.ip, 3, [server]) for server in (twin, node)]
         places = [reply["first_position"] for status, reply in answers if status == 200]
@@ -137,7 +138,7 @@ async def two_old_disks_of_five(o):
         c.rebooting = True
         await c.cut(lagging, [knowing, *old])
         await sleep(o.random.choice((1, 13)))
-        await c.cut(old, c.members)
+        await c.hide_from_registry(old)
         await sleep(0.7)
         copies = [await node.copy_disk() for node in old]
         if (await o.post(stream, "acknowledged", via=[knowing], id=str(uuid.uuid4())))[0] != 200:

@@ -153,7 +153,7 @@ async def monitoring(o):
                       'cluster_streams{factor="1"}': 1, 'cluster_streams{factor="3"}': 1}
             o.finding(49, {name: got.get(name) for name in wanted} == wanted, f"{what}, the metrics are { {name: got.get(name) for name in wanted} }")
             text = await page(watcher)
-            o.finding(49, ("All is well" in text) == bool(healthy) and ("unavailable" in text) == bool(waiting), f"{what}, the console says {re.sub('<.*?>', ' ', text)[:300]}")
+            o.finding(49, ("All is well" in text) == bool(healthy) and ("stream is unreachable" in text) == bool(waiting), f"{what}, the console says {re.sub('<.*?>', ' ', text)[:300]}")
 
         async def appends():
             return sum([(await metrics(node, "/metrics")).get("appends_total", 0) for node in c.nodes])
@@ -210,7 +210,7 @@ async def deletion_for_good_is_overtaken(o):
     c, (owner, paused) = o.c, o.random.sample(o.c.nodes, 2)
     stream = await o.own_stream(1, [owner], recorded=False)
     await o.post(stream, "known", via=[paused])
-    await c.cut([owner], c.members, "meta l4proto tcp reject with tcp reset")
+    await c.hide_from_registry([owner], "meta l4proto tcp reject with tcp reset")
     await sleep(1.5)
     first = ensure_future(paused.http("DELETE", path(stream, "?for_good=true&expected_position=2"), timeout=12))
     await sleep(0.3)

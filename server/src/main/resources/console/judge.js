@@ -82,7 +82,7 @@ function* ofStreams({ streams, nodes, grace_seconds }) {
     yield {
       level: "bad",
       title: `${are(streams.unreachable)} unreachable`,
-      advice: `The registry is out of touch with ${down || "their nodes"}. If that is a partition, they may serve the clients on its far side. Retire a node only if its disk is gone for good: streams that have no majority without it are then lost.`,
+      advice: `The registry is out of touch with ${down || "their nodes"}. The streams are unavailable, except perhaps on the far side of a partition. Retire a node only if its disk is gone for good: streams that have no majority without it are then lost.`,
       link: "#/streams/unreachable",
     };
   }
