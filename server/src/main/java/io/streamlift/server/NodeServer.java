@@ -116,6 +116,7 @@ public final class NodeServer {
                 new Relays.Destinations(this::isNodeAt, peerTls),
                 new Relays.Destinations(registry::isMemberAt, Optional.ofNullable(RegistryTls.calling(options.tls()))));
         port.relayWith(relays);
+        registry.relayThrough(this::addressesOfPeers, peerTls.orElse(null));
         List<Host> hosts = new ArrayList<>();
         for (Loop loop : loops) {
             PeerLinks peers = new PeerLinks(loop, hosts.size(), serving, peerTls, heapBytes / 2 / loops.size());
@@ -232,7 +233,11 @@ public final class NodeServer {
                         peer.state() != NodeInfo.State.RETIRED && peer.address().equals(address));
     }
 
-    private List<String> addressesOfPeers(int self) {
+    private List<String> addressesOfPeers() {
+        if (!serving.isDone()) {
+            return List.of();
+        }
+        int self = serving.join().id();
         return node.view().nodes().stream()
                 .filter(peer -> peer.id() != self && peer.state() == NodeInfo.State.UP)
                 .map(NodeInfo::address)
@@ -284,7 +289,6 @@ public final class NodeServer {
             Endpoint endpoint = new Serving(id, cluster, node);
             port.serve(endpoint);
             readiness.start(id);
-            registry.relayThrough(() -> addressesOfPeers(id), gate.peerTls().orElse(null));
             serving.complete(endpoint);
             acceptor.repeat(TOKEN_CHECK_MILLIS, NodeServer.this::checkTokens);
             Warnings warnings = new Warnings(LOG::warn, LOG::info);

@@ -66,7 +66,7 @@ final class Members {
         this.seeds = seeds;
         this.file = file;
         this.onLeader = onLeader;
-        paths = new MemberPaths(loop, tls, this::offer);
+        paths = new MemberPaths(loop, tls, file == null ? null : file.relays(), this::offer);
         remembered = file == null ? MembersFile.Contents.NONE : file.contents();
         learnt = remembered.addresses();
     }
@@ -215,6 +215,7 @@ final class Members {
     private void remember() {
         if (file != null && !cluster.equals(Hello.ANY_CLUSTER)) {
             file.save(new MembersFile.Contents(cluster, learnt));
+            paths.rememberPeers(cluster);
         }
     }
 

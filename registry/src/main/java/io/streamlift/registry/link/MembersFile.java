@@ -41,6 +41,11 @@ public final class MembersFile {
         return path.resolveSibling(path.getFileName() + ".mark");
     }
 
+    /** A file of the same form beside this one, with some peers that could relay for the node at its next start. */
+    MembersFile relays() {
+        return new MembersFile(path.resolveSibling(path.getFileName() + ".relays"));
+    }
+
     Contents contents() {
         return latest;
     }

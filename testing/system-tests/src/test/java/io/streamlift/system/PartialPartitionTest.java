@@ -75,6 +75,11 @@ class PartialPartitionTest implements PodScenario {
 
             single.stop();
             replicated.stop();
+
+            // A node that starts knows its peers only from its disk.
+            cluster.network.heal();
+            PodCluster.MEMBERS.forEach(member -> cluster.network.cut("n1", member));
+            cluster.replace("n1", true);
         }
     }
 
