@@ -15,7 +15,12 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [How copied history reaches the disk](catch-up-path.md)
 - [Targets that are up but of no use](bad-targets.md)
 - [Deleting and retention](deleting.md)
+- [Making a delayed deletion harmless](conditions-over-http.md)
 - [Getting streams back from a disk that was set aside](salvage.md)
+
+## Upgrades and backups
+
+- [The first upgrade](first-upgrade.md)
 
 ## Speed
 
@@ -52,6 +57,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Host names, and when the next server may restart](host-names.md)
 - [Partial partitions: relaying, and repairing around a node](relaying.md)
 - [TLS and tokens](security.md)
+- [A lease on the tokens](token-lease.md)
 - [Tails that may not create their stream](waiting-tails.md)
 - [Serving stock KurrentDB clients](grpc.md)
 - [Sharing a port's connections and memory among callers](port-budgets.md)

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** A cluster of one node whose answers about streams are the test's, and a client of it with every right. */
@@ -48,6 +49,11 @@ final class ScriptedNode implements AutoCloseable, Pass {
         return new Response.Retained(request.id(), record, retention.firstKept(end), end);
     }
 
+    static Response made(Request.Retain change, long end) {
+        StreamRecord record = new StreamRecord(change.ifEpoch() + 1, NodeList.of(1), NodeList.EMPTY, change.wanted());
+        return new Response.Retained(change.id(), record, change.wanted().firstKept(end), end, true);
+    }
+
     Streams streams() {
         return new Streams(client, this);
     }
@@ -63,7 +69,7 @@ final class ScriptedNode implements AutoCloseable, Pass {
     }
 
     @Override
-    public Runnable onRevoked(Runnable action) {
+    public Runnable onLostAccess(Runnable revoked, Consumer<String> unsure) {
         return () -> {};
     }
 

@@ -14,7 +14,6 @@ import io.streamlift.node.host.NodeSettings;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.net.Addresses;
 import io.streamlift.protocol.registry.Fitness;
-import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.registry.link.MembersFile;
 import io.streamlift.registry.link.RegistryLink;
 import io.streamlift.registry.wire.RegistryTls;
@@ -221,12 +220,6 @@ public final class NodeServer {
         LOG.info("Stopped");
     }
 
-    private void checkTokens() {
-        if (isServing()) {
-            gate.askPeersIfCutOff(request -> ownClient().admin().send(request, RegistryReply.Tokens.class));
-        }
-    }
-
     private boolean isNodeAt(String address) {
         return node.view().nodes().stream()
                 .anyMatch(peer ->
@@ -287,10 +280,11 @@ public final class NodeServer {
         @Override
         public void serving(int id, UUID cluster) {
             Endpoint endpoint = new Serving(id, cluster, node);
+            acceptor.repeat(
+                    TOKEN_CHECK_MILLIS, gate.join(new ClientTokenPeers(id, node::view, NodeServer.this::ownClient)));
             port.serve(endpoint);
             readiness.start(id);
             serving.complete(endpoint);
-            acceptor.repeat(TOKEN_CHECK_MILLIS, NodeServer.this::checkTokens);
             Warnings warnings = new Warnings(LOG::warn, LOG::info);
             acceptor.repeat(Warnings.CHECK_MILLIS, () -> warnings.check(stats().values()));
             LOG.info(

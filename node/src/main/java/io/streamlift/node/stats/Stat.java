@@ -73,6 +73,7 @@ public enum Stat {
     CLIENT_WINDOW(true),
     FITNESS(true),
     PEER_CUT(true),
+    AGE_CLOCK_LAG_SECONDS(true),
     PEERS_TO_COMPARE(true),
     UNPROVEN_REPLICAS(true);
 

@@ -3,6 +3,7 @@ package io.streamlift.registry.raft;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.protocol.wire.MalformedException;
+import io.streamlift.protocol.wire.UnsupportedFormatException;
 import io.streamlift.registry.kv.RocksStore;
 import io.streamlift.registry.state.Registry;
 import io.streamlift.storage.DamagedException;
@@ -126,10 +127,10 @@ final class Snapshots implements StateMachineStorage {
         try (RocksStore store = RocksStore.openReadOnly(files, Registry.FAMILIES, VERIFYING_MEMORY_BYTES)) {
             store.verify();
             requireReached(files, snapshot, new Registry(store).position());
+        } catch (UnsupportedFormatException | UncheckedIOException e) {
+            throw new IOException(e.getMessage(), e);
         } catch (DamagedException | MalformedException e) {
             throw new DamagedSnapshotException(files, e);
-        } catch (UncheckedIOException e) {
-            throw new IOException(e.getMessage(), e);
         }
     }
 

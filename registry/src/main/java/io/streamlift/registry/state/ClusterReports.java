@@ -2,22 +2,23 @@ package io.streamlift.registry.state;
 
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.AdminRequest.ListByPrefix;
 import io.streamlift.protocol.registry.AdminRequest.ListStreams;
 import io.streamlift.protocol.registry.AdminRequest.ListStreamsOn;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.ClusterStatus.NodeStatus;
-import io.streamlift.protocol.registry.ClusterTime;
 import io.streamlift.protocol.registry.Readiness;
 import io.streamlift.protocol.registry.RegistryReply.Cluster;
 import io.streamlift.protocol.registry.RegistryReply.Done;
 import io.streamlift.protocol.registry.RegistryReply.Streams;
 import io.streamlift.protocol.registry.RegistryReply.Unreachable;
+import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.StreamCondition;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.command.Rejection;
 import io.streamlift.registry.nodes.Availability;
-import io.streamlift.registry.nodes.ClockAgreement;
+import io.streamlift.registry.nodes.NodeClocks;
 import io.streamlift.registry.table.Globals;
 import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.NodeTable;
@@ -28,15 +29,16 @@ import io.streamlift.registry.work.Zones;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** An operator's questions about the cluster, answered from the census wherever possible. */
 final class ClusterReports {
     private final Tables tables;
     private final NodeTable nodes;
     private final Waves waves;
-    private final ClockAgreement clocks;
+    private final NodeClocks clocks;
 
-    ClusterReports(Tables tables, Waves waves, ClockAgreement clocks) {
+    ClusterReports(Tables tables, Waves waves, NodeClocks clocks) {
         this.waves = waves;
         this.clocks = clocks;
         this.tables = tables;
@@ -54,13 +56,13 @@ final class ClusterReports {
             leads[shape.quorum().get(0)] += count;
             byFactor[shape.quorum().size() - 1] += count;
         });
-        ClusterTime time = clocks.time();
+        IntPredicate farOff = clocks.farOff();
         List<NodeStatus> statuses = nodes.all().stream()
                 .map(node -> new NodeStatus(
                         node.info,
                         NodeStatus.fingerprintOf(node.token),
                         node.draining,
-                        availability.of(node.id()) == Readiness.READY && clocks.isFarOff(node.id(), time)
+                        availability.of(node.id()) == Readiness.READY && farOff.test(node.id())
                                 ? Readiness.WRONG_CLOCK
                                 : availability.of(node.id()),
                         node.health.takesAppends(),
@@ -113,6 +115,22 @@ final class ClusterReports {
         StreamName last = tables.records.scan(NameRange.ALL.after(request.after()), (stream, row) -> {
             if (holds(request.condition(), Shape.of(row), availability, zones)
                     || (withHeld && tables.holds.mayBeHeld(stream))) {
+                found.add(new StreamEntry(stream, row.record()));
+            }
+            return found.size() < request.limit();
+        });
+        return new Streams(found, last);
+    }
+
+    Streams listByPrefix(ListByPrefix request) {
+        Rejection.require(
+                request.limit() >= 1 && request.limit() <= ListByPrefix.MAX_LIMIT,
+                "the limit must be from 1 to " + ListByPrefix.MAX_LIMIT);
+        List<StreamEntry> found = new ArrayList<>();
+        NameRange range = NameRange.of(Selection.ofPrefix(request.prefix())).after(request.after());
+        StreamName last = tables.records.scan(range, (stream, row) -> {
+            if (request.withHidden()
+                    || !(stream.holdsMetadata() || row.record().retention().deleted())) {
                 found.add(new StreamEntry(stream, row.record()));
             }
             return found.size() < request.limit();

@@ -1,7 +1,7 @@
 package io.streamlift.registry.table;
 
 import io.streamlift.protocol.cluster.ClusterVersion;
-import io.streamlift.protocol.wire.MalformedException;
+import io.streamlift.protocol.wire.UnsupportedFormatException;
 import io.streamlift.protocol.wire.WireReader;
 import java.util.List;
 import java.util.Set;
@@ -29,13 +29,12 @@ public final class Globals {
     /** How long the registry has been at work. It stands still during an outage, which so makes no node look dead. */
     public long nowMillis;
 
-    /** How far the late end of the last agreed time that a node reported was ahead of {@link #nowMillis}, or 0 if none has. */
-    public long agreedAheadMillis;
-
-    /** The last time of day that a node reported which two machines had reached, or 0. It is not carried forward. */
+    /** The last time of day that the first release agreed on, or 0. Age clocks start from it. */
     public long reachedMillis;
 
-    /** The most that the clock of a node has been ahead of {@link #nowMillis} since one last reported an agreed time, or 0. */
+    /** These two are kept only so that a log of the first release replays as it did there. */
+    public long agreedAheadMillis;
+
     public long heardAheadMillis;
 
     public long viewVersion;
@@ -74,8 +73,7 @@ public final class Globals {
     private void read(WireReader in) {
         int format = in.u8();
         if (format != FORMAT) {
-            throw new MalformedException(
-                    "the registry's state has format " + format + ", but this version reads " + FORMAT);
+            throw new UnsupportedFormatException("the registry's state has format " + format);
         }
         cluster = in.uuid();
         position = in.varlong();

@@ -62,10 +62,10 @@ record DiagnosisRoutes(StreamliftClient client, ApiRequest request, Caller calle
                         (findings, out) -> write(findings.getFirst(), out)));
     }
 
-    CompletableFuture<Reply> list() {
+    CompletableFuture<Reply> list(@Nullable StreamName after) {
         caller.requireClusterAdmin();
         String condition = request.parameter("condition");
-        return search(pager(), after(), MAX_PAGES)
+        return search(pager(), after, MAX_PAGES)
                 .thenCompose(page -> examine(page.streams(), admin(), () -> DEADLINE, (findings, out) -> {
                     Json.objects(
                             out,
@@ -99,15 +99,6 @@ record DiagnosisRoutes(StreamliftClient client, ApiRequest request, Caller calle
                 throw ApiException.malformed("condition must be syncing, degraded, waiting, unreachable or lost");
         };
         return after -> new AdminRequest.ListStreams(condition, after, limit);
-    }
-
-    private @Nullable StreamName after() {
-        String after = request.parameter("after");
-        try {
-            return after.isEmpty() ? null : StreamName.of(after);
-        } catch (IllegalArgumentException e) {
-            throw ApiException.malformed("after: " + e.getMessage());
-        }
     }
 
     private CompletableFuture<Streams> search(

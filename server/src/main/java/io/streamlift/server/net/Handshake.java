@@ -152,6 +152,7 @@ final class Handshake extends ChannelInboundHandlerAdapter {
         } else if (relays == null || hello.role() == Hello.Role.PEER) {
             refuse("this node does not relay that kind of connection");
         } else if (hello.role() == Hello.Role.CLIENT) {
+            // The far end sees this node's certificate, and goes by the token if there is one.
             identify(hello, caller -> relay(relays, hello, caller.identity(channel.remoteAddress())));
         } else if (mayBeNode()) {
             relay(relays, hello, Role.NODE);

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.streamlift.protocol.wire.Bytes;
+import io.streamlift.protocol.wire.UnsupportedFormatException;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.Identity;
 import io.streamlift.storage.Samples;
-import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.zip.CRC32C;
@@ -25,7 +25,7 @@ class IdentityFileFuzzTest {
         try {
             Identity identity = IdentityFile.decode(bytes);
             assertThat(IdentityFile.decode(IdentityFile.encode(identity))).isEqualTo(identity);
-        } catch (DamagedException | UncheckedIOException e) {
+        } catch (DamagedException | UnsupportedFormatException e) {
             assertThat(e).hasMessageMatching(".*(identity|format).*");
         }
     }

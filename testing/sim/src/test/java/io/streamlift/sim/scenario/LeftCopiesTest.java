@@ -234,7 +234,10 @@ class LeftCopiesTest {
         stream.moveAndAwaitSettled("b");
         stream.appendAndAwaitAck("on b alone".repeat(5_000));
         cluster.runFor(ofSeconds(25));
-        rotHistoryOfB();
+        // A flip may hit either event, or only the ids.
+        for (int flips = 0; flips < 100 && (b.canRead(stream, 0) || b.canRead(stream, 1)); flips++) {
+            b.rotHistory();
+        }
         cluster.runUntil(() -> b.stats().getOrDefault("history_mended_total", 0L) > 0);
         cluster.runFor(ofSeconds(5));
     }

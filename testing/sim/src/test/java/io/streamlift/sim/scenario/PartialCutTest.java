@@ -130,6 +130,47 @@ class PartialCutTest {
     }
 
     @Test
+    void itIsNotReplacedWhileItHasTheOnlyCopyOfAnEvent() {
+        replicate();
+        cluster.isolate("c");
+        stream.appendAndAwaitAck("on a and b");
+        cluster.node("b").crash();
+        cluster.isolate("a");
+        for (String other : List.of("b", "d")) {
+            cluster.node("c").endpoint().to(cluster.node(other).endpoint()).mend();
+            cluster.node(other).endpoint().to(cluster.node("c").endpoint()).mend();
+        }
+        cluster.createStreamOn("a").appendAndAwaitAck("so that it misses d too");
+        cluster.runFor(Duration.ofMinutes(3));
+
+        assertThat(a.stats()).containsEntry("peer_cut", 2L);
+        assertThat(stream.quorum()).contains("a");
+        cluster.healAndVerify();
+        assertThat(stream.readAll()).containsExactly("first", "on a and b");
+    }
+
+    @Test
+    void itsCopyOutlastsARepairWhoseSourcesAreDamaged() {
+        replicate();
+        stream.appendAndAwaitAck("x".repeat(100_000));
+        cluster.runFor(ofSeconds(30));
+        cluster.isolate("a");
+        stream.appendAndAwaitAck("last");
+        for (SimNode other : List.of(cluster.node("b"), cluster.node("c"))) {
+            for (int flips = 0; flips < 100 && other.canReadAllOf(stream); flips++) {
+                other.rotHistory();
+            }
+            assertThat(other.canReadAllOf(stream)).isFalse();
+        }
+        cluster.runFor(Duration.ofMinutes(3));
+        assertThat(a.stats()).containsEntry("peer_cut", 2L);
+
+        cluster.heal();
+        cluster.runFor(Duration.ofMinutes(2));
+        assertThat(stream.readAll()).hasSize(3);
+    }
+
+    @Test
     void itsDrainDoesNotStall() {
         replicate();
         cluster.isolate("a");

@@ -61,6 +61,9 @@ class UnopposedTest {
         }
         move.runToTheEnd();
 
+        // Until then the registry may answer b's lookup with the last record, and this single attempt would be
+        // redirected.
+        cluster.runFor(ofMillis(20));
         cluster.node("b").door().append(stream, stream.prepare(1, "second"), true);
         cluster.runFor(ofSeconds(5));
 
