@@ -517,7 +517,7 @@ components:
         grace_seconds: { type: integer, description: How long a node may be down before repair starts. }
         streams:
           type: object
-          required: [total, by_factor, syncing, degraded, waiting, unreachable, lost]
+          required: [total, by_factor, syncing, degraded, waiting, lost]
           properties:
             total: { $ref: "#/components/schemas/Count" }
             by_factor: { type: object, additionalProperties: { $ref: "#/components/schemas/Count" } }
