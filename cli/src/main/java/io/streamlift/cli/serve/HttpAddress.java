@@ -1,6 +1,6 @@
 package io.streamlift.cli.serve;
 
-import io.streamlift.server.net.Addresses;
+import io.streamlift.protocol.net.Addresses;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
