@@ -284,3 +284,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A node rewrote the directory of an older version, and then refused it](refused-start-rewrites-an-old-directory.md)
 - [A browser's tail closed for good, and one behind nginx was silent](tails-behind-browsers-and-proxies.md)
 - [gRPC answers lacked positions that stock clients need](grpc-answers-lack-positions.md)
+- [A waiting tail stayed away from a home that had just returned](tail-outruns-its-homes-return.md)

@@ -24,8 +24,11 @@ final class Backoff {
     /** A call that is {@code rationed} must afterwards wait for its turn from {@link RetryBudgets} too. */
     void add(Call call, boolean rationed, long nowMillis) {
         long longest = Math.min(call.maxPauseMillis(), Math.max(4, 1L << Math.min(call.setbacks - 1, 20)));
-        long until = nowMillis + random.nextLong(longest / 2, longest + 1);
-        paused.add(new Pause(Math.min(until, call.deadlineMillis), pauses++, call, rationed));
+        addUntil(call, rationed, nowMillis + random.nextLong(longest / 2, longest + 1));
+    }
+
+    void addUntil(Call call, boolean rationed, long untilMillis) {
+        paused.add(new Pause(Math.min(untilMillis, call.deadlineMillis), pauses++, call, rationed));
     }
 
     long nextDueMillis() {

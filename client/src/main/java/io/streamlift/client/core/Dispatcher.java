@@ -36,6 +36,9 @@ final class Dispatcher {
     /** Nodes that were all away come back when the registry does, and so within about this long of each other. */
     private static final long GATHERING_MILLIS = 1_000;
 
+    /** How long a tail waits for the connection to a home that has just returned. */
+    private static final long HOMECOMING_MILLIS = 500;
+
     private final Transport transport;
     private final Links links;
     private final Router router;
@@ -399,12 +402,27 @@ final class Dispatcher {
         noteAvailability(call);
         if (onward) {
             dispatch(call);
+        } else if (isSentBackHome(call, redirect, from)) {
+            // Its peers can hear of a node's return before this client does. Asking elsewhere would leave the tail away
+            // from home.
+            call.setbacks++;
+            links.reconnect(redirect.leader());
+            backoff.addUntil(call, false, transport.nowMillis() + HOMECOMING_MILLIS);
         } else if (redirect.record().exists() && call.foundUnavailable && call.setbacks >= Router.TRUSTED_REDIRECTS) {
             // Asking yet more nodes would only have each of them ask the registry.
             pause(call, NO_LEADER, true);
         } else {
             retry(call, NO_LEADER);
         }
+    }
+
+    /** Whether a tail that has waited elsewhere for its stream to be created is being told that the stream's home is up. */
+    private static boolean isSentBackHome(StreamCall call, Response.Redirect redirect, int from) {
+        return call instanceof Tail
+                && call.setbacks == 0
+                && !redirect.record().exists()
+                && redirect.leader() != NodeList.NOBODY
+                && redirect.leader() != from;
     }
 
     private void noteAvailability(StreamCall call) {

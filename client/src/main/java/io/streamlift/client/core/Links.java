@@ -152,6 +152,14 @@ final class Links {
         return usable;
     }
 
+    /** Has that node looked for at the next tick, if it is down. */
+    void reconnect(int node) {
+        Link link = existing(node);
+        if (link != null && !need(node)) {
+            link.probeSoon();
+        }
+    }
+
     /** See {@link PathFinder#recommend}. */
     void heardOfByPeer(int node, int peer) {
         Link link = existing(node);
