@@ -195,6 +195,11 @@ public final class SimRegistry {
         return ((RegistryReply.Cluster) ask(new AdminRequest.Status())).status();
     }
 
+    /** What {@code /readyz} waits for. */
+    public boolean isReady(SimNode node) {
+        return ask(new NodeRequest.CheckReady(node.id())) instanceof RegistryReply.Done;
+    }
+
     /** The true time since the last of these nodes was retired. */
     Duration sinceRetirementIn(NodeList nodes) {
         return Duration.ofNanos(world.nowNanos()

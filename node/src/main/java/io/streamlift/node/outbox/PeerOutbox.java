@@ -1,0 +1,78 @@
+package io.streamlift.node.outbox;
+
+import io.streamlift.node.host.Host;
+import io.streamlift.node.loop.Turn;
+import io.streamlift.node.peer.PeerFrame;
+import io.streamlift.node.peer.PeerMessage;
+import io.streamlift.node.peer.Sender;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/** Gathers the messages of one turn into a frame for each peer. */
+final class PeerOutbox {
+    private static final int FRAME_BYTES = 512 << 10;
+    private static final long CONGESTED_BYTES = 8 << 20;
+
+    /** The messages for one peer that have yet to be sent. */
+    static final class Pending {
+        private final int peer;
+        private WireWriter frame = new WireWriter();
+
+        Pending(int peer) {
+            this.peer = peer;
+        }
+    }
+
+    private final Host host;
+    private final Membership membership;
+    private final Turn turn;
+    private final IntFunction<Sender> self;
+    private final List<Pending> unflushed = new ArrayList<>();
+    private boolean closed;
+
+    PeerOutbox(Host host, Membership membership, Turn turn, IntFunction<Sender> self) {
+        this.host = host;
+        this.membership = membership;
+        this.turn = turn;
+        this.self = self;
+    }
+
+    void add(Pending pending, PeerMessage message) {
+        if (pending.frame.size() == 0) {
+            unflushed.add(pending);
+            turn.open();
+        }
+        PeerFrame.add(message, pending.frame);
+        if (pending.frame.size() > FRAME_BYTES) {
+            flush(pending);
+            pending.frame = new WireWriter();
+        }
+    }
+
+    boolean isCongested(int peer) {
+        return host.backlogBytes(peer) > CONGESTED_BYTES;
+    }
+
+    void close() {
+        flush();
+        closed = true;
+    }
+
+    void flush() {
+        for (Pending pending : unflushed) {
+            flush(pending);
+        }
+        unflushed.clear();
+    }
+
+    private void flush(Pending pending) {
+        NodeInfo peer = membership.view().node(pending.peer);
+        if (pending.frame.size() > 0 && peer != null && peer.state() != NodeInfo.State.RETIRED && !closed) {
+            host.send(peer, PeerFrame.finish(self.apply(pending.peer), pending.frame));
+        }
+        pending.frame.clear();
+    }
+}
