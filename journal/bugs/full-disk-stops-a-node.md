@@ -13,6 +13,7 @@ drafts, unlisted tables and the segments that it does not need.
 
 **Not fixed.**
 - A member that is full and has fallen behind cannot stand in for one that dies, so that stream waits until one of the two is back with room.
+  Later, repair was made to replace such a member after the grace period, as if it were down (`FullMemberTest`). Leaders report who lags, but not on which streams, so it leaves all that it shares with such a leader, until that has given it room. A death within the grace period still makes the stream wait (`FrozenStreamIssues`).
 
 **Tests.** `FullDiskTest` in the simulator; `aLongStreamIsMergedOnlyAsFarAsThereIsRoom` and `aMergeWhoseRoomIsTakenGivesBackWhatItHasWritten` in `UpkeepTest`; `StorageEngineTest.aStartOnAFullDiskFirstDeletesWhatNothingNeeds`.
 

@@ -114,11 +114,18 @@ public final class NodeTable {
         return isOverdueIn(NodeList.EMPTY, id);
     }
 
-    /** The same, or has been cut off from a majority of that quorum for so long. */
+    /** The same, or has for so long been cut off from a majority of that quorum, or too full to keep up with it. */
     public boolean isOverdueIn(NodeList quorum, int id) {
         NodeEntry node = get(id);
         return node.isRetired()
-                || (!isUsableIn(quorum, id) && globals.nowMillis - node.downMillis >= globals.graceMillis);
+                || ((!isUsableIn(quorum, id) || isFullAndBehindIn(quorum, id))
+                        && globals.nowMillis - node.downMillis >= globals.graceMillis);
+    }
+
+    /** Such a member still votes and gives its streams away, but cannot stand in for one that dies. */
+    private boolean isFullAndBehindIn(NodeList quorum, int id) {
+        return get(id).health.full()
+                && quorum.count(peer -> isUp(peer) && get(peer).health.lagging().contains(id)) > 0;
     }
 
     /** How many nodes could hold streams, once they are up. */
@@ -164,8 +171,9 @@ public final class NodeTable {
         NodeEntry node = edit(id);
         boolean wasLastResort = node.isLastResort();
         PeerCut cutBefore = node.health.cut();
+        boolean hasFilled = health.full() && !node.health.full() && !globals.isFirstRelease();
         node.health = health;
-        if (cutBefore == PeerCut.NONE && health.cut() != PeerCut.NONE) {
+        if (cutBefore == PeerCut.NONE && (health.cut() != PeerCut.NONE || hasFilled)) {
             node.downMillis = globals.nowMillis;
         }
         if (cutBefore != health.cut() || wasLastResort != node.isLastResort()) {

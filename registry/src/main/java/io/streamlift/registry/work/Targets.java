@@ -148,9 +148,10 @@ final class Targets {
                 : target;
     }
 
-    /** A member that is cut off from only this quorum still takes other streams, but must not be chosen to replace itself. */
+    /** A member that is cut off from only this quorum, or full, may still take other streams, but must not be chosen to replace itself. */
     private Placement poolFor(NodeList quorum) {
-        NodeList cutOff = quorum.filter(id -> anywhere.accepts(id) && !nodes.isUsableIn(quorum, id));
+        NodeList cutOff = quorum.filter(
+                id -> anywhere.accepts(id) && (!nodes.isUsableIn(quorum, id) || nodes.isOverdueIn(quorum, id)));
         if (cutOff.isEmpty()) {
             return anywhere;
         }
