@@ -1,5 +1,6 @@
 package io.streamlift.sim.scenario;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,7 +37,7 @@ class FullMemberTest {
         SimStream stream = leaveBehind(cluster);
         int epoch = stream.record().epoch();
 
-        cluster.runFor(ofSeconds(120));
+        cluster.runFor(ofMinutes(2));
 
         assertThat(stream.record().epoch()).isEqualTo(epoch);
         stream.appendAndAwaitAck("more");
