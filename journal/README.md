@@ -53,6 +53,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [TLS and tokens](security.md)
 - [Tails that may not create their stream](waiting-tails.md)
 - [Serving stock KurrentDB clients](grpc.md)
+- [Setting metadata and its limits in one step](metadata-in-the-registry.md)
 - [Sharing a port's connections and memory among callers](port-budgets.md)
 - [The console: where the cluster's append p99 comes from](console.md)
 

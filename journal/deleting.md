@@ -25,7 +25,7 @@ The opposite danger is a retried append that resurrects what was just deleted. E
 
 Its custom fields can be of any size, and the record travels in every message, so they are kept in an ordinary stream beside the first. That stream is `name$$`
 rather than KurrentDB's `$$name`, so that prefixes in tokens and waves cover both. Its events are never applied when read back: anyone who may
-append could have written them.
+append could have written them. This design was [later replaced](metadata-in-the-registry.md).
 
 ## What the checker found
 

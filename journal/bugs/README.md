@@ -211,9 +211,9 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A copy that had left mended a later owner with a forgotten event](later-owner-takes-a-forgotten-mend.md)
 - [The only node of a cluster answered reads after a copy of its disk had taken its place](displaced-lone-node-reads.md)
 - [One change of limits took effect twice, and undid a later one](limits-set-twice.md)
-- [A set of gRPC metadata stayed half made (partly open)](metadata-half-set.md)
-- [A retry of a set of gRPC metadata sets its limits again (partly open)](metadata-retry-sets-limits-again.md)
-- [Metadata outlives a stream that is deleted for good by another API (open)](metadata-outlives-its-stream.md)
+- [A set of gRPC metadata stayed half made](metadata-half-set.md)
+- [A retry of a set of gRPC metadata set its limits again](metadata-retry-sets-limits-again.md)
+- [Metadata outlived a stream that was deleted for good by another API](metadata-outlives-its-stream.md)
 - [Replaced metadata put its limits in force after its successor was confirmed](replaced-metadata-stays-in-force.md)
 - [A deletion was told "done" though its condition had failed](deletion-takes-credit-for-another.md)
 - [A gRPC read showed a stream that was being created anew as there and empty](recreated-stream-reads-as-empty.md)

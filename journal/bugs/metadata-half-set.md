@@ -1,4 +1,4 @@
-# A set of gRPC metadata stayed half made (partly open)
+# A set of gRPC metadata stayed half made
 
 **Found by.** A tester of the clients.
 
@@ -14,5 +14,4 @@
 
 **A bug that the fix caused,** which another tester found. A set that met a conflict had given a stream that did not exist a record. Such losers also held up the winner until it ended "unknown". A set now looks at the revision first (`aSetThatMeetsAConflictChangesNoRecord`).
 
-**Open** (`metadata-stays-half-set`). A fault between the two steps still leaves it half made. After "unknown", set the metadata again until that succeeds.
-Closing this needs a mark in the stream's record of which metadata is in force, or the metadata in the record itself. Neither was tried.
+**The second fix.** A fault between the two steps still left it half made. A set is now [one command of the registry](../metadata-in-the-registry.md) (`MetadataStreamTest.wheneverTheLeaderOrTheRegistryDiesASetIsMadeWholeOrNotAtAll`).

@@ -1,4 +1,4 @@
-# A retry of a set of gRPC metadata sets its limits again (partly open)
+# A retry of a set of gRPC metadata set its limits again
 
 **Found by.** A tester of the clients.
 
@@ -9,4 +9,4 @@ A set that used an old id with other content was not stored, and yet its limits 
 
 **Fix, of the second case.** The stored event is read back, and a set whose content differs is invalid (`MetadataTest.anIdThatIsUsedAgainWithOtherLimitsSetsNone`).
 
-**Open** (`metadata-retry-sets-limits-again`). The first case needs the same mark in the record, which was not tried. Set a stream's limits through one API only.
+**Fix, of the first case.** A set is now [one command of the registry](../metadata-in-the-registry.md), which keeps a receipt for its id (`MetadataTest.aRetryGetsItsFirstAnswerAndSetsNoLimitAgain`, `retention.test.js`).

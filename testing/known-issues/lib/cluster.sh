@@ -74,18 +74,3 @@ as() { curl -m 20 -H "Authorization: Bearer $1" "$(url 1)/v1/$2" "${@:3}"; }
 create() { within 20 as "$1" "streams/$2/events" -f -d '{"events": [{"data": "hello"}]}' || not_set_up "$2 was not created"; }
 # start_wave TOKEN BODY prints the wave's id, or fails.
 start_wave() { as "$1" waves -d "$2" | tee "$DIR/answer" | sed -n 's/^{"id":\([0-9]*\).*/\1/p' | grep .; }
-
-# set_metadata N STREAM JSON ID [CURL OPTION...] sets a stream's metadata over gRPC, and succeeds if that is acknowledged.
-set_metadata() {
-  python3 - "$2" "$3" "$4" <<'END' >"$DIR/request"
-import sys
-stream, data, event_id = (each.encode() for each in sys.argv[1:])
-def field(number, value): return bytes([number << 3 | 2, len(value)]) + value
-def frame(message): return b"\0" + len(message).to_bytes(4, "big") + message
-def entry(key, value): return field(2, field(1, key) + field(2, value))
-event = field(1, field(2, event_id)) + entry(b"type", b"$metadata") + entry(b"content-type", b"application/json") + field(4, data)
-sys.stdout.buffer.write(frame(field(1, field(1, field(3, b"$$" + stream)) + field(4, b""))) + frame(field(2, event)))
-END
-  curl --http2-prior-knowledge -m 40 -i -H 'content-type: application/grpc' -H 'te: trailers' --data-binary "@$DIR/request" "${@:5}" \
-    "$(url "$1")/event_store.client.streams.Streams/Append" | grep -a 'grpc-status: 0' >/dev/null
-}

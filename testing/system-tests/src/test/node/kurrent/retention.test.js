@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { BACKWARDS, END, NO_STREAM, STREAM_EXISTS } from "@kurrent/kurrentdb-client";
+import { BACKWARDS, END, NO_STREAM, STREAM_EXISTS, jsonEvent } from "@kurrent/kurrentdb-client";
 import { METHODS, connect, eventually, follow, http, nodes, numbered, range, read, revisions } from "./cluster.js";
 
 const client = connect([nodes[0]]);
@@ -98,13 +98,63 @@ test("a tombstoned stream says so to everything, and its metadata goes with it",
   assert.equal(heard.errors[0].type, "stream-deleted");
 });
 
-test("metadata that was stored is never answered with an error that says it was not", async () => {
+test("sets that race are each made once, and the limits in force are those of the last", async () => {
   await client.appendToStream("raced", numbered(0, 1));
-  const racers = await Promise.allSettled(
+  const racers = await Promise.all(
     range(1, 20).map((n) => [client, other][n % 2].setStreamMetadata("raced", { maxCount: n }, METHODS.Append)),
   );
 
-  for (const { reason } of racers) if (reason) assert.equal(reason.type, "deadline-exceeded", reason.message);
+  const given = racers.map((racer) => Number(racer.nextExpectedRevision));
+  assert.deepEqual(new Set(given), new Set(range(0, 19)));
+  const last = given.indexOf(18) + 1;
+  assert.deepEqual((await other.getStreamMetadata("raced")).metadata, { maxCount: last });
+  assert.equal((await http(nodes[2], "/v1/streams/raced/retention")).max_count, last);
+});
+
+test("a retry of a set does not undo what another API has done since", async () => {
+  await client.appendToStream("lifted", numbered(0, 1));
+  const set = jsonEvent({ type: "$metadata", data: { $maxCount: 1 } });
+  await client.appendToStream("$$lifted", set);
+  const limits = "/v1/streams/lifted/retention";
+  const body = JSON.stringify({ expected_epoch: (await http(nodes[2], limits)).epoch });
+  assert.equal((await fetch(nodes[2].http + limits, { method: "PUT", body })).status, 200);
+  await client.appendToStream("lifted", numbered(1, 3));
+
+  assert.equal((await other.appendToStream("$$lifted", set)).nextExpectedRevision, 0n);
+
+  assert.deepEqual(await kept("lifted"), [0, 1, 2]);
+});
+
+test("metadata goes with a stream that is deleted for good over HTTP", async () => {
+  await client.appendToStream("personal", numbered(0, 1));
+  await client.setStreamMetadata("personal", { owner: "alice" });
+
+  const deletion = `${nodes[2].http}/v1/streams/personal?for_good=true&expected_position=1`;
+  assert.equal((await fetch(deletion, { method: "DELETE" })).status, 200);
+
+  assert.equal((await client.getStreamMetadata("personal")).metadata, undefined);
+  assert.equal((await fetch(`${nodes[2].http}/v1/streams/personal$$/events`)).status, 404);
+});
+
+test("the longest name takes the largest metadata, and a byte more is refused", async () => {
+  const name = "x".repeat(255);
+  const text = "y".repeat(16_384 - '$metadata{"text":""}'.length);
+  await client.setStreamMetadata(name, { text });
+
+  await assert.rejects(client.setStreamMetadata(name, { text: `${text}y` }), /16384 bytes at most/);
+  assert.deepEqual((await other.getStreamMetadata(name)).metadata, { text });
+});
+
+test("a subscriber hears the present metadata, and then what replaces it", async () => {
+  await client.setStreamMetadata("watched", { n: 0 });
+  const heard = await follow(other, "$$watched");
+  await eventually("it has caught up", () => heard.caughtUp.length);
+
+  await client.setStreamMetadata("watched", { n: 1 });
+
+  await eventually("it hears the second", () => heard.events.length === 2);
+  assert.deepEqual(revisions(heard.events), [0, 1]);
+  await heard.stop();
 });
 
 test("metadata comes back as it was set, and its limits are in force when the call returns", async () => {
@@ -134,7 +184,7 @@ test("metadata that would not do what it says is refused", async () => {
   const set = (metadata) => client.setStreamMetadata("careful", metadata);
   await assert.rejects(set({ acl: { readRoles: ["admins"] } }), /\$acl/);
   await assert.rejects(set({ maxCount: 0 }), /\$maxCount must be/);
-  await assert.rejects(set({ truncateBefore: 3 }), /beyond the stream's end/);
+  await assert.rejects(set({ truncateBefore: 3 }), /the stream ends at 2/);
   await assert.rejects(client.appendToStream("careful$$", numbered(0, 1)), /end in \$\$/);
   assert.equal((await client.getStreamMetadata("careful")).metadata, undefined);
   assert.deepEqual(await kept("careful"), [0, 1]);

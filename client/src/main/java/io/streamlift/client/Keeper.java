@@ -5,7 +5,6 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.cluster.Retention;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  * or may yet be; after any other it was not.
  */
 public final class Keeper {
-    private static final int MAX_OVERTAKEN = 50;
-
     private final StreamliftClient client;
     private final String stream;
     private final long expected;
@@ -72,7 +69,8 @@ public final class Keeper {
 
     /** Deletes the stream, and its name with it: from then on every request for it is answered "deleted". */
     public CompletableFuture<Kept> deleteForGood() {
-        return change(new RetentionChange(StreamliftClient.END, null, true));
+        return client.metadata(stream)
+                .deleteOldStreamAfter(change(new RetentionChange(StreamliftClient.END, null, true)));
     }
 
     /** Replaces both limits, each with {@link Retention#UNLIMITED} for none. Creates the stream if need be. */
@@ -86,32 +84,6 @@ public final class Keeper {
             return invalid("a limit cannot be negative");
         }
         return truncate(position, new RetentionChange.Limits(maxAgeMillis, maxCount));
-    }
-
-    /**
-     * As {@link #truncateAndLimit}, for limits that follow something which is kept elsewhere. It gives false, and changes nothing,
-     * if the test does. No change that began after the test was passed is replaced: the test is then made again.
-     */
-    public CompletableFuture<Boolean> truncateAndLimitIf(
-            Supplier<CompletableFuture<Boolean>> test, long position, long maxAgeMillis, long maxCount) {
-        return position < 0 || maxAgeMillis < 0 || maxCount < 0 || expected != StreamliftClient.ANY_POSITION
-                ? invalid("neither a position nor a limit can be negative, and the test is the only condition")
-                : changeIf(
-                        test,
-                        new RetentionChange(position, new RetentionChange.Limits(maxAgeMillis, maxCount), false),
-                        MAX_OVERTAKEN);
-    }
-
-    private CompletableFuture<Boolean> changeIf(
-            Supplier<CompletableFuture<Boolean>> test, RetentionChange change, int retries) {
-        return get().thenCompose(before -> test.get()
-                        .thenCompose(passed -> passed
-                                ? expectingEpoch(before.epoch()).change(change).thenApply(kept -> true)
-                                : CompletableFuture.completedFuture(false)))
-                .exceptionallyCompose(
-                        failure -> retries > 0 && failure.getCause() instanceof StreamliftException.WrongEpoch
-                                ? changeIf(test, change, retries - 1)
-                                : CompletableFuture.failedFuture(failure));
     }
 
     /** {@link StreamliftClient#END} is -1, so "one before position 0" would otherwise delete the whole stream. */

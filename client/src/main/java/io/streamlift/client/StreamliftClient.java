@@ -90,16 +90,6 @@ public final class StreamliftClient implements AutoCloseable {
 
     /** Stores the events only if the first of them gets the expected position; 0 expects an empty stream. */
     public CompletableFuture<AppendResult> append(String stream, long expected, List<Event> events) {
-        return append(stream, expected, events, false);
-    }
-
-    /** The same, for a server that puts the metadata in these events in force itself. See {@link Request.Append}. */
-    public CompletableFuture<AppendResult> appendMetadata(String stream, long expected, List<Event> events) {
-        return append(stream, expected, events, true);
-    }
-
-    private CompletableFuture<AppendResult> append(
-            String stream, long expected, List<Event> events, boolean setsMetadata) {
         StreamName name;
         try {
             name = StreamName.of(stream);
@@ -112,7 +102,7 @@ public final class StreamliftClient implements AutoCloseable {
             }
         }
         try {
-            return append(name, expected, EventBlock.of(events), setsMetadata);
+            return append(name, expected, EventBlock.of(events));
         } catch (IllegalArgumentException e) {
             return invalidAppend(String.valueOf(e.getMessage()), true);
         }
@@ -120,11 +110,6 @@ public final class StreamliftClient implements AutoCloseable {
 
     /** The same, for a caller that keeps names and encodes events itself. */
     public CompletableFuture<AppendResult> append(StreamName stream, long expected, EventBlock events) {
-        return append(stream, expected, events, false);
-    }
-
-    private CompletableFuture<AppendResult> append(
-            StreamName stream, long expected, EventBlock events, boolean setsMetadata) {
         if (expected < ANY_POSITION) {
             return invalidAppend("an expected position cannot be " + expected, false);
         }
@@ -141,7 +126,7 @@ public final class StreamliftClient implements AutoCloseable {
                         timeoutMillis,
                         waitsForRoom,
                         consent,
-                        (core, timeout, to) -> core.append(stream, expected, events, setsMetadata, timeout, to),
+                        (core, timeout, to) -> core.append(stream, expected, events, timeout, to),
                         Answers::toAppendResult);
     }
 
@@ -192,6 +177,11 @@ public final class StreamliftClient implements AutoCloseable {
     /** Deleting the stream or its older events, and limits on their age and number. */
     public Keeper retention(String stream) {
         return new Keeper(this, stream);
+    }
+
+    /** The stream's metadata, as the gRPC API gets and sets it. */
+    public MetadataAccess metadata(String stream) {
+        return new MetadataAccess(this, stream);
     }
 
     /** Asks the registry where the stream lives. */
@@ -339,6 +329,10 @@ public final class StreamliftClient implements AutoCloseable {
         return lanes.get(0).call(0, timeoutMillis, waitsForRoom, consent, operation, meaning);
     }
 
+    Duration deadline() {
+        return options.deadline();
+    }
+
     <T> CompletableFuture<T> retain(
             String stream, long expected, RetentionChange change, Function<Response, T> result) {
         return withName(
@@ -415,7 +409,7 @@ public final class StreamliftClient implements AutoCloseable {
                 .findFirst();
     }
 
-    private static <T> CompletableFuture<T> withName(String stream, Function<StreamName, CompletableFuture<T>> action) {
+    static <T> CompletableFuture<T> withName(String stream, Function<StreamName, CompletableFuture<T>> action) {
         try {
             return action.apply(nameOf(stream));
         } catch (StreamliftException e) {

@@ -6,7 +6,6 @@ import io.streamlift.kurrent.grpc.Receiver;
 import io.streamlift.kurrent.schema.DeleteAnswer;
 import io.streamlift.kurrent.schema.DeleteRequest;
 import io.streamlift.kurrent.schema.Target;
-import java.util.concurrent.CompletableFuture;
 
 /** Delete, after which a stream can be written again, and Tombstone, after which it cannot. */
 final class DeleteCall {
@@ -26,8 +25,7 @@ final class DeleteCall {
             throw Problem.unsupported("deleting metadata; set it to {} instead");
         }
         Expectation expected = Expectation.of(target);
-        CompletableFuture<Streams.Outcome> deletion = streams.delete(stream, expected, forGood);
-        Problem.afterChange(call, forGood ? withItsMetadata(streams, stream, deletion) : deletion, outcome -> {
+        Problem.afterChange(call, streams.delete(stream, expected, forGood), outcome -> {
             if (!outcome.accepted()) {
                 throw Problem.conflict(stream, expected, outcome.nextPosition());
             }
@@ -35,24 +33,5 @@ final class DeleteCall {
                     .setGlobalPosition(Wire.ZERO_POSITION)
                     .build());
         });
-    }
-
-    /** Also when the stream turns out to be gone already, so that a retry finishes what the first call began. */
-    private static CompletableFuture<Streams.Outcome> withItsMetadata(
-            Streams streams, String stream, CompletableFuture<Streams.Outcome> deletion) {
-        return deletion.handle((outcome, failure) -> failure == null
-                        ? outcome.accepted()
-                        : Problem.from(failure).saysDeleted())
-                .thenCompose(gone -> !gone
-                        ? deletion
-                        : Metadata.delete(streams.client(), stream)
-                                .handle((_, failure) -> {
-                                    if (failure == null
-                                            || Problem.about(stream, failure).saysDeleted()) {
-                                        return true;
-                                    }
-                                    throw Problem.unknown("the stream is deleted, but perhaps not its metadata");
-                                })
-                                .thenCompose(_ -> deletion));
     }
 }

@@ -81,7 +81,7 @@ final class Draft {
             }
             String stream = Wire.stream(target.getStream());
             return Metadata.isKeptIn(stream)
-                    ? Metadata.set(streams, stream, Expectation.of(target), events)
+                    ? Metadata.set(streams, Metadata.ownerOf(stream), Expectation.of(target), events)
                     : streams.append(stream, Expectation.of(target), events);
         } catch (Problem problem) {
             return CompletableFuture.failedFuture(problem);

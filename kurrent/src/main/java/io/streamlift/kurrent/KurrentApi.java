@@ -121,8 +121,10 @@ public final class KurrentApi {
             throw Problem.unsupported("$all");
         }
         Source source = Source.of(query);
-        streams.require(Right.READ, source.stream());
-        if (query.hasSubscribe()) {
+        streams.require(Right.READ, Metadata.ownerOf(source.stream()));
+        if (query.hasSubscribe() && Metadata.isKeptIn(source.stream())) {
+            new MetadataSubscription(call, streams, source).start(query.getStream());
+        } else if (query.hasSubscribe()) {
             new SubscribeCall(call, streams, source).start(query.getStream());
         } else {
             new ReadCall(call, streams, source, query).start();

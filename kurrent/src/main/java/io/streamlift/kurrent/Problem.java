@@ -24,8 +24,6 @@ final class Problem extends CallException {
     /** A kind that clients do not know, so that they show the message. Of their "Unknown" they show nothing. */
     private static final String OWN = "Streamlift";
 
-    private static final String DELETED = "StreamDeleted";
-
     private final BatchAnswer.Detail detail;
 
     private Problem(Status status, String message, Map<String, String> trailers, String kind, MessageLite detail) {
@@ -96,17 +94,12 @@ final class Problem extends CallException {
                 Status.FAILED_PRECONDITION,
                 "the stream has been deleted for good",
                 Map.of("exception", "stream-deleted", "stream-name", stream),
-                DELETED,
+                "StreamDeleted",
                 Wire.NOTHING);
     }
 
     static Problem lost(String reason) {
         return new Problem(Status.FAILED_PRECONDITION, reason, OWN);
-    }
-
-    /** An unknown outcome that repeating the same request would not settle, so clients must show the message. */
-    static Problem raced(String message) {
-        return new Problem(Status.DEADLINE_EXCEEDED, message, OWN);
     }
 
     static Problem from(Throwable thrown) {
@@ -156,10 +149,6 @@ final class Problem extends CallException {
                     }
                 },
                 call.thread());
-    }
-
-    boolean saysDeleted() {
-        return detail.getType().equals(DETAIL_TYPES + DELETED);
     }
 
     BatchAnswer.Problem asBatchAnswer() {

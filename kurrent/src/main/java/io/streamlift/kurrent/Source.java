@@ -1,12 +1,15 @@
 package io.streamlift.kurrent;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.streamlift.client.StreamliftClient;
 import io.streamlift.kurrent.schema.Name;
 import io.streamlift.kurrent.schema.ReadAnswer;
 import io.streamlift.kurrent.schema.ReadRequest;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
+import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
 
 /** The stream that a read or a subscription is of, and how its caller wants the events. */
 record Source(String stream, Name name, boolean idsAsText) {
@@ -19,6 +22,32 @@ record Source(String stream, Name name, boolean idsAsText) {
     static long position(ReadRequest.Start start) {
         long beyond = Long.MAX_VALUE - 1;
         return start.getPosition() < 0 ? beyond : Math.min(start.getPosition(), beyond);
+    }
+
+    /** The first position that a subscriber wants, or {@link StreamliftClient#END}. */
+    static long subscribedFrom(ReadRequest.Start start) {
+        return switch (start.getFromCase()) {
+            // A subscriber names the last event it has, where a reader names the first it wants.
+            case POSITION -> position(start) + 1;
+            case BEGINNING -> 0;
+            case END -> StreamliftClient.END;
+            case FROM_NOT_SET -> throw Problem.malformed("a subscription must say where it starts");
+        };
+    }
+
+    static ReadAnswer subscribed() {
+        return ReadAnswer.newBuilder()
+                .setSubscribed(ReadAnswer.Subscribed.newBuilder()
+                        .setSubscription(UUID.randomUUID().toString()))
+                .build();
+    }
+
+    static ReadAnswer caughtUp(long nextPosition) {
+        ReadAnswer.CaughtUp.Builder news = ReadAnswer.CaughtUp.newBuilder().setTime(Wire.time(Instant.now()));
+        if (nextPosition > 0) {
+            news.setLastPosition(nextPosition - 1);
+        }
+        return ReadAnswer.newBuilder().setCaughtUp(news).build();
     }
 
     List<ReadAnswer> answers(List<StoredEvent> events) {

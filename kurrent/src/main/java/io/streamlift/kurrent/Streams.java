@@ -74,7 +74,7 @@ record Streams(StreamliftClient client, Pass pass) {
             return kept(stream).thenApply(kept -> outcome(expected.isMetBy(kept), kept));
         }
         return expected.nextPosition() == 0
-                ? new NoStreamAppend(stream, at -> send(stream, at, events), () -> kept(stream)).run()
+                ? new NoStreamAppend(stream, at -> client.append(stream, at, events), () -> kept(stream)).run()
                 : write(stream, expected.nextPosition(), events);
     }
 
@@ -97,21 +97,25 @@ record Streams(StreamliftClient client, Pass pass) {
     }
 
     CompletableFuture<Kept> kept(String stream) {
-        return client.retention(stream).get().exceptionally(failure -> {
+        var kept = Metadata.isKeptIn(stream)
+                ? Metadata.kept(client, Metadata.ownerOf(stream))
+                : client.retention(stream).get();
+        return kept.exceptionally(failure -> {
             throw Problem.about(stream, failure);
         });
     }
 
     /** No events also if there is no such stream. */
     CompletableFuture<List<StoredEvent>> read(String stream, long from, int limit, boolean backward) {
-        return (backward ? client.readBackward(stream, from, limit) : client.read(stream, from, limit))
-                .exceptionally(failure -> {
-                    if (Problem.cause(failure) instanceof StreamliftException e
-                            && e.code() == ErrorCode.NO_SUCH_STREAM) {
-                        return List.of();
-                    }
-                    throw Problem.about(stream, failure);
-                });
+        var page = Metadata.isKeptIn(stream)
+                ? client.metadata(Metadata.ownerOf(stream)).read(from, limit, backward)
+                : backward ? client.readBackward(stream, from, limit) : client.read(stream, from, limit);
+        return page.exceptionally(failure -> {
+            if (Problem.cause(failure) instanceof StreamliftException e && e.code() == ErrorCode.NO_SUCH_STREAM) {
+                return List.of();
+            }
+            throw Problem.about(stream, failure);
+        });
     }
 
     private CompletableFuture<Outcome> deleteAt(String stream, long expected, boolean forGood) {
@@ -137,14 +141,7 @@ record Streams(StreamliftClient client, Pass pass) {
     }
 
     private CompletableFuture<Outcome> write(String stream, long expected, List<Event> events) {
-        return send(stream, expected, events).thenApply(result -> outcome(stream, expected, result));
-    }
-
-    /** Only {@link Metadata#set} appends to a stream that keeps metadata. */
-    private CompletableFuture<AppendResult> send(String stream, long expected, List<Event> events) {
-        return Metadata.isKeptIn(stream)
-                ? client.appendMetadata(stream, expected, events)
-                : client.append(stream, expected, events);
+        return client.append(stream, expected, events).thenApply(result -> outcome(stream, expected, result));
     }
 
     static Outcome outcome(String stream, long expected, AppendResult result) {

@@ -5,11 +5,8 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.client.SubscriptionListener;
 import io.streamlift.kurrent.grpc.Call;
-import io.streamlift.kurrent.schema.ReadAnswer;
 import io.streamlift.kurrent.schema.ReadRequest;
 import io.streamlift.protocol.access.Right;
-import java.time.Instant;
-import java.util.UUID;
 
 /**
  * A subscription, which outlasts moves and failovers as the Java client's does. A batch counts against its window until
@@ -34,13 +31,7 @@ final class SubscribeCall implements SubscriptionListener {
     }
 
     void start(ReadRequest.Start start) {
-        long from = switch (start.getFromCase()) {
-            // A subscriber names the last event it has, where a reader names the first it wants.
-            case POSITION -> Source.position(start) + 1;
-            case BEGINNING -> 0;
-            case END -> StreamliftClient.END;
-            case FROM_NOT_SET -> throw Problem.malformed("a subscription must say where it starts");
-        };
+        long from = Source.subscribedFrom(start);
         fromEnd = from == StreamliftClient.END;
         boolean create = streams.pass().allows(Right.APPEND, source.stream());
         try {
@@ -55,10 +46,7 @@ final class SubscribeCall implements SubscriptionListener {
     public void onOpen(long from) {
         call.thread().execute(() -> {
             nextPosition = from;
-            call.send(ReadAnswer.newBuilder()
-                    .setSubscribed(ReadAnswer.Subscribed.newBuilder()
-                            .setSubscription(UUID.randomUUID().toString()))
-                    .build());
+            call.send(Source.subscribed());
             if (fromEnd) {
                 expectEnd(from);
             } else {
@@ -105,10 +93,6 @@ final class SubscribeCall implements SubscriptionListener {
             return;
         }
         caughtUpAt = NEVER;
-        ReadAnswer.CaughtUp.Builder news = ReadAnswer.CaughtUp.newBuilder().setTime(Wire.time(Instant.now()));
-        if (nextPosition > 0) {
-            news.setLastPosition(nextPosition - 1);
-        }
-        call.send(ReadAnswer.newBuilder().setCaughtUp(news).build());
+        call.send(Source.caughtUp(nextPosition));
     }
 }

@@ -6,6 +6,7 @@ import io.streamlift.client.Events;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.EventBlock;
 import java.io.IOException;
 import java.util.HexFormat;
@@ -97,6 +98,8 @@ class AnswerBytesTest {
                         EventBlock.of(List.of(Events.json("t", "1"))));
             case Request.Retain retain when !retain.onlyAsks() -> ScriptedNode.made(retain, END);
             case Request.Retain retain -> ScriptedNode.retained(retain, Retention.EVERYTHING, END);
+            case Request.Administer _ ->
+                new Response.Administered(request.id(), new RegistryReply.Metadata(null, null, false, false));
             default -> new Response.Appended(request.id(), 4, 5);
         };
     }

@@ -5,187 +5,258 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.streamlift.client.Events;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.kurrent.Streams.Outcome;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.MetadataReceipt;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StoredEvent;
+import io.streamlift.protocol.stream.StreamMetadata;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** A set of a count of 100 is repeated, after another's of 200 has been stored. */
+/** Sets and gets, against a leader and a registry that follow the rules but lose answers and are raced. */
 class MetadataTest {
-    private final AtomicInteger epoch = new AtomicInteger(1);
+    private static final long ANY = StreamliftClient.ANY_POSITION;
+    private static final long END = 5;
+    private static final long OLD_REVISION = 6;
 
-    @Test
-    void itFailsIfNeitherSetIsInForce() {
-        assertThatThrownBy(() -> repeatWithCountInForce(1)).hasMessageContaining("set it again");
+    private final ScriptedNode node = new ScriptedNode(this::answer);
+    private final StreamliftClient client = node.streams().client();
+    private final Map<UUID, MetadataReceipt> receipts = new HashMap<>();
+
+    /** What happens to the next proposals, in place of {@link #make}. */
+    private final Queue<Function<Request.Retain, Response>> mishaps = new ArrayDeque<>();
+
+    private volatile StreamRecord record = new StreamRecord(1, NodeList.of(1), NodeList.EMPTY);
+    private volatile StreamRecord leadersRecord = record;
+    private volatile @Nullable StreamMetadata stored;
+
+    /** The last event of {@code s$$}, if the first release has left one. */
+    private volatile @Nullable Event old;
+
+    MetadataTest() throws IOException {}
+
+    @AfterEach
+    void stop() throws IOException {
+        node.close();
     }
 
     @Test
-    void itSucceedsIfEitherIs() throws IOException {
-        assertThat(repeatWithCountInForce(100).accepted()).isTrue();
-        assertThat(repeatWithCountInForce(200).accepted()).isTrue();
+    void aRetryGetsItsFirstAnswerAndSetsNoLimitAgain() {
+        Event first = counting(1);
+        set(0, first);
+        set(1, counting(200));
+        client.retention("s").limit(0, 300).join();
+
+        assertThat(set(0, first)).isEqualTo(new Outcome(true, 1));
+        assertThat(set(ANY, first)).isEqualTo(new Outcome(true, 1));
+
+        assertThat(record.retention().maxCount()).isEqualTo(300);
+        assertThat(get().orElseThrow().position()).isEqualTo(1);
     }
 
-    /** The change of a still earlier set may be on its way. */
     @Test
-    void itTakesANewEpochEvenSo() throws IOException {
-        var _ = repeatWithCountInForce(100);
+    void aSetThatTheLeaderNeverHeardTheOutcomeOfIsMadeOnceAndPutInForce() {
+        mishaps.add(proposal -> {
+            StreamRecord before = record;
+            var _ = make(proposal);
+            leadersRecord = before;
+            return new Response.Pong(proposal.id(), 1);
+        });
 
-        assertThat(epoch).hasValue(2);
+        assertThat(set(ANY, counting(100))).isEqualTo(new Outcome(true, 1));
+
+        assertThat(get().orElseThrow().position()).isZero();
+        assertThat(leadersRecord.retention().maxCount()).isEqualTo(100);
     }
 
-    /** The other is stored, and put in force, between this one's check that it is the latest and its change of limits. */
     @Test
-    void aSetThatIsOvertakenLeavesTheLaterLimitsInForce() throws IOException {
-        var records = new CopyOnWriteArrayList<>(List.of(new StreamRecord(1, NodeList.of(1), NodeList.EMPTY)));
-        var overtaken = new AtomicBoolean();
-        try (ScriptedNode node = new ScriptedNode(request -> switch (request) {
-            case Request.Append _ -> new Response.Appended(request.id(), 0, 1);
-            case Request.Read _ -> new Response.Page(request.id(), 1, EventBlock.of(counting(200)));
+    void aSetThatIsOvertakenIsMadeAfterTheOther() {
+        overtakeBy(200);
+        Event mine = counting(100);
+
+        assertThat(set(ANY, mine)).isEqualTo(new Outcome(true, 2));
+
+        assertThat(get().orElseThrow().event().id()).isEqualTo(mine.id());
+        assertThat(record.retention().maxCount()).isEqualTo(100);
+    }
+
+    @Test
+    void oneThatNamesARevisionThenMeetsAConflictEvenIfTheLimitsAreTheSame() {
+        overtakeBy(100);
+
+        assertThat(set(0, counting(100))).isEqualTo(new Outcome(false, 1));
+    }
+
+    @Test
+    void aSetThatMeetsAConflictChangesNoRecord() {
+        assertThat(set(5, counting(100))).isEqualTo(new Outcome(false, 0));
+        assertThat(set(StreamliftClient.STREAM_EXISTS, counting(100))).isEqualTo(new Outcome(false, 0));
+        assertThat(record.epoch()).isEqualTo(1);
+    }
+
+    @Test
+    void withoutTheRegistryASetIsRefusedAndStoresNothing() {
+        for (int i = 0; i < 1_000; i++) {
+            mishaps.add(
+                    proposal -> new Response.Failure(proposal.id(), ErrorCode.REFUSED, "the registry does not answer"));
+        }
+        Streams hurried = node.streams().within(Optional.of(Duration.ofSeconds(3)));
+
+        assertThatThrownBy(() -> Metadata.set(hurried, "s", new Expectation(0), List.of(counting(100)))
+                        .join())
+                .hasMessageContaining("nothing was changed");
+        assertThat(get()).isEmpty();
+    }
+
+    @Test
+    void anIdThatIsUsedAgainWithOtherLimitsSetsNone() {
+        Event first = counting(100);
+        set(ANY, first);
+
+        assertThatThrownBy(() -> set(
+                        ANY,
+                        new Event(
+                                first.id(),
+                                first.type(),
+                                first.metadata(),
+                                counting(1).data(),
+                                true)))
+                .hasMessageContaining("other metadata");
+        assertThat(record.retention().maxCount()).isEqualTo(100);
+    }
+
+    @Test
+    void metadataThatIsTooLargeIsNotParsed() {
+        assertThatThrownBy(() -> set(0, Events.json("$metadata", "[".repeat(StreamMetadata.MAX_BYTES))))
+                .hasMessageContaining("16384 bytes at most");
+    }
+
+    @Test
+    void aByteOrderMarkHidesNoLimit() {
+        set(0, Events.json("$metadata", "\uFEFF{\"$maxCount\": 4}"));
+
+        assertThat(record.retention().maxCount()).isEqualTo(4);
+    }
+
+    @Test
+    void whatTheFirstReleaseStoredIsReadWholeUntilASetCarriesItsRevisionOn() {
+        Event large = Events.json("$metadata", "{\"text\":\"" + "x".repeat(40_000) + "\"}");
+        old = large;
+        assertThat(get().orElseThrow().event().data()).isEqualTo(large.data());
+        assertThat(set(0, counting(3))).isEqualTo(new Outcome(false, OLD_REVISION + 1));
+
+        assertThat(set(OLD_REVISION + 1, counting(3))).isEqualTo(new Outcome(true, OLD_REVISION + 2));
+
+        assertThat(get().orElseThrow().event().data()).isEqualTo(counting(3).data());
+    }
+
+    @Test
+    void aDeletionForGoodThroughAnyApiEmptiesTheOldStreamToo() {
+        old = counting(3);
+
+        client.retention("s").deleteForGood().join();
+
+        assertThat(old).isNull();
+    }
+
+    @Test
+    void aRestoreKeepsTheRevisionAndTheTimeAndAppliesNoLimit() {
+        client.metadata("s").restore(new StoredEvent(9, 1_234, counting(1))).join();
+
+        assertThat(get().orElseThrow())
+                .extracting(StoredEvent::position, StoredEvent::timeMillis)
+                .containsExactly(9L, 1_234L);
+        assertThat(record.retention()).isEqualTo(Retention.EVERYTHING);
+    }
+
+    private void overtakeBy(long count) {
+        mishaps.add(proposal -> {
+            record = record.retaining(new Retention(0, Retention.UNLIMITED, count, false));
+            stored = new StreamMetadata(0, 0, counting(count));
+            return make(proposal);
+        });
+    }
+
+    private Outcome set(long expected, Event event) {
+        return Metadata.set(node.streams(), "s", new Expectation(expected), List.of(event))
+                .join();
+    }
+
+    private Optional<StoredEvent> get() {
+        return node.streams().read("s$$", StreamliftClient.END, 1, true).join().stream()
+                .findFirst();
+    }
+
+    private static Event counting(long count) {
+        return Events.json("$metadata", "{\"$maxCount\":" + count + "}");
+    }
+
+    private synchronized Response answer(Request request) {
+        Event last = old;
+        return switch (request) {
+            case Request.Administer(long id, AdminRequest.GetMetadata get) ->
+                new Response.Administered(
+                        id,
+                        new RegistryReply.Metadata(
+                                stored,
+                                receipts.get(get.id()),
+                                last != null,
+                                record.retention().deleted()));
+            case Request.Read _
+            when last != null -> new Response.Page(request.id(), OLD_REVISION, EventBlock.of(List.of(last)));
+            case Request.Retain retain when retain.stream().holdsMetadata() -> answerForOldStream(retain);
             case Request.Retain retain
-            when Metadata.isKeptIn(retain.stream().toString()) -> {
-                boolean first = !overtaken.getAndSet(true);
-                if (first) {
-                    records.add(records.getLast().retaining(new Retention(0, Retention.UNLIMITED, 200, false)));
-                }
-                yield ScriptedNode.retained(request, Retention.EVERYTHING, first ? 1 : 2);
-            }
-            default -> {
-                if (request instanceof Request.Retain retain
-                        && retain.ifEpoch() == records.getLast().epoch()) {
-                    records.add(records.getLast().retaining(retain.wanted()));
-                }
-                yield new Response.Retained(request.id(), records.getLast(), 0, 5);
-            }
-        })) {
-            var set =
-                    Metadata.set(node.streams(), "s$$", new Expectation(StreamliftClient.ANY_POSITION), counting(100));
-
-            assertThat(set.handle((_, _) -> records.getLast().retention().maxCount())
-                            .join())
-                    .isEqualTo(200);
-            assertThat(set.join().accepted()).isTrue();
-        }
+            when retain.onlyAsks() -> new Response.Retained(retain.id(), leadersRecord, 0, END);
+            case Request.Retain retain ->
+                mishaps.isEmpty() ? make(retain) : mishaps.remove().apply(retain);
+            default -> new Response.Failure(request.id(), ErrorCode.INVALID, "unexpected: " + request);
+        };
     }
 
-    @ParameterizedTest
-    @EnumSource(names = {"REFUSED", "UNKNOWN"})
-    void withoutTheRegistryASetIsRefusedAndStoresNothing(ErrorCode code) throws IOException {
-        var stored = new AtomicBoolean();
-        try (ScriptedNode node = new ScriptedNode(request -> switch (request) {
-            case Request.Append _ -> {
-                stored.set(true);
-                yield new Response.Appended(request.id(), 0, 1);
-            }
-            case Request.Retain retain
-            when retain.onlyAsks() -> ScriptedNode.retained(request, Retention.EVERYTHING, 0);
-            default -> new Response.Failure(request.id(), code, "the registry does not answer");
-        })) {
-            Streams streams = node.streams().within(Optional.of(Duration.ofSeconds(3)));
-
-            assertThatThrownBy(() -> Metadata.set(streams, "s$$", new Expectation(0), counting(100))
-                            .join())
-                    .hasMessageNotContaining("is stored");
-            assertThat(stored).isFalse();
+    private Response answerForOldStream(Request.Retain retain) {
+        if (retain.onlyAsks()) {
+            return ScriptedNode.retained(retain, Retention.EVERYTHING, OLD_REVISION + 1);
         }
+        if (retain.wanted().firstPosition() > OLD_REVISION) {
+            old = null;
+        }
+        return ScriptedNode.made(retain, OLD_REVISION + 1);
     }
 
-    @ParameterizedTest
-    @ValueSource(longs = {0, 5})
-    void aSetThatMeetsAConflictChangesNoRecord(long expected) throws IOException {
-        try (ScriptedNode node = new ScriptedNode(request -> {
-            if (request instanceof Request.Retain retain) {
-                epoch.addAndGet(retain.onlyAsks() ? 0 : 1);
-                return new Response.Retained(
-                        request.id(), new StreamRecord(epoch.get(), NodeList.of(1), NodeList.EMPTY), 0, 1);
-            }
-            return new Response.WrongPosition(request.id(), 1);
-        })) {
-            assertThat(Metadata.set(node.streams(), "s$$", new Expectation(expected), counting(100))
-                            .join()
-                            .accepted())
-                    .isFalse();
-            assertThat(epoch).hasValue(1);
+    private Response make(Request.Retain proposal) {
+        boolean made = proposal.ifEpoch() == record.epoch();
+        StreamMetadata metadata = proposal.metadata();
+        if (made) {
+            record = record.retaining(proposal.wanted());
         }
-    }
-
-    @Test
-    void anIdThatIsUsedAgainWithOtherLimitsSetsNone() throws IOException {
-        Event first = counting(100).getFirst();
-        Event second = new Event(
-                first.id(),
-                first.type(),
-                first.metadata(),
-                counting(1).getFirst().data(),
-                true);
-        var limited = new AtomicBoolean();
-        try (ScriptedNode node = new ScriptedNode(request -> switch (request) {
-            case Request.Append _ -> new Response.Appended(request.id(), 0, 1);
-            case Request.Read _ -> new Response.Page(request.id(), 0, EventBlock.of(List.of(first)));
-            default -> {
-                if (request instanceof Request.Retain retain && !retain.onlyAsks()) {
-                    epoch.incrementAndGet();
-                    limited.compareAndSet(false, retain.wanted().maxCount() == 1);
-                }
-                var record = new StreamRecord(epoch.get(), NodeList.of(1), NodeList.EMPTY);
-                yield new Response.Retained(request.id(), record, 0, 1);
-            }
-        })) {
-            assertThatThrownBy(() -> Metadata.set(
-                                    node.streams(),
-                                    "s$$",
-                                    new Expectation(StreamliftClient.ANY_POSITION),
-                                    List.of(second))
-                            .join())
-                    .hasMessageContaining("other metadata");
-            assertThat(limited).isFalse();
+        if (made && metadata != null) {
+            stored = metadata;
+            receipts.put(
+                    metadata.event().id(),
+                    new MetadataReceipt(
+                            metadata.revision(), record.epoch(), StreamMetadata.checksumOf(metadata.event())));
         }
-    }
-
-    @Test
-    void metadataThatIsTooLargeIsNotParsed() throws IOException {
-        List<Event> large = List.of(Events.json("$metadata", "[".repeat(2 << 20)));
-        try (ScriptedNode node = new ScriptedNode(request -> ScriptedNode.retained(request, Retention.EVERYTHING, 0))) {
-            assertThatThrownBy(() -> Metadata.set(node.streams(), "s$$", new Expectation(0), large)
-                            .join())
-                    .hasMessageContaining("bytes at most");
-        }
-    }
-
-    private Streams.Outcome repeatWithCountInForce(long count) throws IOException {
-        try (ScriptedNode node = new ScriptedNode(request -> switch (request) {
-            case Request.Append append when append.setsMetadata() -> new Response.Appended(request.id(), 0, 1);
-            case Request.Read _ -> new Response.Page(request.id(), 1, EventBlock.of(counting(200)));
-            case Request.Retain retain
-            when Metadata.isKeptIn(retain.stream().toString()) ->
-                ScriptedNode.retained(request, Retention.EVERYTHING, 2);
-            default -> {
-                epoch.addAndGet(((Request.Retain) request).onlyAsks() ? 0 : 1);
-                var retention = new Retention(0, Retention.UNLIMITED, count, false);
-                var record = new StreamRecord(epoch.get(), NodeList.of(1), NodeList.EMPTY, retention);
-                yield new Response.Retained(request.id(), record, retention.firstKept(5), 5);
-            }
-        })) {
-            return Metadata.set(node.streams(), "s$$", new Expectation(StreamliftClient.ANY_POSITION), counting(100))
-                    .join();
-        }
-    }
-
-    private static List<Event> counting(long count) {
-        return List.of(Events.json("$metadata", "{\"$maxCount\":" + count + "}"));
+        leadersRecord = record;
+        return new Response.Retained(proposal.id(), record, 0, END, made);
     }
 }

@@ -14,24 +14,16 @@ final class AppendCall extends StreamCall {
 
     private final long expected;
     private final EventBlock events;
-    private final boolean setsMetadata;
 
-    AppendCall(
-            StreamName stream,
-            long expected,
-            EventBlock events,
-            boolean setsMetadata,
-            long deadlineMillis,
-            Consumer<Response> caller) {
+    AppendCall(StreamName stream, long expected, EventBlock events, long deadlineMillis, Consumer<Response> caller) {
         super(stream, deadlineMillis, caller);
         this.expected = expected;
         this.events = events;
-        this.setsMetadata = setsMetadata;
     }
 
     @Override
     Request attempt(Link link, long id) {
-        return new Request.Append(id, stream, route.epoch(), insist, expected, events, setsMetadata);
+        return new Request.Append(id, stream, route.epoch(), insist, expected, events);
     }
 
     @Override

@@ -47,19 +47,8 @@ public final class ClientCore {
      * {@link ErrorCode#UNKNOWN} means that this call did not store the events and never will.
      */
     public void append(StreamName stream, long expected, EventBlock events, long timeoutMillis, Consumer<Response> to) {
-        append(stream, expected, events, false, timeoutMillis, to);
-    }
-
-    /** The same. See {@link Request.Append} for {@code setsMetadata}. */
-    public void append(
-            StreamName stream,
-            long expected,
-            EventBlock events,
-            boolean setsMetadata,
-            long timeoutMillis,
-            Consumer<Response> to) {
         long now = transport.nowMillis();
-        Call call = new AppendCall(stream, expected, events, setsMetadata, deadline(now, timeoutMillis), to);
+        Call call = new AppendCall(stream, expected, events, deadline(now, timeoutMillis), to);
         call.patient = patient;
         call.consent = consent;
         dispatcher.dispatch(call, now);

@@ -53,7 +53,8 @@ final class RetainCall extends StreamCall {
                         epochOf(basis),
                         expected,
                         wanted(basis),
-                        change.isExclusive());
+                        change.isExclusive(),
+                        change.metadata());
     }
 
     @Override
@@ -151,8 +152,7 @@ final class RetainCall extends StreamCall {
             return;
         }
         if (change.before() == Request.END) {
-            change = new RetentionChange(now.nextPosition(), change.limits(), change.forGood())
-                    .onlyIn(change.onlyInEpoch());
+            change = change.truncatingBefore(now.nextPosition());
         }
         if (change.before() > now.nextPosition()) {
             fail(

@@ -2,6 +2,7 @@ package io.streamlift.client.core;
 
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.stream.StreamMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,20 +13,34 @@ import org.jspecify.annotations.Nullable;
  * @param onlyAsks true only of {@link #NONE}. Any other takes a new epoch, even if it changes nothing
  * @param onlyInEpoch unless it is {@link #ANY_EPOCH}, the change is made only to the record of this epoch. An answer that is not
  *     {@code made} then shows the record that it met instead
+ * @param metadata the stream's new metadata, or null to leave it
  */
 public record RetentionChange(
-        long before, @Nullable Limits limits, boolean forGood, boolean onlyAsks, int onlyInEpoch) {
+        long before,
+        @Nullable Limits limits,
+        boolean forGood,
+        boolean onlyAsks,
+        int onlyInEpoch,
+        @Nullable StreamMetadata metadata) {
     public static final int ANY_EPOCH = 0;
 
     /** Changes nothing, and so only asks. */
-    public static final RetentionChange NONE = new RetentionChange(0, null, false, true, ANY_EPOCH);
+    public static final RetentionChange NONE = new RetentionChange(0, null, false, true, ANY_EPOCH, null);
 
     public RetentionChange(long before, @Nullable Limits limits, boolean forGood) {
-        this(before, limits, forGood, false, ANY_EPOCH);
+        this(before, limits, forGood, false, ANY_EPOCH, null);
     }
 
     public RetentionChange onlyIn(int epoch) {
-        return new RetentionChange(before, limits, forGood, onlyAsks, epoch);
+        return new RetentionChange(before, limits, forGood, onlyAsks, epoch, metadata);
+    }
+
+    public RetentionChange with(StreamMetadata newMetadata) {
+        return new RetentionChange(before, limits, forGood, onlyAsks, onlyInEpoch, newMetadata);
+    }
+
+    RetentionChange truncatingBefore(long position) {
+        return new RetentionChange(position, limits, forGood, onlyAsks, onlyInEpoch, metadata);
     }
 
     /** Whether it succeeds only if no other change has come between its epoch and it. */

@@ -74,7 +74,8 @@ public final class AdmissionControl {
                 + switch (request) {
                     case Request.Append append -> append.events().sizeBytes();
                     case Request.Read _ -> READ_BYTES;
-                    case Request.Subscribe _, Request.Retain _ -> 0;
+                    case Request.Retain retain -> retain.metadataBytes();
+                    case Request.Subscribe _ -> 0;
                 };
         heldBytes += bytes;
         openCalls++;

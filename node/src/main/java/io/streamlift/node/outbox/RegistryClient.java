@@ -172,11 +172,13 @@ public final class RegistryClient {
             while (!closed && !waiting.isEmpty() && batchesOut < (waiting.size() < MAX_BATCH ? 1 : MAX_BATCHES_OUT)) {
                 List<Entry<Q>> batch = new ArrayList<>();
                 List<Q> questions = new ArrayList<>();
-                while (!waiting.isEmpty() && questions.size() < MAX_BATCH) {
+                int weight = 0;
+                while (!waiting.isEmpty() && weight < MAX_BATCH) {
                     Entry<Q> entry = waiting.remove();
                     batch.add(entry);
                     if (entry.question() != null) {
                         questions.add(entry.question());
+                        weight += entry.question() instanceof RecordChange change ? change.weight() : 1;
                     }
                 }
                 batchesOut++;

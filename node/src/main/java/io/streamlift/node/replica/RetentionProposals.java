@@ -6,6 +6,7 @@ import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.RecordChange;
+import io.streamlift.protocol.stream.StreamMetadata;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -45,9 +46,9 @@ public final class RetentionProposals {
     }
 
     /** Asks for the change in the replica's epoch. {@code done} runs once any answer has been learnt. */
-    public void propose(Replica replica, Retention wanted, Verdict done) {
-        RecordChange change =
-                new RecordChange.Retain(replica.stream(), replica.record().epoch(), wanted);
+    public void propose(Replica replica, Retention wanted, @Nullable StreamMetadata metadata, Verdict done) {
+        var retain = new RecordChange.Retain(replica.stream(), replica.record().epoch(), wanted);
+        RecordChange change = metadata == null ? retain : new RecordChange.SetMetadata(retain, metadata);
         begin(replica);
         shard.replicas.propose(replica);
         // The registry witnesses the disk with the change, so a disk from before the doubt is then known to be old.

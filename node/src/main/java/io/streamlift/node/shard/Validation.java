@@ -5,6 +5,7 @@ import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamMetadata;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.UUID;
@@ -21,14 +22,17 @@ final class Validation {
                     "an event may have " + Limits.MAX_EVENT_BYTES + " bytes, and an append " + Limits.MAX_APPEND_BYTES);
             return true;
         }
+        if (call.request() instanceof Request.Retain retain && retain.metadataBytes() > StreamMetadata.MAX_BYTES) {
+            call.fail(ErrorCode.TOO_LARGE, StreamMetadata.TOO_LARGE);
+            return true;
+        }
         String problem = switch (call.request()) {
             case Request.Append append when append.events().count() == 0 -> "an append needs at least one event";
             case Request.Append append when append.expected() < Request.ANY_POSITION -> "positions count from 0";
             case Request.Append append
             when repeatsAnId(append.events()) -> "the events of an append need different ids";
             case Request.Append append
-            when append.stream().holdsMetadata() && !append.setsMetadata() ->
-                "a name that ends in $$ holds another stream's metadata, which only gRPC sets";
+            when append.stream().holdsMetadata() -> "a name that ends in $$ is reserved for another stream's metadata";
             case Request.Read read
             when read.limit() < 1 || read.limit() > Limits.MAX_READ_EVENTS ->
                 "the limit must be from 1 to " + Limits.MAX_READ_EVENTS;

@@ -4,6 +4,7 @@ import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
 import org.jspecify.annotations.Nullable;
 
@@ -49,23 +50,9 @@ public sealed interface Request {
     /**
      * Stores the events atomically. {@code expected} is the position the first must get, {@link #ANY_POSITION} or
      * {@link #STREAM_EXISTS}.
-     *
-     * @param setsMetadata the sender puts the limits in these events in force itself, as the gRPC API does. Only such
-     *     an append may go to a stream that {@linkplain StreamName#holdsMetadata holds metadata}
      */
-    record Append(
-            long id,
-            StreamName stream,
-            int epoch,
-            boolean insist,
-            long expected,
-            EventBlock events,
-            boolean setsMetadata)
-            implements Routed {
-        public Append(long id, StreamName stream, int epoch, boolean insist, long expected, EventBlock events) {
-            this(id, stream, epoch, insist, expected, events, false);
-        }
-    }
+    record Append(long id, StreamName stream, int epoch, boolean insist, long expected, EventBlock events)
+            implements Routed {}
 
     /** Asks for up to {@code limit} events starting at {@code from}, inclusive in either direction. */
     record Read(long id, StreamName stream, int epoch, boolean insist, long from, int limit, boolean backward)
@@ -127,6 +114,7 @@ public sealed interface Request {
      * @param wanted its first position must not be beyond the end; the leader raises it past whatever has gone already
      * @param exclusive whether the answer must say if this very request made the next epoch. That may also be one which only
      *     ends a move that stood in the change's way
+     * @param metadata if given, it replaces the stream's in the same step
      */
     record Retain(
             long id,
@@ -136,7 +124,8 @@ public sealed interface Request {
             int ifEpoch,
             long expected,
             Retention wanted,
-            boolean exclusive)
+            boolean exclusive,
+            @Nullable StreamMetadata metadata)
             implements Routed {
         /** As {@code ifEpoch}: change nothing, and create nothing. */
         public static final int ONLY_ASK = 0;
@@ -146,7 +135,11 @@ public sealed interface Request {
 
         public Retain(
                 long id, StreamName stream, int epoch, boolean insist, int ifEpoch, long expected, Retention wanted) {
-            this(id, stream, epoch, insist, ifEpoch, expected, wanted, false);
+            this(id, stream, epoch, insist, ifEpoch, expected, wanted, false, null);
+        }
+
+        public int metadataBytes() {
+            return metadata == null ? 0 : StreamMetadata.sizeOf(metadata.event());
         }
 
         public boolean onlyAsks() {

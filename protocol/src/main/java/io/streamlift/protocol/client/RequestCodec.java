@@ -6,6 +6,7 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryCodec;
 import io.streamlift.protocol.registry.RequestLimits;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
@@ -28,6 +29,7 @@ final class RequestCodec {
     private static final int READ_COPY = 12;
     private static final int DEADLINE = 13;
     private static final int RETAIN_EXCLUSIVE = 28;
+    private static final int RETAIN_WITH_METADATA = 29;
 
     private static final int INSIST = 1;
     private static final int HAS_POSITION = 2;
@@ -35,7 +37,6 @@ final class RequestCodec {
     private static final int NO_CREATE = 8;
     private static final int LAZY = 16;
     private static final int HAS_LAST_EVENT = 128;
-    private static final int SETS_METADATA = 32;
     private static final int HAS_USER = 64;
 
     /** A request was read to its end, and breaks a rule. */
@@ -58,7 +59,7 @@ final class RequestCodec {
 
     static void write(Request request, WireWriter out) {
         if (request instanceof Request.Append append) {
-            writeRouted(APPEND, append, append.setsMetadata() ? SETS_METADATA : 0, append.expected(), out);
+            writeRouted(APPEND, append, 0, append.expected(), out);
             append.events().write(out);
         } else if (request instanceof Request.Read read) {
             writeRouted(READ, read, read.backward() ? BACKWARD : 0, read.from(), out);
@@ -84,9 +85,7 @@ final class RequestCodec {
                 out.fixed64(subscribe.user());
             }
         } else if (request instanceof Request.Retain retain) {
-            writeRouted(retain.exclusive() ? RETAIN_EXCLUSIVE : RETAIN, retain, 0, retain.expected(), out);
-            out.varint(retain.ifEpoch());
-            retain.wanted().write(out);
+            writeRetain(retain, out);
         } else if (request instanceof Request.Restore restore) {
             writeHead(RESTORE, request, out);
             out.varint(restore.epoch());
@@ -117,7 +116,7 @@ final class RequestCodec {
         int kind = in.u8();
         long id = in.varlong();
         return switch (kind) {
-            case APPEND, READ, SUBSCRIBE, RETAIN, RETAIN_EXCLUSIVE -> readRouted(kind, id, in);
+            case APPEND, READ, SUBSCRIBE, RETAIN, RETAIN_EXCLUSIVE, RETAIN_WITH_METADATA -> readRouted(kind, id, in);
             case CREDIT -> {
                 byte[] name = in.bytes();
                 int bytes = in.varint();
@@ -158,6 +157,18 @@ final class RequestCodec {
         return new Request.Restore(id, name(id, name), epoch, rank, copyStart, firstPosition, events);
     }
 
+    private static void writeRetain(Request.Retain retain, WireWriter out) {
+        StreamMetadata metadata = retain.metadata();
+        int kind = metadata != null ? RETAIN_WITH_METADATA : retain.exclusive() ? RETAIN_EXCLUSIVE : RETAIN;
+        writeRouted(kind, retain, 0, retain.expected(), out);
+        out.varint(retain.ifEpoch());
+        retain.wanted().write(out);
+        if (metadata != null) {
+            out.bool(retain.exclusive());
+            metadata.write(out);
+        }
+    }
+
     private static void writeHead(int kind, Request request, WireWriter out) {
         out.u8(kind);
         out.varint(request.id());
@@ -183,14 +194,14 @@ final class RequestCodec {
         long position = (flags & HAS_POSITION) != 0 ? in.varlong() : Request.END;
         if (kind == APPEND) {
             byte[] events = in.bytes();
-            return new Request.Append(
-                    id, name(id, name), epoch, insist, position, events(id, events), (flags & SETS_METADATA) != 0);
+            return new Request.Append(id, name(id, name), epoch, insist, position, events(id, events));
         }
         int amount = in.varint();
-        if (kind == RETAIN || kind == RETAIN_EXCLUSIVE) {
+        if (kind == RETAIN || kind == RETAIN_EXCLUSIVE || kind == RETAIN_WITH_METADATA) {
             Retention wanted = Retention.read(in);
-            return new Request.Retain(
-                    id, name(id, name), epoch, insist, amount, position, wanted, kind == RETAIN_EXCLUSIVE);
+            boolean exclusive = kind == RETAIN_WITH_METADATA ? in.bool() : kind == RETAIN_EXCLUSIVE;
+            StreamMetadata metadata = kind == RETAIN_WITH_METADATA ? StreamMetadata.read(in) : null;
+            return new Request.Retain(id, name(id, name), epoch, insist, amount, position, wanted, exclusive, metadata);
         }
         if (kind == SUBSCRIBE) {
             LastEvent after =

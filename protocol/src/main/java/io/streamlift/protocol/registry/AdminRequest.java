@@ -33,6 +33,9 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Answered {@code Records} with the stream's current record. */
     record Describe(StreamName stream) implements AdminRequest {}
 
+    /** Answered {@code Metadata}, which also says whether metadata with this event id has been set. */
+    record GetMetadata(StreamName stream, @Nullable UUID id) implements AdminRequest {}
+
     /** Answered {@code Cluster}. */
     record Status() implements AdminRequest {}
 

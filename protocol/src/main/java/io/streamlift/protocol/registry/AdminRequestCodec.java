@@ -11,6 +11,7 @@ import io.streamlift.protocol.registry.AdminRequest.Drain;
 import io.streamlift.protocol.registry.AdminRequest.DryRun;
 import io.streamlift.protocol.registry.AdminRequest.Explain;
 import io.streamlift.protocol.registry.AdminRequest.GetActivity;
+import io.streamlift.protocol.registry.AdminRequest.GetMetadata;
 import io.streamlift.protocol.registry.AdminRequest.GetWave;
 import io.streamlift.protocol.registry.AdminRequest.ListPending;
 import io.streamlift.protocol.registry.AdminRequest.ListStreams;
@@ -152,6 +153,14 @@ final class AdminRequestCodec {
                 Describe.class,
                 in -> new Describe(StreamName.read(in)),
                 (describe, out) -> describe.stream().write(out));
+        codec.add(
+                150,
+                GetMetadata.class,
+                in -> new GetMetadata(StreamName.read(in), in.bool() ? in.uuid() : null),
+                (get, out) -> {
+                    get.stream().write(out);
+                    Optionals.write(get.id(), out, (id, to) -> to.uuid(id));
+                });
         codec.add(
                 65,
                 ListStreams.class,

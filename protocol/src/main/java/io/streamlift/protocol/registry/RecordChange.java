@@ -2,12 +2,18 @@ package io.streamlift.protocol.registry;
 
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 
 /** One compare-and-set on a stream's record. Those that name an epoch apply only to it, and raise it by one. */
 public sealed interface RecordChange {
     StreamName stream();
+
+    /** An upper bound on its encoded size, in KiB. Batches are limited by the sum. */
+    default int weight() {
+        return 1;
+    }
 
     /**
      * Creates the stream if it does not exist, at the default factor, with the sender first in its quorum. If the sender
@@ -42,6 +48,19 @@ public sealed interface RecordChange {
      * stream has been deleted for good. Every other change keeps the retention.
      */
     record Retain(StreamName stream, int epoch, Retention retention) implements RecordChange {}
+
+    /** Makes that change and replaces the stream's metadata, or does neither. */
+    record SetMetadata(Retain retain, StreamMetadata metadata) implements RecordChange {
+        @Override
+        public StreamName stream() {
+            return retain.stream();
+        }
+
+        @Override
+        public int weight() {
+            return 2 + (StreamMetadata.sizeOf(metadata.event()) >> 10);
+        }
+    }
 
     /** Says that the sender has durably dropped its copy as of this epoch. Leaves the record as it is. */
     record Dropped(StreamName stream, int epoch) implements RecordChange {}

@@ -1,6 +1,7 @@
 package io.streamlift.protocol.registry;
 
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -105,6 +106,11 @@ public final class RequestLimits {
             atMost(plan.next().size(), MAX_NODES_IN_CHANGE, "nodes in a plan");
         } else if (change instanceof RecordChange.Promote promote) {
             atMost(promote.reliedOn().size(), MAX_NODES_IN_CHANGE, "witnesses in a promotion");
+        } else if (change instanceof RecordChange.SetMetadata set) {
+            atMost(
+                    StreamMetadata.sizeOf(set.metadata().event()),
+                    StreamMetadata.MAX_BYTES,
+                    "bytes in a stream's metadata");
         }
     }
 

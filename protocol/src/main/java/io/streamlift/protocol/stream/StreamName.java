@@ -126,7 +126,12 @@ public final class StreamName implements Comparable<StreamName> {
         return new String(utf8, StandardCharsets.UTF_8);
     }
 
-    /** Whether it ends in {@code $$}, and so is where the gRPC API keeps the metadata of another stream. */
+    /** The ordinary stream in which the first release kept this one's metadata. Null if that name would be too long. */
+    public @Nullable StreamName oldMetadataStream() {
+        return utf8.length + 2 > Limits.MAX_NAME_BYTES ? null : of(this + "$$");
+    }
+
+    /** Whether it is the {@link #oldMetadataStream} of another. */
     public boolean holdsMetadata() {
         byte[] name = utf8();
         return name.length >= 2 && name[name.length - 1] == '$' && name[name.length - 2] == '$';

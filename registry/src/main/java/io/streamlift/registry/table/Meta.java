@@ -8,6 +8,8 @@ import io.streamlift.registry.kv.Family;
 import io.streamlift.registry.kv.KeyValueStore;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The small rows that are loaded whole at start. A key is a kind, a number, and for tallies a shape. */
 public final class Meta {
@@ -29,7 +31,9 @@ public final class Meta {
         WAVE_REACHED,
         AUTHOR,
         DROP_TALLY,
-        HOLD
+        HOLD,
+        /** Not loaded at start: see {@link MetadataTable}. */
+        STREAM_METADATA
     }
 
     private final KeyValueStore store;
@@ -61,6 +65,12 @@ public final class Meta {
                         new WireReader(key, prefix.length, key.length - prefix.length), new WireReader(cursor.value()));
             }
         }
+    }
+
+    /** One row, as of the last command, or null. */
+    <T> @Nullable T get(byte[] key, Function<WireReader, T> reader) {
+        byte[] value = store.get(FAMILY, key);
+        return value == null ? null : reader.apply(new WireReader(value));
     }
 
     public void put(byte[] key, Consumer<WireWriter> writer) {

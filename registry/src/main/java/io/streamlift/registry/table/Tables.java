@@ -18,6 +18,7 @@ public final class Tables {
     public final HoldTable holds;
     public final TokenTable tokens;
     public final TicketTable tickets;
+    public final MetadataTable metadata;
 
     /** How many records there are of each shape. */
     public final RecordCounts census;
@@ -37,6 +38,7 @@ public final class Tables {
         holds = new HoldTable(meta, globals, nodes);
         tokens = new TokenTable(meta);
         tickets = new TicketTable(meta);
+        metadata = new MetadataTable(meta);
     }
 
     /** Ends a command: writes everything it changed. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Right;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.NodeRequest;
@@ -14,6 +15,8 @@ import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.registry.RequestLimits;
+import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.command.Command;
@@ -41,7 +44,12 @@ class ProposerTest {
         RegistryRequest changes = new NodeRequest.Change(disk, nCopies(10_000, promotion));
         RegistryRequest token = new AdminRequest.CreateToken(
                 LONGEST, nCopies(RequestLimits.MAX_GRANTS, new Grant(Right.READ, LONGEST)), LONGEST);
-        assertThat(List.of(changes, token)).allMatch(request -> RequestLimits.problemWith(request) == null);
+        var largest = new Event(new UUID(1, 1), "", new byte[0], new byte[StreamMetadata.MAX_BYTES], false);
+        RecordChange set = new RecordChange.SetMetadata(
+                new RecordChange.Retain(StreamName.of(LONGEST), 1, Retention.EVERYTHING),
+                new StreamMetadata(0, 0, largest));
+        RegistryRequest sets = new NodeRequest.Change(disk, nCopies(1_000, set));
+        assertThat(List.of(changes, sets, token)).allMatch(request -> RequestLimits.problemWith(request) == null);
 
         List<CompletableFuture<RegistryReply>> replies = new ArrayList<>();
         try (ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor()) {
@@ -50,6 +58,7 @@ class ProposerTest {
             CompletableFuture.runAsync(
                             () -> {
                                 replies.add(proposer.propose(changes));
+                                replies.add(proposer.propose(sets));
                                 nCopies(3_000, token).forEach(request -> replies.add(proposer.propose(request)));
                             },
                             thread)

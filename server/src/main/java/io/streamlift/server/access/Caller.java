@@ -98,6 +98,8 @@ public final class Caller {
                     require(Right.READ, stream.toString());
                 }
             }
+            case AdminRequest.GetMetadata get ->
+                require(Right.READ, get.stream().toString());
             case AdminRequest.StartWave start ->
                 require(Right.ADMIN, start.spec().selection().prefix());
             case AdminRequest.DryRun run ->

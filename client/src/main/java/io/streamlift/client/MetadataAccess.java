@@ -1,0 +1,128 @@
+package io.streamlift.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.StoredEvent;
+import io.streamlift.protocol.stream.StreamMetadata;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One stream's metadata, shown as an event whose position is its revision. Every call needs the registry, and fails as a
+ * {@link Keeper}'s does.
+ *
+ * <p>The first release kept metadata in the ordinary stream {@code name$$}. That takes no more appends, and is read here until
+ * the first set, which carries its revision on.
+ */
+public final class MetadataAccess {
+    private final StreamliftClient client;
+    private final String stream;
+
+    MetadataAccess(StreamliftClient client, String stream) {
+        this.client = client;
+        this.stream = stream;
+    }
+
+    /** Empty if none has been set, or the stream has been deleted for good. */
+    public CompletableFuture<Optional<StoredEvent>> get() {
+        return ask(null).thenCompose(this::latestOf);
+    }
+
+    /** Reads the revisions as a stream that keeps only its last event. */
+    public CompletableFuture<List<StoredEvent>> read(long from, int limit, boolean backward) {
+        return ask(null).thenCompose(known -> revisionsIn(known, from, limit, backward));
+    }
+
+    /**
+     * Replaces the metadata and, in the same step, does what {@link Keeper#truncateAndLimit} does. A repeat with the same event
+     * id changes nothing, and gets the first answer.
+     *
+     * @param expected the revision that it must get, or {@link StreamliftClient#ANY_POSITION} or {@link StreamliftClient#STREAM_EXISTS}.
+     *     Otherwise it fails with {@link StreamliftException.WrongPosition}
+     * @return the revision that it got
+     */
+    public CompletableFuture<Long> set(
+            long expected, Event event, long truncateBefore, long maxAgeMillis, long maxCount) {
+        if (truncateBefore < 0 || maxAgeMillis < 0 || maxCount < 0) {
+            return CompletableFuture.failedFuture(
+                    new StreamliftException(ErrorCode.INVALID, "neither a position nor a limit can be negative"));
+        }
+        var change = new RetentionChange(truncateBefore, new RetentionChange.Limits(maxAgeMillis, maxCount), false);
+        return new MetadataSet(
+                        client, stream, expected, new StreamMetadata(0, System.currentTimeMillis(), event), change)
+                .run();
+    }
+
+    /** Puts back what {@link #get} gave, with its time, and with its revision unless the stream is past that. It changes no limit. */
+    public CompletableFuture<Long> restore(StoredEvent saved) {
+        var metadata = new StreamMetadata(saved.position(), saved.timeMillis(), saved.event());
+        return new MetadataSet(
+                        client, stream, StreamliftClient.ANY_POSITION, metadata, new RetentionChange(0, null, false))
+                .run();
+    }
+
+    /**
+     * Follows a deletion for good by emptying the stream's {@code name$$}, if it has one. The registry drops its own copy by itself.
+     * That is also done if the stream was gone already, so that a retry finishes what the first call began.
+     */
+    CompletableFuture<Kept> deleteOldStreamAfter(CompletableFuture<Kept> deletion) {
+        Steps steps = new Steps(client);
+        // Asked beside the deletion, so that a registry which fails just after it leaves no doubt.
+        CompletableFuture<RegistryReply.Metadata> known = ask(null);
+        return deletion.handle((kept, failure) -> failure == null || Steps.codeOf(failure) == ErrorCode.DELETED)
+                .thenCompose(
+                        gone -> gone ? known.thenApply(RegistryReply.Metadata::hasOldStream) : completedFuture(false))
+                .thenCompose(hasOld -> hasOld
+                        ? steps.client().retention(oldStream()).delete().thenApply(kept -> true)
+                        : completedFuture(false))
+                .handle((emptied, failure) -> {
+                    boolean changedNothing = deletion.isCompletedExceptionally() && known.isCompletedExceptionally();
+                    if (failure != null && Steps.codeOf(failure) != ErrorCode.DELETED && !changedNothing) {
+                        throw new StreamliftException(
+                                ErrorCode.UNKNOWN, "the stream is deleted, but perhaps not " + oldStream());
+                    }
+                    return true;
+                })
+                .thenCompose(settled -> deletion);
+    }
+
+    CompletableFuture<RegistryReply.Metadata> ask(@Nullable UUID id) {
+        return StreamliftClient.withName(
+                stream,
+                name -> client.admin().send(new AdminRequest.GetMetadata(name, id), RegistryReply.Metadata.class));
+    }
+
+    CompletableFuture<Optional<StoredEvent>> latestOf(RegistryReply.Metadata known) {
+        return revisionsIn(known, StreamliftClient.END, 1, true)
+                .thenApply(last -> last.stream().findFirst());
+    }
+
+    private CompletableFuture<List<StoredEvent>> revisionsIn(
+            RegistryReply.Metadata known, long from, int limit, boolean backward) {
+        StreamMetadata latest = known.latest();
+        if (latest != null) {
+            boolean inRange =
+                    backward ? from == StreamliftClient.END || from >= latest.revision() : from <= latest.revision();
+            return completedFuture(inRange ? List.of(latest.asEvent()) : List.of());
+        }
+        if (known.deleted() || !known.hasOldStream()) {
+            return completedFuture(List.of());
+        }
+        return (backward ? client.readBackward(oldStream(), from, limit) : client.read(oldStream(), from, limit))
+                .exceptionallyCompose(failure -> Steps.codeOf(failure) == ErrorCode.NO_SUCH_STREAM
+                        ? completedFuture(List.of())
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private String oldStream() {
+        return stream + "$$";
+    }
+}

@@ -1,0 +1,120 @@
+package io.streamlift.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.registry.MetadataReceipt;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.stream.StreamMetadata;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One set of metadata, as a loop of compare-and-sets on the stream's epoch. Each round takes the epoch from the leader, then
+ * reads the metadata from the registry, then proposes the change for that epoch alone. Every set raises the epoch, so what
+ * was read still holds if the change is made.
+ */
+final class MetadataSet {
+    private final Steps steps;
+    private final String stream;
+    private final long expected;
+    private final StreamMetadata wanted;
+    private final RetentionChange change;
+
+    /** Whether some proposal may have been made, or may yet be. */
+    private volatile boolean inDoubt;
+
+    /** The revision of {@code wanted} is the lowest that it may get. */
+    MetadataSet(StreamliftClient client, String stream, long expected, StreamMetadata wanted, RetentionChange change) {
+        this.steps = new Steps(client);
+        this.stream = stream;
+        this.expected = expected;
+        this.wanted = wanted;
+        this.change = change;
+    }
+
+    CompletableFuture<Long> run() {
+        if (StreamMetadata.sizeOf(wanted.event()) > StreamMetadata.MAX_BYTES) {
+            return failedFuture(new StreamliftException(ErrorCode.TOO_LARGE, StreamMetadata.TOO_LARGE));
+        }
+        if (wanted.event().type().codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+            return failedFuture(
+                    new StreamliftException(ErrorCode.INVALID, "an event's type holds half a surrogate pair"));
+        }
+        return round().exceptionallyCompose(failure -> failedFuture(outcomeOf(failure)));
+    }
+
+    private CompletableFuture<Long> round() {
+        return steps.client()
+                .retention(stream)
+                .get()
+                .thenCompose(kept -> steps.client()
+                        .metadata(stream)
+                        .ask(wanted.event().id())
+                        .thenCompose(known -> decide(kept.epoch(), known)));
+    }
+
+    private CompletableFuture<Long> decide(int epoch, RegistryReply.Metadata known) {
+        if (known.receipt() != null) {
+            return repeat(epoch, known.receipt());
+        }
+        if (known.deleted()) {
+            throw new StreamliftException(ErrorCode.DELETED, "the stream has been deleted for good");
+        }
+        return steps.client()
+                .metadata(stream)
+                .latestOf(known)
+                .thenCompose(latest ->
+                        propose(epoch, latest.map(last -> last.position() + 1).orElse(0L)));
+    }
+
+    private CompletableFuture<Long> propose(int epoch, long nextRevision) {
+        if (!Request.isAsExpected(expected, Retention.EVERYTHING, nextRevision)) {
+            throw new StreamliftException.WrongPosition(nextRevision);
+        }
+        var metadata =
+                new StreamMetadata(Math.max(nextRevision, wanted.revision()), wanted.timeMillis(), wanted.event());
+        return steps.client()
+                .retain(stream, Request.ANY_POSITION, change.with(metadata).onlyIn(epoch), Answers::toKeptIfMade)
+                .thenApply(kept -> metadata.revision())
+                .exceptionallyCompose(failure -> {
+                    boolean unknown = Steps.codeOf(failure) == ErrorCode.UNKNOWN;
+                    if (unknown) {
+                        inDoubt = true;
+                    }
+                    boolean overtaken = Steps.causeOf(failure) instanceof StreamliftException.WrongEpoch;
+                    return (unknown || overtaken) && !steps.isOverdue() ? round() : failedFuture(failure);
+                });
+    }
+
+    /** The registry has made the set. If the leader has not heard, any change makes it learn, and so puts the limits in force. */
+    private CompletableFuture<Long> repeat(int leadersEpoch, MetadataReceipt receipt) {
+        if (receipt.checksum() != StreamMetadata.checksumOf(wanted.event())) {
+            throw new StreamliftException(
+                    ErrorCode.INVALID, "that event id was used for other metadata of this stream");
+        }
+        if (leadersEpoch >= receipt.epoch()) {
+            return completedFuture(receipt.revision());
+        }
+        inDoubt = true;
+        return steps.client().retention(stream).truncateBefore(0).thenApply(kept -> receipt.revision());
+    }
+
+    /** Only "unknown" may be said while a proposal is in doubt, and it is said of nothing else. */
+    private Throwable outcomeOf(Throwable failure) {
+        Throwable cause = Steps.causeOf(failure);
+        // A conflict ends the doubt: another set has taken the revision, and so the epoch, that any proposal was for.
+        if (inDoubt && !(cause instanceof StreamliftException.WrongPosition)) {
+            return new StreamliftException(ErrorCode.UNKNOWN, String.valueOf(cause.getMessage()));
+        }
+        if (cause instanceof StreamliftException.WrongEpoch) {
+            return new StreamliftException(ErrorCode.REFUSED, "the stream's record kept changing");
+        }
+        return Steps.codeOf(failure) == ErrorCode.UNKNOWN
+                ? new StreamliftException(ErrorCode.REFUSED, String.valueOf(cause.getMessage()))
+                : cause;
+    }
+}

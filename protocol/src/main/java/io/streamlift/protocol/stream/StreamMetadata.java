@@ -1,0 +1,73 @@
+package io.streamlift.protocol.stream;
+
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stream's metadata, which the registry keeps beside its record. As in KurrentDB it has the form of an event.
+ *
+ * @param revision 0 for the stream's first, and one more for each that replaces it
+ * @param timeMillis when it was set
+ */
+public record StreamMetadata(long revision, long timeMillis, Event event) {
+    /** Of the event's type, metadata and data together. */
+    public static final int MAX_BYTES = 16 << 10;
+
+    public static final String TOO_LARGE = "a stream's metadata takes " + MAX_BYTES + " bytes at most";
+
+    public static StreamMetadata read(WireReader in) {
+        return new StreamMetadata(
+                in.varlong(), in.fixed64(), new Event(in.uuid(), in.string(), in.bytes(), in.bytes(), in.bool()));
+    }
+
+    public void write(WireWriter out) {
+        out.varint(revision);
+        out.fixed64(timeMillis);
+        writeEvent(event, out);
+    }
+
+    /** What counts against {@link #MAX_BYTES}. */
+    public static int sizeOf(Event event) {
+        return event.type().getBytes(StandardCharsets.UTF_8).length + event.metadata().length + event.data().length;
+    }
+
+    /** Tells a retry from other metadata under the same id. The registry stores it, so it must not change. */
+    public static int checksumOf(Event event) {
+        CRC32C crc = new CRC32C();
+        crc.update(encode(out -> writeEvent(event, out)));
+        return (int) crc.getValue();
+    }
+
+    public StoredEvent asEvent() {
+        return new StoredEvent(revision, timeMillis, event);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof StreamMetadata metadata && Arrays.equals(encode(this::write), encode(metadata::write));
+    }
+
+    @Override
+    public int hashCode() {
+        return event.id().hashCode();
+    }
+
+    private static void writeEvent(Event event, WireWriter out) {
+        out.uuid(event.id());
+        out.string(event.type());
+        out.bytes(event.metadata());
+        out.bytes(event.data());
+        out.bool(event.json());
+    }
+
+    private static byte[] encode(Consumer<WireWriter> writer) {
+        WireWriter out = new WireWriter();
+        writer.accept(out);
+        return out.toByteArray();
+    }
+}
