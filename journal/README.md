@@ -18,6 +18,10 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Making a delayed deletion harmless](conditions-over-http.md)
 - [Getting streams back from a disk that was set aside](salvage.md)
 
+## Upgrades and backups
+
+- [The first upgrade](first-upgrade.md)
+
 ## Speed
 
 - [The baseline](baseline.md)
@@ -51,6 +55,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Remembering where moved streams are](route-cache.md)
 - [The process around the core](node-process.md)
 - [TLS and tokens](security.md)
+- [A lease on the tokens](token-lease.md)
 - [Tails that may not create their stream](waiting-tails.md)
 - [Serving stock KurrentDB clients](grpc.md)
 - [Setting metadata and its limits in one step](metadata-in-the-registry.md)

@@ -105,6 +105,16 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Answered {@code Streams}, in name order. */
     record ListStreams(StreamCondition condition, @Nullable StreamName after, int limit) implements AdminRequest {}
 
+    /**
+     * The streams whose names begin with the prefix. Answered {@code Streams}, in name order.
+     *
+     * @param withHidden whether to include those that are deleted for good, and those that hold another's gRPC metadata
+     */
+    record ListByPrefix(String prefix, @Nullable StreamName after, int limit, boolean withHidden)
+            implements AdminRequest {
+        public static final int MAX_LIMIT = 1_000;
+    }
+
     /** The streams with the node of this id in their quorum. Answered {@code Streams}, in name order. */
     record ListStreamsOn(int node, @Nullable StreamName after, int limit) implements AdminRequest {}
 
@@ -167,18 +177,14 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Answered {@code Tokens} with that one alone, or {@code NotFound}. */
     record RevokeToken(long id) implements AdminRequest {}
 
-    /** Answered {@code Tokens}: all of them, or none if the sender's version, which may be 0, is still current.
-     * With {@code anyNewer}, a node that is asked to pass this on answers from its own copy if that is newer, current or not. */
-    record ListTokens(long knownVersion, boolean anyNewer) implements AdminRequest {
-        public ListTokens(long knownVersion) {
-            this(knownVersion, false);
-        }
-    }
+    /** Answered {@code Tokens}: all of them, or none if the sender's version, which may be 0, is still current. */
+    record ListTokens(long knownVersion) implements AdminRequest {}
 
     /** Whether answering it may take a walk over many streams. */
     default boolean scans() {
         return this instanceof DryRun
                 || this instanceof ListStreams
+                || this instanceof ListByPrefix
                 || this instanceof ListStreamsOn
                 || this instanceof ListPending;
     }
