@@ -86,6 +86,10 @@ class ReleasedDataTest {
                 assertThat(cluster.readAll(stream)).as(stream).hasSize(1);
             }
             assertWhole(cluster);
+            String processes = Cli.run("cluster status --json --dir " + cluster.local.dir())
+                    .json()
+                    .toString();
+            NodeJs.run("release/replacing-metadata.test.js", Map.of("CLUSTER", processes));
         }
     }
 
