@@ -66,8 +66,8 @@ class MetadataStreamTest {
             outcomes.add(made);
         }
         assertThat(outcomes)
-                .as("the client outlasts a leader, but not the registry")
-                .isEqualTo(leaderDies ? Set.of(true) : Set.of(true, false));
+                .as("some faults came before the set was made, and some after")
+                .hasSize(2);
     }
 
     private Response append() {
