@@ -31,4 +31,14 @@ A set that the first release left half made stays so until the next.
 
 ## Cost
 
-TIMES
+A get now needs the registry, and a subscription to `$$name` polls it. These are medians in ms of 100 calls, one at a time, from the stock Node.js client. The two builds took turns three times, each with three nodes and three registry
+members on four shared cores. The machine was very busy (a load of 90 on 32 cores, and 7% of its time stolen), so only the first row shows a clear difference.
+
+| | `fc342921` | now |
+|---|---|---|
+| A set that changes a limit | 95, 57, 45 | 34, 15, 23 |
+| A set of 16 KB that changes none | 47, 19, 13 | 36, 16, 23 |
+| A get of 16 KB | 4.5, 2.5, 1.6 | 5.2, 3.7, 4.6 |
+
+In two runs of 70 s, 24 callers raced on eight streams, often with deadlines too short to be met, while nodes and registry members were killed in turn. They made 13,911 sets and repeated 5,470 failed calls under the same ids.
+Each id got exactly one revision, and each stream's limits were those of its last.
