@@ -17,6 +17,7 @@ public final class Tables {
     public final DropTable drops;
     public final HoldTable holds;
     public final TokenTable tokens;
+    public final CertificateTable certificates;
     public final TicketTable tickets;
     public final MetadataTable metadata;
 
@@ -37,6 +38,7 @@ public final class Tables {
         drops = new DropTable(store, writes, meta, nodes);
         holds = new HoldTable(meta, globals, nodes);
         tokens = new TokenTable(meta);
+        certificates = new CertificateTable(meta);
         tickets = new TicketTable(meta);
         metadata = new MetadataTable(meta);
     }
