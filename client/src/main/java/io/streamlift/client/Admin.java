@@ -1,5 +1,10 @@
 package io.streamlift.client;
 
+import io.streamlift.protocol.registry.StreamEntry;
+import io.streamlift.protocol.registry.NewStream;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.stream.Collectors;
+import java.util.Set;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Secret;
 import io.streamlift.protocol.access.Token;
@@ -112,6 +117,16 @@ public final class Admin {
         return result;
     }
 
+    /** Creates those of the streams that do not exist, and gives the names of the others. After a retry, those may include its own. */
+    public CompletableFuture<Set<StreamName>> createStreams(List<NewStream> streams) {
+        return send(new AdminRequest.CreateStreams(streams), RegistryReply.Streams.class).thenApply(Admin::namesIn);
+    }
+
+    /** Gives those of the streams whose metadata is in the registry. */
+    public CompletableFuture<Set<StreamName>> findMetadata(List<StreamName> streams) {
+        return send(new AdminRequest.FindMetadata(streams), RegistryReply.Streams.class).thenApply(Admin::namesIn);
+    }
+
     /** Makes a token. The cluster never learns its secret, so this is the only time that it can be had. */
     public CompletableFuture<Token> createToken(String name, List<Grant> grants) {
         Secret secret = Secret.random();
@@ -150,6 +165,10 @@ public final class Admin {
         return client.call(
                 (core, timeout, to) -> core.administer(request, timeout, to),
                 answer -> Answers.expect(replyType, Answers.toRegistryReply(answer)));
+    }
+
+    private static Set<StreamName> namesIn(RegistryReply.Streams reply) {
+        return reply.streams().stream().map(StreamEntry::stream).collect(Collectors.toSet());
     }
 
     private CompletableFuture<WaveStatus> sendForWave(AdminRequest request) {

@@ -12,7 +12,7 @@ public sealed class StreamliftException extends RuntimeException {
         }
     }
 
-    /** A change of retention expected the stream to end elsewhere. Its code is {@link ErrorCode#INVALID}. */
+    /** A change of retention or an import expected the stream to end elsewhere. Its code is {@link ErrorCode#INVALID}. */
     public static final class WrongPosition extends StreamliftException {
         private final long nextPosition;
 

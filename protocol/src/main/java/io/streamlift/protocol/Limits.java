@@ -18,6 +18,9 @@ public final class Limits {
     /** The highest position that a caller may expect. The number above it stands for "the stream exists". */
     public static final long MAX_POSITION = Long.MAX_VALUE - 1;
 
+    /** The latest time that an imported event may have: the end of the year 9999. */
+    public static final long MAX_TIME_MILLIS = 253_402_300_799_999L;
+
     public static final int MAX_READ_EVENTS = 10_000;
 
     /** A page ends early once it holds this much, but always holds at least one event. */

@@ -1,5 +1,7 @@
 package io.streamlift.protocol.registry;
 
+import io.streamlift.protocol.registry.AdminRequest.FindMetadata;
+import io.streamlift.protocol.registry.AdminRequest.CreateStreams;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.registry.AdminRequest.AddMember;
@@ -11,6 +13,7 @@ import io.streamlift.protocol.registry.AdminRequest.Drain;
 import io.streamlift.protocol.registry.AdminRequest.DryRun;
 import io.streamlift.protocol.registry.AdminRequest.Explain;
 import io.streamlift.protocol.registry.AdminRequest.GetActivity;
+import io.streamlift.protocol.registry.AdminRequest.GetMetadata;
 import io.streamlift.protocol.registry.AdminRequest.GetWave;
 import io.streamlift.protocol.registry.AdminRequest.ListByPrefix;
 import io.streamlift.protocol.registry.AdminRequest.ListPending;
@@ -154,6 +157,14 @@ final class AdminRequestCodec {
                 in -> new Describe(StreamName.read(in)),
                 (describe, out) -> describe.stream().write(out));
         codec.add(
+                150,
+                GetMetadata.class,
+                in -> new GetMetadata(StreamName.read(in), in.bool() ? in.uuid() : null),
+                (get, out) -> {
+                    get.stream().write(out);
+                    Optionals.write(get.id(), out, (id, to) -> to.uuid(id));
+                });
+        codec.add(
                 65,
                 ListStreams.class,
                 in -> new ListStreams(in.oneOf(StreamCondition.values()), Optionals.readName(in), in.fixed32()),
@@ -205,6 +216,8 @@ final class AdminRequestCodec {
                     out.fixed32(list.limit());
                     out.bool(list.withHidden());
                 });
+        codec.add(182, CreateStreams.class, in -> new CreateStreams(in.list(NewStream::read)), (create, out) -> out.list(create.streams(), NewStream::write));
+        codec.add(183, FindMetadata.class, in -> new FindMetadata(in.list(StreamName::read)), (find, out) -> out.list(find.streams(), StreamName::write));
     }
 
     private static void addTokens(Union<RegistryRequest> codec) {

@@ -1,6 +1,7 @@
 package io.streamlift.protocol.registry;
 
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -92,6 +93,10 @@ public final class RequestLimits {
             checkLabel(member.name());
         } else if (request instanceof AdminRequest.ListByPrefix list) {
             checkPrefix(list.prefix());
+        } else if (request instanceof AdminRequest.CreateStreams create) {
+            atMost(create.streams().size(), AdminRequest.CreateStreams.MAX_STREAMS, "streams to create at a time");
+        } else if (request instanceof AdminRequest.FindMetadata find) {
+            atMost(find.streams().size(), AdminRequest.ListByPrefix.MAX_LIMIT, "streams to search at a time");
         } else if (request instanceof AdminRequest.Explain explain) {
             atMost(explain.streams().size(), MAX_EXPLAINED, "streams to explain at a time");
         } else if (request instanceof AdminRequest.CreateToken token) {
@@ -107,6 +112,11 @@ public final class RequestLimits {
             atMost(plan.next().size(), MAX_NODES_IN_CHANGE, "nodes in a plan");
         } else if (change instanceof RecordChange.Promote promote) {
             atMost(promote.reliedOn().size(), MAX_NODES_IN_CHANGE, "witnesses in a promotion");
+        } else if (change instanceof RecordChange.SetMetadata set) {
+            atMost(
+                    StreamMetadata.sizeOf(set.metadata().event()),
+                    StreamMetadata.MAX_BYTES,
+                    "bytes in a stream's metadata");
         }
     }
 

@@ -125,6 +125,10 @@ final class ClusterReports {
         return new Streams(found, last);
     }
 
+    Streams withMetadata(List<StreamName> streams) {
+        return new Streams(streams.stream().filter(stream -> tables.metadata.latest(stream) != null).map(stream -> new StreamEntry(stream, tables.records.stored(stream).record())).toList(), null);
+    }
+
     Streams listOn(ListStreamsOn request) {
         Rejection.require(request.limit() >= 1, "the limit must be at least 1");
         Rejection.require(request.node() >= 1 && request.node() <= nodes.all().size(), "no node has that id");

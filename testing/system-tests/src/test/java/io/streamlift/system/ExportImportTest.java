@@ -1,0 +1,121 @@
+package io.streamlift.system;
+
+import io.streamlift.client.AppendResult;
+import io.streamlift.client.ClientOptions;
+import io.streamlift.client.Credentials;
+import io.streamlift.client.Events;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.protocol.access.Grant;
+import io.streamlift.protocol.access.Right;
+import io.streamlift.protocol.access.Token;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamName;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import static io.streamlift.client.BlockingClient.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static io.streamlift.system.StreamContents.eventsOf;
+import static io.streamlift.system.StreamContents.fill;
+
+class ExportImportTest {
+    private static TestCluster cluster;
+
+    @TempDir
+    Path dir;
+
+    @BeforeAll
+    static void start() throws IOException { cluster = new TestCluster("export-import", 3, true); }
+
+    @AfterAll
+    static void stop() { cluster.close(); }
+
+    @Test
+    void anExportIsImportedByteForByteAndALaterOneAddsOnlyWhatIsNew() throws IOException {
+        fill(cluster, "out/binary", 3_000, 1_000);
+        cluster.client.retention("out/binary").truncateBefore(5).join();
+        cluster.blocking.append("out/json", List.of(Events.json("a", "{ \"n\":\n1.10, \"s\": \"\\u00e9\" }"), Events.json("", "null"), Events.binary("empty", new byte[0])));
+
+        for (String file : List.of("first", "second")) {
+            cluster.cli("export " + dir.resolve(file) + " --prefix out/").succeeded();
+            importLines(Files.readString(dir.resolve(file)).replace("{\"stream\":\"out/", "{\"stream\":\"in/"), "").succeeded();
+
+            assertThat(eventsOf(cluster, "in/binary")).isEqualTo(eventsOf(cluster, "out/binary"));
+            assertThat(eventsOf(cluster, "in/json")).isEqualTo(eventsOf(cluster, "out/json"));
+            cluster.appendToEach(List.of("out/binary", "out/json"));
+        }
+        cluster.cli("export " + dir.resolve("first")).failedSaying("exists already");
+    }
+
+    @Test
+    void anImportedEventsAgeCountsFromItsOwnTimeOnEveryReplica() throws IOException {
+        importLines(line("aged", 400 * 24, 1) + line("aged", 25, 2) + line("aged", 23, 3) + line("aged", 1, 4), " --factor 3").succeeded();
+        var leader = cluster.homeOf("aged");
+        leader.kill();
+
+        assertThat(cluster.client.retention("aged").limit(Duration.ofDays(1).toMillis(), 0).join().firstPosition()).isEqualTo(2);
+        assertThat(cluster.blocking.append("aged", TestCluster.oneEvent())).isEqualTo(new AppendResult.Appended(4, 5));
+        leader.start();
+    }
+
+    @Test
+    void linesWithoutIdsAreStoredOnceAndNeverOverOtherEvents() throws IOException {
+        String lines = "\uFEFF" + line("plain/1", 3, 1) + "\r\n" + line("plain/2", 3, 1) + line("plain/1", 2, 2).strip();
+
+        importLines(lines, "").succeeded();
+        importLines(lines, "").succeeded();
+        importLines(line("plain/1", 3, 7), "").failedSaying("plain/1: it has other events from position 0 on");
+
+        assertThat(eventsOf(cluster, "plain/1")).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"stream": "bad", "data": 1}                                                | needs stream, time
+            {"stream": "bad", "data": 1, "time": "2024-05-01T09:30:00"}                 | needs its zone
+            {"stream": "bad", "data": 1, "time": "1969-05-01T09:30:00Z"}                | between the years
+            {"stream": "bad", "data": 1, "time": "2024-05-01T09:30:00Z", "position": 2} | next position of bad is 1
+            {"stream": "bad", "data": 1, "time": "2024-05-01T09:30:00Z", "typ": "a"}    | no field 'typ'
+            {"stream": "bad", "data": 1, "time": "2024-05-01T09:30                      | the line is not JSON
+            [1]                                                                         | must be a JSON object
+            """)
+    void aBadLineIsNamed(String bad, String complaint) throws IOException {
+        Cli result = importLines(line("bad", 1, 1) + bad, "");
+
+        result.failedSaying("line 2: ");
+        result.failedSaying(complaint);
+    }
+
+    @Test
+    void keepingTimesNeedsTheAdminRightOnTheStream() throws IOException {
+        Token token = cluster.client.admin().createToken("app", List.of(new Grant(Right.ADMIN, "mine/"), new Grant(Right.APPEND, "shared/"))).join();
+        String asApp = " --token-file " + Files.writeString(dir.resolve("token"), token.text());
+
+        importLines(line("mine/1", 1, 1), asApp).failedSaying("give --unpaced");
+        importLines(line("mine/1", 1, 1), asApp + " --unpaced").succeeded();
+        importLines(line("shared/1", 1, 1), asApp + " --unpaced").failedSaying("no admin right");
+        Credentials credentials = Credentials.ofToken(cluster.local.dir().resolve("certs/ca.pem"), token.text());
+        try (StreamliftClient app = StreamliftClient.connect(ClientOptions.of(cluster.local.addresses()).withCredentials(credentials))) {
+            EventBlock event = EventBlock.timed(Events.json("a", "1"), 1_000);
+            assertThatThrownBy(() -> await(app.transfer(StreamName.of("shared/1")).importEvents(0, event))).hasMessageContaining("no admin right");
+        }
+    }
+
+    private static String line(String stream, int hoursAgo, int data) {
+        return "{\"stream\": \"%s\", \"time\": \"%s\", \"data\": %d}\n".formatted(stream, Instant.now().minus(Duration.ofHours(hoursAgo)), data);
+    }
+
+    private Cli importLines(String lines, String options) throws IOException {
+        return cluster.cli("import " + Files.writeString(dir.resolve("lines.jsonl"), lines) + options);
+    }
+}
