@@ -1,5 +1,6 @@
 package io.streamlift.backup;
 
+import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.backup.format.BackupDirectory;
 import io.streamlift.backup.format.EarlierStreams;
 import io.streamlift.backup.format.Generation;
@@ -100,7 +101,7 @@ public final class Backup {
         NodeList quorum = stream.listed().record().quorum();
         segment.add(name, stream::saved);
             // A dead node may hold a million streams, and waiting out the deadline for each would take hours.
-            if (!stream.listed().record().retention().deleted() && silentQuorums.contains(quorum) && !quorum.majority(view::isUp)) {
+            if (!stream.listed().record().retention().deleted() && silentQuorums.contains(quorum) && !quorum.majority(id -> isUp(view.node(id)))) {
                 fail(stream, "its nodes are down");
                 return;
             }
@@ -117,6 +118,8 @@ public final class Backup {
             fail(stream, String.valueOf(e.getMessage()));
         }
     }
+
+    private static boolean isUp(@Nullable NodeInfo node) { return node != null && node.state() == NodeInfo.State.UP; }
 
     private void fail(StreamBackup stream, String reason) {
         stream.fail(reason);

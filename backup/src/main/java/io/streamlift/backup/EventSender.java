@@ -1,5 +1,7 @@
 package io.streamlift.backup;
 
+import io.streamlift.protocol.registry.NewStream;
+import io.streamlift.client.Transfer;
 import io.streamlift.backup.format.BackupException;
 import io.streamlift.backup.run.Pacer;
 import io.streamlift.backup.run.Progress;

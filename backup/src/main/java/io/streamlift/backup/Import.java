@@ -1,5 +1,7 @@
 package io.streamlift.backup;
 
+import io.streamlift.protocol.registry.NewStream;
+import io.streamlift.client.Transfer;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.protocol.stream.Event;
 import java.util.UUID;
@@ -64,6 +66,9 @@ public final class Import {
      * @param hasId if not, it is given one that is the same in every run
      */
     public void add(StreamName stream, StoredEvent event, boolean hasId) {
+        if (stream.holdsMetadata()) {
+            throw new IllegalArgumentException("a name that ends in $$ is reserved for another stream's metadata");
+        }
         Pending pending = streams.computeIfAbsent(stream, _ -> new Pending(stream, Math.max(0, event.position())));
         if (event.position() != StreamliftClient.ANY_POSITION && event.position() != pending.nextPosition) {
             throw new IllegalArgumentException("the next position of " + stream + " is " + pending.nextPosition + ", not " + event.position() + "; leave the positions out to number the events afresh");

@@ -1,5 +1,7 @@
 package io.streamlift.backup;
 
+import io.streamlift.protocol.registry.NewStream;
+import io.streamlift.client.Transfer;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.backup.format.Extent;

@@ -1,5 +1,6 @@
 package io.streamlift.client;
 
+import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;

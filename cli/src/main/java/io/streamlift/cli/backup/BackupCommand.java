@@ -1,5 +1,6 @@
 package io.streamlift.cli.backup;
 
+import picocli.CommandLine.Command;
 import io.streamlift.backup.Backup;
 import io.streamlift.backup.Restore;
 import io.streamlift.backup.Verification;
@@ -20,7 +21,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-cli/src/main/java/io/streamlift/cli/backupommand(name = "backup", header = "Back streams up while they serve, check a backup, or restore one.", subcommands = {BackupCommand.Create.class, BackupCommand.Verify.class, BackupCommand.RestoreCommand.class})
+@Command(name = "backup", header = "Back streams up while they serve, check a backup, or restore one.", subcommands = {BackupCommand.Create.class, BackupCommand.Verify.class, BackupCommand.RestoreCommand.class})
 public final class BackupCommand {
     /** Gives a command the options that choose among a backup's parts and generations. */
     static final class Choice {
@@ -47,7 +48,7 @@ public final class BackupCommand {
         }
     }
 
-    cli/src/main/java/io/streamlift/cli/backupommand(name = "create", header = "Save streams to a directory.",
+    @Command(name = "create", header = "Save streams to a directory.",
             description = "It saves every event that was acknowledged before it began, with each stream's factor, retention and metadata. Each run adds a generation, and copies only what the directory lacks, so after an interruption run it again. Exits 1 if any stream could not be read.",
             footer = {"%nExample:", "  streamlift backup create /backups/chat --prefix chat/ --dir /tmp/c"})
     static final class Create implements Callable<Integer> {
@@ -82,7 +83,7 @@ public final class BackupCommand {
         }
     }
 
-    cli/src/main/java/io/streamlift/cli/backupommand(name = "verify", header = "Check every byte that a restore would read.", description = "It needs no cluster. Exits 1 if the backup is damaged, or lacks a part or a stream.")
+    @Command(name = "verify", header = "Check every byte that a restore would read.", description = "It needs no cluster. Exits 1 if the backup is damaged, or lacks a part or a stream.")
     static final class Verify implements Callable<Integer> {
         @Mixin Choice choice;
 
@@ -100,7 +101,7 @@ public final class BackupCommand {
         }
     }
 
-    cli/src/main/java/io/streamlift/cli/backupommand(name = "restore", header = "Create the streams of a backup in a cluster.",
+    @Command(name = "restore", header = "Create the streams of a backup in a cluster.",
             description = "Events keep their positions, ids and times. A stream that exists with another history is named and left as it is, and the command then exits 1. After an interruption run it again.",
             footer = {"%nExample:", "  streamlift backup restore /backups/chat --prefix chat/ --as restored/ --dir /tmp/c"})
     static final class RestoreCommand implements Callable<Integer> {

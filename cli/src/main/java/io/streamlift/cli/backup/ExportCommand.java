@@ -1,5 +1,8 @@
 package io.streamlift.cli.backup;
 
+import picocli.CommandLine.Command;
+import io.streamlift.protocol.registry.NewStream;
+import io.streamlift.client.Transfer;
 import io.streamlift.backup.run.Pacer;
 import io.streamlift.backup.run.Progress;
 import io.streamlift.cli.session.Output;
@@ -30,7 +33,7 @@ import java.io.FileOutputStream;
 import java.io.FileDescriptor;
 import java.io.OutputStream;
 
-cli/src/main/java/io/streamlift/cli/backupommand(name = "export", header = "Write streams' events to a file of JSON Lines.",
+@Command(name = "export", header = "Write streams' events to a file of JSON Lines.",
         description = "Each line is an event, with its stream, position, id and time. Streams come in name order, each up to where it ended when its turn came. Retention and gRPC metadata are left out; 'backup' keeps them. Exits 1 if any stream could not be read.",
         footer = {"%nExample:", "  streamlift export chat.jsonl --prefix chat/ --dir /tmp/c"})
 public final class ExportCommand implements Callable<Integer> {

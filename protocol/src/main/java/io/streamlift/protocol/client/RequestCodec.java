@@ -28,8 +28,6 @@ final class RequestCodec {
     private static final int RETAIN = 11;
     private static final int READ_COPY = 12;
     private static final int DEADLINE = 13;
-    private static final int SYNC_TOKENS = 32;
-    private static final int RETAIN_EXCLUSIVE = 28;
     private static final int RETAIN_EXCLUSIVE = 28;
     private static final int RETAIN_WITH_METADATA = 29;
     private static final int IMPORT = 34;

@@ -1,5 +1,7 @@
 package io.streamlift.server.http;
 
+import io.streamlift.protocol.registry.NewStream;
+import io.streamlift.client.Transfer;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.stream.Event;

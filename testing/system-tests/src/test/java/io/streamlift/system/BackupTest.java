@@ -1,5 +1,10 @@
 package io.streamlift.system;
 
+import java.util.concurrent.CompletableFuture;
+import io.streamlift.client.StreamliftClient;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.client.Events;
@@ -21,6 +26,7 @@ import static io.streamlift.system.StreamContents.fill;
 import static io.streamlift.system.StreamContents.under;
 
 /** Backups from one cluster into a smaller one. Each test has a prefix of its own. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class BackupTest {
     private static TestCluster source;
     private static TestCluster target;
@@ -39,7 +45,9 @@ class BackupTest {
         try (var _ = source; var _ = target) {}
     }
 
+    /** It comes first, since it restores the whole cluster. */
     @Test
+    @Order(1)
     void theRunbookRestoresEveryKindOfStream() throws Exception {
         for (String stream : List.of("whole", "truncated", "counted", "aged", "emptied", "gone")) {
             fill(source, "chat/one/" + stream, 10, 50);
@@ -148,7 +156,8 @@ class BackupTest {
 
     @Test
     void aSplitBackupSavesEachStreamOnceAndNeedsAllItsParts() {
-        source.appendToEach(TestCluster.names("split/", 25_000));
+        StreamliftClient patient = source.client.waitingForRoom();
+        TestCluster.names("split/", 25_000).stream().map(stream -> patient.append(stream, TestCluster.oneEvent())).toList().forEach(CompletableFuture::join);
 
         long first = backUp("split/ --part 1/2");
         restore("").failedSaying("lacks part 2/2");

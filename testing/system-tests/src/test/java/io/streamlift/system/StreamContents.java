@@ -37,7 +37,7 @@ final class StreamContents {
         Map<String, List<String>> streams = new TreeMap<>();
         cluster.blocking.list(prefix).forEach(entry -> {
             Kept kept = cluster.client.retention(entry.name()).get().join();
-            List<String> lines = new ArrayList<>(eventsOf(cluster, entry.name()));
+            List<String> lines = new ArrayList<>(kept.isEmpty() ? List.of() : eventsOf(cluster, entry.name()));
             lines.add("factor " + entry.factor() + ", " + kept.retention().from(kept.firstPosition()) + ", next " + kept.nextPosition());
             cluster.client.metadata(entry.name()).get().join().ifPresent(set -> lines.add("metadata " + describe(set)));
             streams.put(entry.name().substring(prefix.length()), lines);

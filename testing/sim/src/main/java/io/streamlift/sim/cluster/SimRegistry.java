@@ -1,5 +1,6 @@
 package io.streamlift.sim.cluster;
 
+import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -355,6 +356,11 @@ public final class SimRegistry {
             witnesses.committed(change.sender());
             for (int i = 0; i < records.size(); i++) {
                 observe(cluster.stream(change.changes().get(i).stream()), records.get(i));
+            }
+        } else if (request instanceof AdminRequest.CreateStreams(var streams)) {
+            for (NewStream created : streams) {
+                var described = (RegistryReply.Records) state.query(new AdminRequest.Describe(created.stream()));
+                observe(cluster.stream(created.stream()), described.records().getFirst());
             }
         } else if (request instanceof AdminRequest.Recover recover
                 && reply instanceof RegistryReply.Records(var records, var _, var _, var _)) {

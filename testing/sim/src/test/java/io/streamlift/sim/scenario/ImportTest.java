@@ -96,6 +96,7 @@ class ImportTest {
 
     private static void create(SimulatedCluster cluster, int factor, long maxAgeMillis) {
         var stream = new NewStream(STREAM, factor, new Retention(FIRST, maxAgeMillis, Retention.UNLIMITED, false));
+        cluster.stream(STREAM).history().keeping().restoredWith(stream.retention());
         assertThat(cluster.registry().administer(new AdminRequest.CreateStreams(List.of(stream)))).isEqualTo(new RegistryReply.Streams(List.of(), null));
     }
 
