@@ -21,6 +21,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 ## Upgrades and backups
 
 - [The first upgrade](first-upgrade.md)
+- [Backup and restore](backup.md)
 
 ## Speed
 

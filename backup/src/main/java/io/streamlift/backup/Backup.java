@@ -1,6 +1,7 @@
 package io.streamlift.backup;
 
-import io.streamlift.protocol.cluster.NodeInfo;
+import static io.streamlift.client.BlockingClient.await;
+
 import io.streamlift.backup.format.BackupDirectory;
 import io.streamlift.backup.format.EarlierStreams;
 import io.streamlift.backup.format.Generation;
@@ -15,6 +16,7 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -28,7 +30,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import static io.streamlift.client.BlockingClient.await;
 
 /**
  * Writes one generation of a backup. It lists the streams, and copies from each one's leader what earlier runs have not saved. A run
@@ -50,13 +51,16 @@ public final class Backup {
     private final Set<NodeList> silentQuorums = ConcurrentHashMap.newKeySet();
 
     public Backup(StreamliftClient client, Pacer pacer, Progress progress) {
-        this.client = client.waitingForRoom(); this.pacer = pacer; this.progress = progress;
+        this.client = client.waitingForRoom();
+        this.pacer = pacer;
+        this.progress = progress;
     }
 
     /** With {@code full} it copies everything again, so that the generation needs no earlier one. */
     public Generation create(BackupDirectory directory, String prefix, Part part, boolean full) {
         long begunMillis = System.currentTimeMillis();
-        try (GenerationWriter writer = directory.begin(part, new Source(await(client.view()).cluster(), prefix))) {
+        try (GenerationWriter writer =
+                directory.begin(part, new Source(await(client.view()).cluster(), prefix))) {
             EarlierStreams earlier = full ? new EarlierStreams(List.of()) : writer.earlierStreams();
             AtomicInteger segments = new AtomicInteger();
             try (Workers workers = new Workers(SEGMENTS_AT_ONCE)) {
@@ -75,7 +79,10 @@ public final class Backup {
     }
 
     private Stream<StreamEntry> list(String prefix) {
-        return Stream.iterate(Optional.of(page(prefix, null)), Optional::isPresent, page -> page.map(RegistryReply.Streams::resumeAfter).map(after -> page(prefix, after)))
+        return Stream.iterate(
+                        Optional.of(page(prefix, null)),
+                        Optional::isPresent,
+                        page -> page.map(RegistryReply.Streams::resumeAfter).map(after -> page(prefix, after)))
                 .flatMap(page -> page.orElseThrow().streams().stream());
     }
 
@@ -85,8 +92,10 @@ public final class Backup {
     }
 
     private Stream<StreamBackup> prepare(List<StreamEntry> listed, EarlierStreams earlier) {
-        Set<StreamName> withMetadata = await(client.admin().findMetadata(listed.stream().map(StreamEntry::stream).toList()));
-        return listed.stream().map(each -> new StreamBackup(each, withMetadata.contains(each.stream()), earlier.find(each.stream())));
+        Set<StreamName> withMetadata = await(client.admin()
+                .findMetadata(listed.stream().map(StreamEntry::stream).toList()));
+        return listed.stream()
+                .map(each -> new StreamBackup(each, withMetadata.contains(each.stream()), earlier.find(each.stream())));
     }
 
     private void save(List<StreamBackup> streams, SegmentWriter segment) {
@@ -100,12 +109,14 @@ public final class Backup {
         StreamName name = stream.listed().stream();
         NodeList quorum = stream.listed().record().quorum();
         segment.add(name, stream::saved);
-            // A dead node may hold a million streams, and waiting out the deadline for each would take hours.
-            if (!stream.listed().record().retention().deleted() && silentQuorums.contains(quorum) && !quorum.majority(id -> isUp(view.node(id)))) {
-                fail(stream, "its nodes are down");
-                return;
-            }
-            try {
+        // A dead node may hold a million streams, and waiting out the deadline for each would take hours.
+        if (!stream.listed().record().retention().deleted()
+                && silentQuorums.contains(quorum)
+                && !quorum.majority(id -> isUp(view.node(id)))) {
+            fail(stream, "its nodes are down");
+            return;
+        }
+        try {
             stream.update(client, segment, pacer, progress);
             progress.streamDone();
         } catch (StreamliftException e) {
@@ -119,7 +130,9 @@ public final class Backup {
         }
     }
 
-    private static boolean isUp(@Nullable NodeInfo node) { return node != null && node.state() == NodeInfo.State.UP; }
+    private static boolean isUp(@Nullable NodeInfo node) {
+        return node != null && node.state() == NodeInfo.State.UP;
+    }
 
     private void fail(StreamBackup stream, String reason) {
         stream.fail(reason);

@@ -1,15 +1,15 @@
 package io.streamlift.backup;
 
-import io.streamlift.protocol.registry.NewStream;
-import io.streamlift.client.Transfer;
+import static io.streamlift.client.BlockingClient.await;
+
 import io.streamlift.backup.format.BackupException;
 import io.streamlift.backup.run.Pacer;
 import io.streamlift.backup.run.Progress;
 import io.streamlift.client.StreamliftException;
+import io.streamlift.client.Transfer;
 import io.streamlift.protocol.stream.EventBlock;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
-import static io.streamlift.client.BlockingClient.await;
 
 /** Stores events at given positions and with their own times, for a restore or an import. It bounds the bytes in flight. */
 final class EventSender {
@@ -19,7 +19,10 @@ final class EventSender {
     private final Pacer pacer;
     private final Progress progress;
 
-    EventSender(Pacer pacer, Progress progress) { this.pacer = pacer; this.progress = progress; }
+    EventSender(Pacer pacer, Progress progress) {
+        this.pacer = pacer;
+        this.progress = progress;
+    }
 
     /**
      * Events that are there already are not stored again. Throws {@link BackupException} if the stream has others in their place.
@@ -44,7 +47,11 @@ final class EventSender {
         } catch (StreamliftException.WrongPosition e) {
             long present = e.nextPosition() - position;
             if (present <= 0 || present >= events.count()) {
-                throw new BackupException(present > 0 ? "it has other events from position " + position + " on" : "it ends at position " + e.nextPosition() + ", so events cannot be added at " + position);
+                throw new BackupException(
+                        present > 0
+                                ? "it has other events from position " + position + " on"
+                                : "it ends at position " + e.nextPosition() + ", so events cannot be added at "
+                                        + position);
             }
             // The leader takes the first slice for a retry if the stream has those very events.
             store(stream, position, events.slice(0, (int) present));

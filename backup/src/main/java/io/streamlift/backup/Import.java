@@ -1,10 +1,7 @@
 package io.streamlift.backup;
 
-import io.streamlift.protocol.registry.NewStream;
-import io.streamlift.client.Transfer;
-import io.streamlift.protocol.wire.WireWriter;
-import io.streamlift.protocol.stream.Event;
-import java.util.UUID;
+import static io.streamlift.client.BlockingClient.await;
+
 import io.streamlift.backup.format.BackupException;
 import io.streamlift.backup.run.Pacer;
 import io.streamlift.backup.run.Progress;
@@ -14,15 +11,18 @@ import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.NewStream;
+import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Gatherers;
-import static io.streamlift.client.BlockingClient.await;
 
 /**
  * Stores events that come from elsewhere, with their own ids and times. Streams may be interleaved. Each event has a fixed position, so an
@@ -40,9 +40,14 @@ public final class Import {
         boolean created;
         boolean failed;
 
-        Pending(StreamName stream, long firstPosition) { this.stream = stream; nextPosition = firstPosition; }
+        Pending(StreamName stream, long firstPosition) {
+            this.stream = stream;
+            nextPosition = firstPosition;
+        }
 
-        long firstUnsent() { return nextPosition - events.size(); }
+        long firstUnsent() {
+            return nextPosition - events.size();
+        }
     }
 
     private final StreamliftClient client;
@@ -55,7 +60,9 @@ public final class Import {
 
     /** Streams that do not exist are created at the factor, or with 0 at the cluster's default. */
     public Import(StreamliftClient client, int factor, Pacer pacer, Progress progress) {
-        this.client = client.waitingForRoom(); this.factor = factor; this.progress = progress;
+        this.client = client.waitingForRoom();
+        this.factor = factor;
+        this.progress = progress;
         sender = new EventSender(pacer, progress);
     }
 
@@ -71,7 +78,8 @@ public final class Import {
         }
         Pending pending = streams.computeIfAbsent(stream, _ -> new Pending(stream, Math.max(0, event.position())));
         if (event.position() != StreamliftClient.ANY_POSITION && event.position() != pending.nextPosition) {
-            throw new IllegalArgumentException("the next position of " + stream + " is " + pending.nextPosition + ", not " + event.position() + "; leave the positions out to number the events afresh");
+            throw new IllegalArgumentException("the next position of " + stream + " is " + pending.nextPosition
+                    + ", not " + event.position() + "; leave the positions out to number the events afresh");
         }
         EventBlock encoded = EventBlock.timed(event.event(), event.timeMillis());
         if (!hasId) {
@@ -96,17 +104,23 @@ public final class Import {
 
     private void sendBatch() {
         try (Workers workers = new Workers(STREAMS_AT_ONCE)) {
-            batch.stream().gather(Gatherers.windowFixed(AdminRequest.CreateStreams.MAX_STREAMS)).forEach(some -> {
-                create(some.stream().filter(pending -> !pending.created).toList());
-                some.forEach(pending -> workers.start(() -> send(pending)));
-            });
+            batch.stream()
+                    .gather(Gatherers.windowFixed(AdminRequest.CreateStreams.MAX_STREAMS))
+                    .forEach(some -> {
+                        create(some.stream().filter(pending -> !pending.created).toList());
+                        some.forEach(pending -> workers.start(() -> send(pending)));
+                    });
         }
         batch.clear();
         batchBytes = 0;
     }
 
     private void create(List<Pending> fresh) {
-        await(client.admin().createStreams(fresh.stream().map(pending -> new NewStream(pending.stream, factor, Retention.EVERYTHING.from(pending.firstUnsent()))).toList()));
+        await(client.admin()
+                .createStreams(fresh.stream()
+                        .map(pending ->
+                                new NewStream(pending.stream, factor, Retention.EVERYTHING.from(pending.firstUnsent())))
+                        .toList()));
         fresh.forEach(pending -> pending.created = true);
     }
 
@@ -115,7 +129,8 @@ public final class Import {
         try {
             for (int from = 0; from < events.size() && !pending.failed; ) {
                 EventBlock page = pageOf(events.subList(from, events.size()));
-                sender.send(client.transfer(pending.stream), pending.firstUnsent() + from, page.sizeBytes(), () -> page);
+                sender.send(
+                        client.transfer(pending.stream), pending.firstUnsent() + from, page.sizeBytes(), () -> page);
                 from += page.count();
             }
         } catch (StreamliftException | BackupException e) {
@@ -134,7 +149,9 @@ public final class Import {
         return UUID.nameUUIDFromBytes(name.toByteArray());
     }
 
-    private static Event withId(Event event, UUID id) { return new Event(id, event.type(), event.metadata(), event.data(), event.json()); }
+    private static Event withId(Event event, UUID id) {
+        return new Event(id, event.type(), event.metadata(), event.data(), event.json());
+    }
 
     private static EventBlock pageOf(List<EventBlock> events) {
         int count = 0;

@@ -1,9 +1,7 @@
 package io.streamlift.backup;
 
-import io.streamlift.protocol.registry.NewStream;
-import io.streamlift.client.Transfer;
-import io.streamlift.client.MetadataAccess;
-import io.streamlift.protocol.stream.StreamMetadata;
+import static io.streamlift.client.BlockingClient.await;
+
 import io.streamlift.backup.format.BackupException;
 import io.streamlift.backup.format.Extent;
 import io.streamlift.backup.format.Generation;
@@ -11,19 +9,22 @@ import io.streamlift.backup.format.SavedStream;
 import io.streamlift.backup.run.Pacer;
 import io.streamlift.backup.run.Progress;
 import io.streamlift.backup.run.Workers;
+import io.streamlift.client.MetadataAccess;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
+import io.streamlift.client.Transfer;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Gatherers;
-import static io.streamlift.client.BlockingClient.await;
 
 /**
  * Restores a generation of a backup. The registry creates each stream with its factor and retention, and the events are then imported.
@@ -50,17 +51,22 @@ public final class Restore {
     private final EventSender sender;
 
     public Restore(StreamliftClient client, Options options, Pacer pacer, Progress progress) {
-        this.client = client.waitingForRoom(); this.options = options; this.pacer = pacer; this.progress = progress;
+        this.client = client.waitingForRoom();
+        this.options = options;
+        this.pacer = pacer;
+        this.progress = progress;
         sender = new EventSender(pacer, progress);
     }
 
     public void run(Generation generation) {
         try (Workers workers = new Workers(STREAMS_AT_ONCE)) {
-            generation.segments().forEachRemaining(segment -> segment.stream()
-                    .filter(saved -> saved.name().toString().startsWith(options.prefix))
-                    .flatMap(saved -> targetOf(saved).stream())
-                    .gather(Gatherers.windowFixed(AdminRequest.CreateStreams.MAX_STREAMS))
-                    .forEach(batch -> start(generation, batch, workers)));
+            generation
+                    .segments()
+                    .forEachRemaining(segment -> segment.stream()
+                            .filter(saved -> saved.name().toString().startsWith(options.prefix))
+                            .flatMap(saved -> targetOf(saved).stream())
+                            .gather(Gatherers.windowFixed(AdminRequest.CreateStreams.MAX_STREAMS))
+                            .forEach(batch -> start(generation, batch, workers)));
         }
     }
 
@@ -80,7 +86,8 @@ public final class Restore {
     }
 
     private void start(Generation generation, List<Target> batch, Workers workers) {
-        Set<StreamName> existing = await(client.admin().createStreams(batch.stream().map(Target::wanted).toList()));
+        Set<StreamName> existing = await(
+                client.admin().createStreams(batch.stream().map(Target::wanted).toList()));
         for (Target target : batch) {
             workers.start(() -> restore(generation, target, existing.contains(target.wanted.stream())));
         }
@@ -94,7 +101,11 @@ public final class Restore {
             for (Extent extent : target.saved.extents()) {
                 if (extent.endPosition() > from) {
                     int skipped = (int) Math.max(0, from - extent.firstPosition());
-                    sender.send(stream, extent.firstPosition() + skipped, extent.eventBytes(), () -> generation.read(extent).slice(skipped, extent.count()));
+                    sender.send(
+                            stream,
+                            extent.firstPosition() + skipped,
+                            extent.eventBytes(),
+                            () -> generation.read(extent).slice(skipped, extent.count()));
                 }
             }
             target.saved.requireUpToDate();
@@ -116,7 +127,10 @@ public final class Restore {
         if (saved != null) {
             pacer.awaitTurn(0);
             MetadataAccess metadata = client.metadata(target.wanted.stream().toString());
-            if (!existed || await(metadata.get()).filter(set -> set.position() >= saved.revision()).isEmpty()) {
+            if (!existed
+                    || await(metadata.get())
+                            .filter(set -> set.position() >= saved.revision())
+                            .isEmpty()) {
                 await(metadata.restore(saved.asEvent()));
             }
         }
@@ -134,22 +148,37 @@ public final class Restore {
         if (lastShared >= Math.max(state.firstPosition(), saved.firstPosition())) {
             requireExisting(hasSavedEvent(generation, saved, stream, lastShared), "with other events");
         } else {
-            requireExisting(end <= saved.nextPosition() || saved.extents().isEmpty(), "and keeps none of the saved events");
+            requireExisting(
+                    end <= saved.nextPosition() || saved.extents().isEmpty(), "and keeps none of the saved events");
         }
-        requireExisting(retention.firstPosition() <= saved.firstPosition() || saved.extents().isEmpty(), "and its events below position " + retention.firstPosition() + " have been deleted");
+        requireExisting(
+                retention.firstPosition() <= saved.firstPosition()
+                        || saved.extents().isEmpty(),
+                "and its events below position " + retention.firstPosition() + " have been deleted");
         if (end < saved.nextPosition() || end == saved.firstPosition()) {
-            requireExisting(end >= saved.firstPosition() && retention.from(saved.firstPosition()).equals(saved.retention()) && state.firstPosition() >= saved.firstPosition(), "with another retention");
+            requireExisting(
+                    end >= saved.firstPosition()
+                            && retention.from(saved.firstPosition()).equals(saved.retention())
+                            && state.firstPosition() >= saved.firstPosition(),
+                    "with another retention");
         }
         if (end < saved.nextPosition()) {
-            requireExisting(state.record().factor() >= target.wanted.factor(), "at factor " + state.record().factor() + " instead of " + target.wanted.factor());
+            requireExisting(
+                    state.record().factor() >= target.wanted.factor(),
+                    "at factor " + state.record().factor() + " instead of " + target.wanted.factor());
         }
         return end;
     }
 
     private boolean hasSavedEvent(Generation generation, SavedStream saved, Transfer stream, long position) {
-        Extent extent = saved.extents().stream().filter(each -> each.endPosition() > position).findFirst().orElseThrow();
+        Extent extent = saved.extents().stream()
+                .filter(each -> each.endPosition() > position)
+                .findFirst()
+                .orElseThrow();
         EventBlock theirs = pacer.read(stream, position, position + 1).events();
-        return theirs.count() > 0 && Extent.hashOf(theirs, 0) == Extent.hashOf(generation.read(extent), (int) (position - extent.firstPosition()));
+        return theirs.count() > 0
+                && Extent.hashOf(theirs, 0)
+                        == Extent.hashOf(generation.read(extent), (int) (position - extent.firstPosition()));
     }
 
     private static void requireExisting(boolean holds, String otherwise) {

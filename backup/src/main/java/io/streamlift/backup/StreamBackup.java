@@ -1,24 +1,24 @@
 package io.streamlift.backup;
 
-import io.streamlift.protocol.registry.NewStream;
-import io.streamlift.client.Transfer;
-import io.streamlift.client.StreamliftClient;
-import io.streamlift.protocol.stream.StreamMetadata;
+import static io.streamlift.client.BlockingClient.await;
+
 import io.streamlift.backup.format.Extent;
 import io.streamlift.backup.format.SavedStream;
 import io.streamlift.backup.format.SegmentWriter;
 import io.streamlift.backup.run.Pacer;
 import io.streamlift.backup.run.Progress;
+import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
+import io.streamlift.client.Transfer;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.StreamEntry;
+import io.streamlift.protocol.stream.StreamMetadata;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import static io.streamlift.client.BlockingClient.await;
 
 /** Brings what is saved of one stream up to date. One thread does that, while others ask for the entry so far. */
 final class StreamBackup {
@@ -34,19 +34,37 @@ final class StreamBackup {
     StreamBackup(StreamEntry listed, boolean hasMetadata, @Nullable SavedStream earlier) {
         StreamRecord record = listed.record();
         this.listed = listed;
- this.hasMetadata = hasMetadata;
-        this.earlier = earlier != null ? earlier : new SavedStream(listed.stream(), record.factor(), record.retention(), record.recovery().epoch(), List.of(), null, "");
+        this.hasMetadata = hasMetadata;
+        this.earlier = earlier != null
+                ? earlier
+                : new SavedStream(
+                        listed.stream(),
+                        record.factor(),
+                        record.retention(),
+                        record.recovery().epoch(),
+                        List.of(),
+                        null,
+                        "");
         extents.addAll(this.earlier.extents());
         retention = this.earlier.retention();
- metadata = this.earlier.metadata();
+        metadata = this.earlier.metadata();
         recoveryEpoch = this.earlier.recoveryEpoch();
         keep(record.retention().from(this.earlier.firstPosition()));
     }
 
-    StreamEntry listed() { return listed; }
+    StreamEntry listed() {
+        return listed;
+    }
 
     synchronized SavedStream saved() {
-        return new SavedStream(listed.stream(), listed.record().factor(), retention, recoveryEpoch, List.copyOf(extents), retention.deleted() ? null : metadata, problem);
+        return new SavedStream(
+                listed.stream(),
+                listed.record().factor(),
+                retention,
+                recoveryEpoch,
+                List.copyOf(extents),
+                retention.deleted() ? null : metadata,
+                problem);
     }
 
     /** Throws {@link StreamliftException} if the stream cannot be read. */
@@ -67,7 +85,9 @@ final class StreamBackup {
                     progress.copied(page.events());
                 }
                 // A forced recovery between two reads would have joined two histories.
-                done = !copied || extents.size() <= 1 || pacer.stateOf(stream).record().recovery().epoch() == recoveryEpoch;
+                done = !copied
+                        || extents.size() <= 1
+                        || pacer.stateOf(stream).record().recovery().epoch() == recoveryEpoch;
             }
         } catch (StreamliftException e) {
             if (e.code() != ErrorCode.DELETED) {
@@ -88,12 +108,15 @@ final class StreamBackup {
 
     private @Nullable StreamMetadata fetchMetadata(StreamliftClient client, Pacer pacer) {
         pacer.awaitTurn(0);
-        return await(client.metadata(listed.stream().toString()).get()).map(set -> new StreamMetadata(set.position(), set.timeMillis(), set.event())).orElse(null);
+        return await(client.metadata(listed.stream().toString()).get())
+                .map(set -> new StreamMetadata(set.position(), set.timeMillis(), set.event()))
+                .orElse(null);
     }
 
     /** A cluster that was put back from copies of all its disks has other events at the same positions, and no recovery to show for it. */
     private synchronized void dropUnlessContinued(Response.Page lastSaved) {
-        if (lastSaved.events().count() == 0 || Extent.hashOf(lastSaved.events(), 0) != extents.getLast().lastEventHash()) {
+        if (lastSaved.events().count() == 0
+                || Extent.hashOf(lastSaved.events(), 0) != extents.getLast().lastEventHash()) {
             extents.clear();
         }
     }
@@ -101,7 +124,9 @@ final class StreamBackup {
     /** Returns the position to copy up to. */
     private synchronized long begin(Response.Retained state) {
         int epoch = state.record().recovery().epoch();
-        if (epoch != recoveryEpoch || state.firstPosition() < retention.firstPosition() || state.nextPosition() < nextPosition()) {
+        if (epoch != recoveryEpoch
+                || state.firstPosition() < retention.firstPosition()
+                || state.nextPosition() < nextPosition()) {
             extents.clear();
             recoveryEpoch = epoch;
         }
@@ -128,5 +153,7 @@ final class StreamBackup {
         extents.removeIf(extent -> kept.deleted() || extent.endPosition() <= kept.firstPosition());
     }
 
-    private long nextPosition() { return extents.isEmpty() ? retention.firstPosition() : extents.getLast().endPosition(); }
+    private long nextPosition() {
+        return extents.isEmpty() ? retention.firstPosition() : extents.getLast().endPosition();
+    }
 }

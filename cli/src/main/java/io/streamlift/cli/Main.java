@@ -1,10 +1,10 @@
 package io.streamlift.cli;
 
-import io.streamlift.cli.backup.ImportCommand;
-import io.streamlift.cli.backup.ExportCommand;
-import io.streamlift.cli.backup.BackupCommand;
 import io.streamlift.cli.access.CertsCommand;
 import io.streamlift.cli.access.TokenCommand;
+import io.streamlift.cli.backup.BackupCommand;
+import io.streamlift.cli.backup.ExportCommand;
+import io.streamlift.cli.backup.ImportCommand;
 import io.streamlift.cli.cluster.ClusterCommand;
 import io.streamlift.cli.cluster.NodeCommand;
 import io.streamlift.cli.cluster.RegistryCommand;

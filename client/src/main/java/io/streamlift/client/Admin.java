@@ -1,10 +1,5 @@
 package io.streamlift.client;
 
-import io.streamlift.protocol.registry.StreamEntry;
-import io.streamlift.protocol.registry.NewStream;
-import io.streamlift.protocol.stream.StreamName;
-import java.util.stream.Collectors;
-import java.util.Set;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Secret;
 import io.streamlift.protocol.access.Token;
@@ -12,18 +7,23 @@ import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.RestartSafety;
 import io.streamlift.protocol.registry.RequestLimits;
+import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.registry.Timeline;
 import io.streamlift.protocol.registry.WaveEstimate;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
+import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * What an operator asks of the registry. A request that it turns down fails with {@link ErrorCode#INVALID} and a
@@ -119,12 +119,14 @@ public final class Admin {
 
     /** Creates those of the streams that do not exist, and gives the names of the others. After a retry, those may include its own. */
     public CompletableFuture<Set<StreamName>> createStreams(List<NewStream> streams) {
-        return send(new AdminRequest.CreateStreams(streams), RegistryReply.Streams.class).thenApply(Admin::namesIn);
+        return send(new AdminRequest.CreateStreams(streams), RegistryReply.Streams.class)
+                .thenApply(Admin::namesIn);
     }
 
     /** Gives those of the streams whose metadata is in the registry. */
     public CompletableFuture<Set<StreamName>> findMetadata(List<StreamName> streams) {
-        return send(new AdminRequest.FindMetadata(streams), RegistryReply.Streams.class).thenApply(Admin::namesIn);
+        return send(new AdminRequest.FindMetadata(streams), RegistryReply.Streams.class)
+                .thenApply(Admin::namesIn);
     }
 
     /** Makes a token. The cluster never learns its secret, so this is the only time that it can be had. */

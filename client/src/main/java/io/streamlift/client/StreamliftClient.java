@@ -361,7 +361,8 @@ public final class StreamliftClient implements AutoCloseable {
         return options.deadline();
     }
 
-    <T> CompletableFuture<T> call(StreamName stream, int payloadBytes, Lane.Operation operation, Function<Response, T> meaning) {
+    <T> CompletableFuture<T> call(
+            StreamName stream, int payloadBytes, Lane.Operation operation, Function<Response, T> meaning) {
         return laneOf(stream).call(payloadBytes, timeoutMillis, waitsForRoom, consent, operation, meaning);
     }
 

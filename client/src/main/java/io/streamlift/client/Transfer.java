@@ -17,20 +17,32 @@ public final class Transfer {
     private final StreamliftClient client;
     private final StreamName stream;
 
-    Transfer(StreamliftClient client, StreamName stream) { this.client = client; this.stream = stream; }
+    Transfer(StreamliftClient client, StreamName stream) {
+        this.client = client;
+        this.stream = stream;
+    }
 
     /** The stream's record, and the range of positions that it keeps, from its leader. */
     public CompletableFuture<Response.Retained> state() {
-        return client.call(stream, 0, (core, timeout, to) -> core.retain(stream, Request.ANY_POSITION, RetentionChange.NONE, timeout, to), answer -> Answers.expect(Response.Retained.class, answer));
+        return client.call(
+                stream,
+                0,
+                (core, timeout, to) -> core.retain(stream, Request.ANY_POSITION, RetentionChange.NONE, timeout, to),
+                answer -> Answers.expect(Response.Retained.class, answer));
     }
 
     /** One page of at most about 1 MiB. If the first events are gone, it begins at the first that is kept, and may end beyond the range. */
     public CompletableFuture<Response.Page> read(long from, long toExclusive) {
         if (from < 0 || toExclusive <= from) {
-            return CompletableFuture.failedFuture(new StreamliftException(ErrorCode.INVALID, "cannot read from " + from + " to " + toExclusive));
+            return CompletableFuture.failedFuture(
+                    new StreamliftException(ErrorCode.INVALID, "cannot read from " + from + " to " + toExclusive));
         }
         int limit = (int) Math.min(toExclusive - from, Limits.MAX_READ_EVENTS);
-        return client.call(stream, 0, (core, timeout, to) -> core.read(stream, from, limit, false, 1, timeout, to), answer -> Answers.expect(Response.Page.class, answer));
+        return client.call(
+                stream,
+                0,
+                (core, timeout, to) -> core.read(stream, from, limit, false, 1, timeout, to),
+                answer -> Answers.expect(Response.Page.class, answer));
     }
 
     /**
@@ -39,14 +51,19 @@ public final class Transfer {
      */
     public CompletableFuture<Response.Appended> importEvents(long position, EventBlock events) {
         if (events.sizeBytes() > Limits.MAX_APPEND_BYTES) {
-            return CompletableFuture.failedFuture(new StreamliftException(ErrorCode.TOO_LARGE, "an append takes " + Limits.MAX_APPEND_BYTES + " bytes at most"));
+            return CompletableFuture.failedFuture(new StreamliftException(
+                    ErrorCode.TOO_LARGE, "an append takes " + Limits.MAX_APPEND_BYTES + " bytes at most"));
         }
         long nowMillis = Math.max(1, System.currentTimeMillis());
-        return client.call(stream, events.sizeBytes(), (core, timeout, to) -> core.append(stream, position, events, nowMillis, timeout, to), answer -> {
-            if (answer instanceof Response.WrongPosition wrong) {
-                throw new StreamliftException.WrongPosition(wrong.nextPosition());
-            }
-            return Answers.expect(Response.Appended.class, answer);
-        });
+        return client.call(
+                stream,
+                events.sizeBytes(),
+                (core, timeout, to) -> core.append(stream, position, events, nowMillis, timeout, to),
+                answer -> {
+                    if (answer instanceof Response.WrongPosition wrong) {
+                        throw new StreamliftException.WrongPosition(wrong.nextPosition());
+                    }
+                    return Answers.expect(Response.Appended.class, answer);
+                });
     }
 }

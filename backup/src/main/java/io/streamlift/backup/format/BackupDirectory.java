@@ -50,7 +50,11 @@ public record BackupDirectory(Path path) {
             throw new BackupException("there is no backup in " + path);
         }
         int count = present.getFirst().count();
-        List<Part> wanted = only != null ? List.of(only) : IntStream.rangeClosed(1, count).mapToObj(each -> new Part(each, count)).toList();
+        List<Part> wanted = only != null
+                ? List.of(only)
+                : IntStream.rangeClosed(1, count)
+                        .mapToObj(each -> new Part(each, count))
+                        .toList();
         for (Part part : wanted) {
             if (!present.contains(part)) {
                 throw new BackupException("the backup in " + path + " lacks part " + part + "; it has " + present);
@@ -62,10 +66,15 @@ public record BackupDirectory(Path path) {
     }
 
     /** Oldest first, finished or not. */
-    public List<Generation> generations(Part part) { return generationsIn(part, directoryOf(part)); }
+    public List<Generation> generations(Part part) {
+        return generationsIn(part, directoryOf(part));
+    }
 
     static List<Generation> generationsIn(Part part, Path directory) {
-        return namesIn(directory).stream().filter(name -> name.matches("[0-9]{6}")).map(name -> new Generation(part, directory, Integer.parseInt(name))).toList();
+        return namesIn(directory).stream()
+                .filter(name -> name.matches("[0-9]{6}"))
+                .map(name -> new Generation(part, directory, Integer.parseInt(name)))
+                .toList();
     }
 
     static List<String> namesIn(Path directory) {
@@ -80,24 +89,37 @@ public record BackupDirectory(Path path) {
         return generations(part).reversed().stream()
                 .filter(generation -> (number == 0 || generation.number() == number) && generation.isFinished())
                 .findFirst()
-                .orElseThrow(() -> new BackupException(directoryOf(part) + " has no finished generation" + (number == 0 ? "; run 'backup create' again to finish the backup" : " " + number)));
+                .orElseThrow(() -> new BackupException(directoryOf(part) + " has no finished generation"
+                        + (number == 0 ? "; run 'backup create' again to finish the backup" : " " + number)));
     }
 
     private void requireSameBackup(Part part, int count, Source source) {
         if (part.count() != count) {
-            throw new BackupException(path + " holds part " + part + " of a backup; one in " + count + " parts needs a directory of its own");
+            throw new BackupException(path + " holds part " + part + " of a backup; one in " + count
+                    + " parts needs a directory of its own");
         }
         // Another machine may be creating that part just now.
         if (Files.exists(sourceFile(part)) && !sourceOf(part).equals(source)) {
-            throw new BackupException(directoryOf(part) + " is a backup of " + sourceOf(part) + "; one of " + source + " needs a directory of its own");
+            throw new BackupException(directoryOf(part) + " is a backup of " + sourceOf(part) + "; one of " + source
+                    + " needs a directory of its own");
         }
     }
 
-    private List<Part> parts() { return namesIn(path).stream().flatMap(name -> Part.ofDirectory(name).stream()).toList(); }
+    private List<Part> parts() {
+        return namesIn(path).stream()
+                .flatMap(name -> Part.ofDirectory(name).stream())
+                .toList();
+    }
 
-    private Source sourceOf(Part part) { return Source.read(CheckedFile.read(sourceFile(part)).payload()); }
+    private Source sourceOf(Part part) {
+        return Source.read(CheckedFile.read(sourceFile(part)).payload());
+    }
 
-    private Path sourceFile(Part part) { return directoryOf(part).resolve("source"); }
+    private Path sourceFile(Part part) {
+        return directoryOf(part).resolve("source");
+    }
 
-    private Path directoryOf(Part part) { return path.resolve(part.directoryName()); }
+    private Path directoryOf(Part part) {
+        return path.resolve(part.directoryName());
+    }
 }

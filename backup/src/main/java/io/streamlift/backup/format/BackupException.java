@@ -7,7 +7,9 @@ import java.nio.file.Path;
 
 /** A backup is damaged, unfinished or not the one that was meant. The message is for the operator. */
 public final class BackupException extends RuntimeException {
-    public BackupException(String message) { super(message); }
+    public BackupException(String message) {
+        super(message);
+    }
 
     static BackupException damaged(Path file, String how) {
         return new BackupException("the backup is damaged: " + file + " " + how);
@@ -15,6 +17,8 @@ public final class BackupException extends RuntimeException {
 
     /** Names the file, since the exception's own message may be no more than its path. */
     static RuntimeException of(Path file, IOException cause) {
-        return cause instanceof NoSuchFileException ? damaged(file, "is missing") : new UncheckedIOException("cannot use " + file + ": " + cause, cause);
+        return cause instanceof NoSuchFileException
+                ? damaged(file, "is missing")
+                : new UncheckedIOException("cannot use " + file + ": " + cause, cause);
     }
 }

@@ -1,5 +1,7 @@
 package io.streamlift.backup.format;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.luben.zstd.Zstd;
 import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.protocol.wire.UnsupportedFormatException;
@@ -13,7 +15,6 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
-import static java.util.Objects.requireNonNull;
 
 /** A small file that is replaced as a whole: a magic number, the format, a compressed payload, and a CRC-32C of those. */
 final class CheckedFile {
@@ -58,7 +59,9 @@ final class CheckedFile {
             throw BackupException.of(file, e);
         }
         int length = bytes.length - Integer.BYTES;
-        if (length <= Integer.BYTES || Bytes.getInt(bytes, 0) != MAGIC || Bytes.getInt(bytes, length) != checksum(bytes, length)) {
+        if (length <= Integer.BYTES
+                || Bytes.getInt(bytes, 0) != MAGIC
+                || Bytes.getInt(bytes, length) != checksum(bytes, length)) {
             throw BackupException.damaged(file, "fails its checksum");
         }
         WireReader in = new WireReader(bytes, Integer.BYTES, length - Integer.BYTES);

@@ -3,11 +3,11 @@ package io.streamlift.backup.format;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Queue;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +42,9 @@ public final class EarlierStreams {
     }
 
     private boolean isPresent(Generation generation, Extent extent) {
-        long size = fileSizes.computeIfAbsent(new DataFile(extent.generation(), extent.segment()), _ -> generation.fileOf(extent).toFile().length());
+        long size = fileSizes.computeIfAbsent(
+                new DataFile(extent.generation(), extent.segment()),
+                _ -> generation.fileOf(extent).toFile().length());
         return extent.offset() + extent.storedBytes() <= size;
     }
 
@@ -56,7 +58,8 @@ public final class EarlierStreams {
             segments = generation.segments();
         }
 
-        @Nullable SavedStream advanceTo(StreamName name) {
+        @Nullable
+        SavedStream advanceTo(StreamName name) {
             while (!segment.isEmpty() || segments.hasNext()) {
                 SavedStream next = segment.peek();
                 if (next == null) {

@@ -10,8 +10,19 @@ import io.streamlift.protocol.wire.WireWriter;
  * @param lastEventHash tells whether a stream still has the last of them
  * @param checksum the CRC-32C of the frame
  */
-public record Extent(long firstPosition, int count, long lastEventHash, int eventBytes, int generation, int segment, long offset, int storedBytes, int checksum) {
-    public long endPosition() { return firstPosition + count; }
+public record Extent(
+        long firstPosition,
+        int count,
+        long lastEventHash,
+        int eventBytes,
+        int generation,
+        int segment,
+        long offset,
+        int storedBytes,
+        int checksum) {
+    public long endPosition() {
+        return firstPosition + count;
+    }
 
     /** A hash of the id and the time of the event with that index. */
     public static long hashOf(EventBlock events, int index) {
@@ -20,10 +31,27 @@ public record Extent(long firstPosition, int count, long lastEventHash, int even
     }
 
     static Extent read(WireReader in) {
-        return new Extent(in.varlong(), in.varint(), in.fixed64(), in.varint(), in.varint(), in.varint(), in.varlong(), in.varint(), in.fixed32());
+        return new Extent(
+                in.varlong(),
+                in.varint(),
+                in.fixed64(),
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                in.varlong(),
+                in.varint(),
+                in.fixed32());
     }
 
     void write(WireWriter out) {
-        out.varint(firstPosition); out.varint(count); out.fixed64(lastEventHash); out.varint(eventBytes); out.varint(generation); out.varint(segment); out.varint(offset); out.varint(storedBytes); out.fixed32(checksum);
+        out.varint(firstPosition);
+        out.varint(count);
+        out.fixed64(lastEventHash);
+        out.varint(eventBytes);
+        out.varint(generation);
+        out.varint(segment);
+        out.varint(offset);
+        out.varint(storedBytes);
+        out.fixed32(checksum);
     }
 }

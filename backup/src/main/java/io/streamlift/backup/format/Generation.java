@@ -17,22 +17,32 @@ import java.util.stream.IntStream;
  * generation has.
  */
 public record Generation(Part part, Path partDirectory, int number) {
-    public boolean isFinished() { return !Files.notExists(manifestFile()); }
+    public boolean isFinished() {
+        return !Files.notExists(manifestFile());
+    }
 
-    public Manifest manifest() { return Manifest.read(CheckedFile.read(manifestFile()).payload()); }
+    public Manifest manifest() {
+        return Manifest.read(CheckedFile.read(manifestFile()).payload());
+    }
 
-    public void finish(Manifest manifest) { CheckedFile.write(manifestFile(), manifest::write); }
+    public void finish(Manifest manifest) {
+        CheckedFile.write(manifestFile(), manifest::write);
+    }
 
     /** The streams in name order, a segment at a time. An unfinished generation gives as much as it had made durable. */
     public Iterator<List<SavedStream>> segments() {
         if (!isFinished()) {
             return BackupDirectory.namesIn(directory()).stream()
                     .filter(name -> name.matches("[0-9]{6}\\.index"))
-                    .map(name -> CheckedFile.read(directory().resolve(name)).payload().list(SavedStream::read))
+                    .map(name -> CheckedFile.read(directory().resolve(name))
+                            .payload()
+                            .list(SavedStream::read))
                     .iterator();
         }
         List<Integer> checksums = manifest().indexChecksums();
-        return IntStream.range(0, checksums.size()).mapToObj(segment -> readIndex(segment, checksums.get(segment))).iterator();
+        return IntStream.range(0, checksums.size())
+                .mapToObj(segment -> readIndex(segment, checksums.get(segment)))
+                .iterator();
     }
 
     /** Reads and checks an extent that one of its indexes names. */
@@ -55,15 +65,25 @@ public record Generation(Part part, Path partDirectory, int number) {
     }
 
     /** The data file of an extent of any generation of the same part. */
-    Path fileOf(Extent extent) { return new Generation(part, partDirectory, extent.generation()).dataFile(extent.segment()); }
+    Path fileOf(Extent extent) {
+        return new Generation(part, partDirectory, extent.generation()).dataFile(extent.segment());
+    }
 
-    Path directory() { return partDirectory.resolve(sixDigits(number)); }
+    Path directory() {
+        return partDirectory.resolve(sixDigits(number));
+    }
 
-    Path dataFile(int segment) { return directory().resolve(sixDigits(segment) + ".data"); }
+    Path dataFile(int segment) {
+        return directory().resolve(sixDigits(segment) + ".data");
+    }
 
-    Path indexFile(int segment) { return directory().resolve(sixDigits(segment) + ".index"); }
+    Path indexFile(int segment) {
+        return directory().resolve(sixDigits(segment) + ".index");
+    }
 
-    private Path manifestFile() { return directory().resolve("manifest"); }
+    private Path manifestFile() {
+        return directory().resolve("manifest");
+    }
 
     private List<SavedStream> readIndex(int segment, int checksum) {
         CheckedFile.Content index = CheckedFile.read(indexFile(segment));
@@ -73,5 +93,7 @@ public record Generation(Part part, Path partDirectory, int number) {
         return index.payload().list(SavedStream::read);
     }
 
-    private static String sixDigits(int number) { return String.format(Locale.ROOT, "%06d", number); }
+    private static String sixDigits(int number) {
+        return String.format(Locale.ROOT, "%06d", number);
+    }
 }

@@ -25,13 +25,15 @@ public final class GenerationWriter implements AutoCloseable {
         }
         this.lock = lock;
         earlier = BackupDirectory.generationsIn(part, directory);
-        generation = new Generation(part, directory, earlier.isEmpty() ? 1 : earlier.getLast().number() + 1);
+        generation = new Generation(
+                part, directory, earlier.isEmpty() ? 1 : earlier.getLast().number() + 1);
         Files.createDirectory(generation.directory());
         CheckedFile.flush(directory);
     }
 
     static GenerationWriter open(Part part, Path directory) throws IOException {
-        FileChannel lock = FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileChannel lock =
+                FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
             return new GenerationWriter(lock, part, directory);
         } catch (IOException | RuntimeException e) {
@@ -40,7 +42,9 @@ public final class GenerationWriter implements AutoCloseable {
         }
     }
 
-    public EarlierStreams earlierStreams() { return new EarlierStreams(earlier); }
+    public EarlierStreams earlierStreams() {
+        return new EarlierStreams(earlier);
+    }
 
     /** Writes one segment, which the caller fills. Segments are numbered from 0 in name order, and may be written side by side. */
     public void writeSegment(int number, Consumer<SegmentWriter> filler) {

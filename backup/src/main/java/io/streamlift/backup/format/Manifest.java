@@ -11,9 +11,13 @@ import java.util.List;
  * @param indexChecksums that of each segment's index
  */
 public record Manifest(long begunMillis, long streams, List<Integer> indexChecksums) {
-    static Manifest read(WireReader in) { return new Manifest(in.varlong(), in.varlong(), in.list(WireReader::fixed32)); }
+    static Manifest read(WireReader in) {
+        return new Manifest(in.varlong(), in.varlong(), in.list(WireReader::fixed32));
+    }
 
     void write(WireWriter out) {
-        out.varint(begunMillis); out.varint(streams); out.list(indexChecksums, (checksum, to) -> to.fixed32(checksum));
+        out.varint(begunMillis);
+        out.varint(streams);
+        out.list(indexChecksums, (checksum, to) -> to.fixed32(checksum));
     }
 }

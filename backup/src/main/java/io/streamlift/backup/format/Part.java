@@ -20,7 +20,8 @@ public record Part(int number, int count) {
 
     /** Takes such a text as "2/4". */
     public static Part parse(String text) {
-        return ofDirectory("part-" + text.replace("/", "-of-")).orElseThrow(() -> new IllegalArgumentException("a part is written as in 2/4, not as '" + text + "'"));
+        return ofDirectory("part-" + text.replace("/", "-of-"))
+                .orElseThrow(() -> new IllegalArgumentException("a part is written as in 2/4, not as '" + text + "'"));
     }
 
     public boolean holds(StreamName stream) {
@@ -28,12 +29,18 @@ public record Part(int number, int count) {
     }
 
     @Override
-    public String toString() { return number + "/" + count; }
+    public String toString() {
+        return number + "/" + count;
+    }
 
     static Optional<Part> ofDirectory(String name) {
         Matcher matcher = DIRECTORY.matcher(name);
-        return matcher.matches() ? Optional.of(new Part(Integer.parseInt(matcher.group(1)), Integer.parseInt(matcher.group(2)))) : Optional.empty();
+        return matcher.matches()
+                ? Optional.of(new Part(Integer.parseInt(matcher.group(1)), Integer.parseInt(matcher.group(2))))
+                : Optional.empty();
     }
 
-    String directoryName() { return "part-" + number + "-of-" + count; }
+    String directoryName() {
+        return "part-" + number + "-of-" + count;
+    }
 }

@@ -1,12 +1,12 @@
 package io.streamlift.backup.format;
 
-import org.jspecify.annotations.Nullable;
-import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One stream in a generation's index.
@@ -16,23 +16,51 @@ import java.util.List;
  * @param extents in order and with no gap, in this generation or earlier ones
  * @param problem why the stream could not be brought up to date in this generation, or empty
  */
-public record SavedStream(StreamName name, int factor, Retention retention, int recoveryEpoch, List<Extent> extents, @Nullable StreamMetadata metadata, String problem) {
-    public long firstPosition() { return retention.firstPosition(); }
+public record SavedStream(
+        StreamName name,
+        int factor,
+        Retention retention,
+        int recoveryEpoch,
+        List<Extent> extents,
+        @Nullable StreamMetadata metadata,
+        String problem) {
+    public long firstPosition() {
+        return retention.firstPosition();
+    }
 
-    public long nextPosition() { return extents.isEmpty() ? firstPosition() : extents.getLast().endPosition(); }
+    public long nextPosition() {
+        return extents.isEmpty() ? firstPosition() : extents.getLast().endPosition();
+    }
 
     /** Throws {@link BackupException} if the stream may have had later events when the generation was begun. */
     public void requireUpToDate() {
         if (!problem.isEmpty()) {
-            throw new BackupException("the backup lacks any events from position " + nextPosition() + " on, since it could not read the stream: " + problem);
+            throw new BackupException("the backup lacks any events from position " + nextPosition()
+                    + " on, since it could not read the stream: " + problem);
         }
     }
 
     static SavedStream read(WireReader in) {
-        return new SavedStream(StreamName.read(in), in.varint(), Retention.read(in), in.varint(), in.list(Extent::read), in.bool() ? StreamMetadata.read(in) : null, in.string());
+        return new SavedStream(
+                StreamName.read(in),
+                in.varint(),
+                Retention.read(in),
+                in.varint(),
+                in.list(Extent::read),
+                in.bool() ? StreamMetadata.read(in) : null,
+                in.string());
     }
 
     void write(WireWriter out) {
-        name.write(out); out.varint(factor); retention.write(out); out.varint(recoveryEpoch); out.list(extents, Extent::write); out.bool(metadata != null); if (metadata != null) { metadata.write(out); } out.string(problem);
+        name.write(out);
+        out.varint(factor);
+        retention.write(out);
+        out.varint(recoveryEpoch);
+        out.list(extents, Extent::write);
+        out.bool(metadata != null);
+        if (metadata != null) {
+            metadata.write(out);
+        }
+        out.string(problem);
     }
 }

@@ -31,11 +31,15 @@ public final class SegmentWriter {
     private volatile long checkpointNanos = System.nanoTime();
 
     SegmentWriter(Generation generation, int number, FileChannel data) {
-        this.generation = generation; this.number = number; this.data = data;
+        this.generation = generation;
+        this.number = number;
+        this.data = data;
     }
 
     /** Adds a stream to the index. The supplier says how much of it has been saved so far, and is asked on any thread. */
-    public void add(StreamName name, Supplier<SavedStream> saved) { streams.put(name, saved); }
+    public void add(StreamName name, Supplier<SavedStream> saved) {
+        streams.put(name, saved);
+    }
 
     public Extent write(long firstPosition, EventBlock events) {
         byte[] frame = Zstd.compress(events.bytes(), COMPRESSION_LEVEL);
@@ -49,10 +53,21 @@ public final class SegmentWriter {
         } catch (IOException e) {
             throw BackupException.of(generation.dataFile(number), e);
         }
-        return new Extent(firstPosition, events.count(), Extent.hashOf(events, events.count() - 1), events.sizeBytes(), generation.number(), number, offset, frame.length, CheckedFile.checksum(frame, frame.length));
+        return new Extent(
+                firstPosition,
+                events.count(),
+                Extent.hashOf(events, events.count() - 1),
+                events.sizeBytes(),
+                generation.number(),
+                number,
+                offset,
+                frame.length,
+                CheckedFile.checksum(frame, frame.length));
     }
 
-    int streamCount() { return streams.size(); }
+    int streamCount() {
+        return streams.size();
+    }
 
     /** Returns the index's checksum. Its entries are taken before the data is flushed, so that it names nothing that a crash could lose. */
     int checkpoint() throws IOException {

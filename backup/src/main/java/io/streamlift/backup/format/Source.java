@@ -11,7 +11,12 @@ public record Source(UUID cluster, String prefix) {
         return (prefix.isEmpty() ? "all streams" : "the prefix '" + prefix + "'") + " of cluster " + cluster;
     }
 
-    static Source read(WireReader in) { return new Source(in.uuid(), in.string()); }
+    static Source read(WireReader in) {
+        return new Source(in.uuid(), in.string());
+    }
 
-    void write(WireWriter out) { out.uuid(cluster); out.string(prefix); }
+    void write(WireWriter out) {
+        out.uuid(cluster);
+        out.string(prefix);
+    }
 }

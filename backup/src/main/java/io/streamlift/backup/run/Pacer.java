@@ -1,15 +1,16 @@
 package io.streamlift.backup.run;
 
-import io.streamlift.protocol.client.Response;
-import io.streamlift.client.Transfer;
+import static io.streamlift.client.BlockingClient.await;
+
 import io.streamlift.client.Admin;
+import io.streamlift.client.Transfer;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.registry.Timeline;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
-import static io.streamlift.client.BlockingClient.await;
 
 /** A token bucket that all threads of a transfer share. Its rate is fixed, or steered by a {@link RateController}. */
 public final class Pacer implements AutoCloseable {
@@ -24,7 +25,8 @@ public final class Pacer implements AutoCloseable {
     /** Waiters queue here, and only the first looks at the bucket, so each sees the debts of the reads before it. */
     private final ReentrantLock queue = new ReentrantLock(true);
 
-    private final ScheduledExecutorService steering = Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
+    private final ScheduledExecutorService steering =
+            Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
     private final double capBytesPerSecond;
     private double rate;
     private double debtBytes;
@@ -39,29 +41,39 @@ public final class Pacer implements AutoCloseable {
     }
 
     /** A cap of 0 is none. */
-    public static Pacer fixed(long capBytesPerSecond) { return new Pacer(capBytesPerSecond); }
+    public static Pacer fixed(long capBytesPerSecond) {
+        return new Pacer(capBytesPerSecond);
+    }
 
     /** Slows down when the cluster's appends do. Their latency is told only to the cluster's admin. */
     public static Pacer sparingAppends(Admin cluster, long capBytesPerSecond) {
         Timeline before = await(cluster.activity(BASELINE_SECONDS));
-        RateController controller = new RateController(Math.max(1, before.loads().size()), before.points());
+        RateController controller =
+                new RateController(Math.max(1, before.loads().size()), before.points());
         Pacer pacer = new Pacer(capBytesPerSecond);
         pacer.rate = Math.min(pacer.rate, controller.rate());
         pacer.observedEndMillis = before.nowMillis();
         // While the registry does not answer, the rate stays as it is.
-        Runnable poll = () -> cluster.activity(2).thenAccept(recent -> pacer.steer(controller, recent)).exceptionally(_ -> null).join();
+        Runnable poll = () -> cluster.activity(2)
+                .thenAccept(recent -> pacer.steer(controller, recent))
+                .exceptionally(_ -> null)
+                .join();
         var _ = pacer.steering.scheduleWithFixedDelay(poll, 3 * POLL_MILLIS, POLL_MILLIS, TimeUnit.MILLISECONDS);
         return pacer;
     }
 
     /** Waits until a request with so many bytes of events may be sent. */
     public void awaitTurn(int eventBytes) {
+        int bytes = REQUEST_BYTES + eventBytes;
+        // A fair lock costs a thread switch for each request, so it is taken only to wait.
+        if (!queue.isLocked() && tryCharge(bytes) == 0) {
+            return;
+        }
         queue.lock();
         try {
-            for (long nanos = nanosInDebt(); nanos > 0; nanos = nanosInDebt()) {
+            for (long nanos = tryCharge(bytes); nanos > 0; nanos = tryCharge(bytes)) {
                 LockSupport.parkNanos(Math.min(nanos, MAX_PARK_NANOS));
             }
-            charge(REQUEST_BYTES + eventBytes);
         } finally {
             queue.unlock();
         }
@@ -82,15 +94,25 @@ public final class Pacer implements AutoCloseable {
     }
 
     @Override
-    public void close() { steering.shutdownNow(); }
+    public void close() {
+        steering.shutdownNow();
+    }
 
-    private synchronized void charge(int bytes) { debtBytes += bytes; usedBytes += bytes; }
+    private synchronized void charge(int bytes) {
+        debtBytes += bytes;
+        usedBytes += bytes;
+    }
 
-    private synchronized long nanosInDebt() {
+    /** Returns 0 if it has charged the bytes, and otherwise the nanoseconds until the bucket is out of debt. */
+    private synchronized long tryCharge(int bytes) {
         long now = System.nanoTime();
         debtBytes = Math.max(-BURST_SECONDS * rate, debtBytes - rate * (now - refilledNanos) / 1e9);
         refilledNanos = now;
-        return (long) (1e9 * debtBytes / rate);
+        long waitNanos = (long) (1e9 * Math.max(0, debtBytes) / rate);
+        if (waitNanos == 0) {
+            charge(bytes);
+        }
+        return waitNanos;
     }
 
     private synchronized void steer(RateController controller, Timeline recent) {

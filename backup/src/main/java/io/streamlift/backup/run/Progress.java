@@ -24,11 +24,18 @@ public final class Progress {
     public record Counts(long streams, long events, long bytes, long failed, double seconds) {}
 
     /** The consumer is given a sentence about each stream that fails. */
-    public Progress(Consumer<String> failures) { this.failures = failures; }
+    public Progress(Consumer<String> failures) {
+        this.failures = failures;
+    }
 
-    public void copied(EventBlock block) { events.add(block.count()); bytes.add(block.sizeBytes()); }
+    public void copied(EventBlock block) {
+        events.add(block.count());
+        bytes.add(block.sizeBytes());
+    }
 
-    public void streamDone() { streams.increment(); }
+    public void streamDone() {
+        streams.increment();
+    }
 
     public void streamFailed(String stream, @Nullable String reason) {
         failed.increment();
@@ -36,6 +43,7 @@ public final class Progress {
     }
 
     public Counts counts() {
-        return new Counts(streams.sum(), events.sum(), bytes.sum(), failed.sum(), (System.nanoTime() - begunNanos) / 1e9);
+        return new Counts(
+                streams.sum(), events.sum(), bytes.sum(), failed.sum(), (System.nanoTime() - begunNanos) / 1e9);
     }
 }

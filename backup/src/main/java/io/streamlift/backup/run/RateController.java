@@ -39,13 +39,17 @@ final class RateController {
         rate = idle ? Double.POSITIVE_INFINITY : nodes * FIRST_PER_NODE;
     }
 
-    double rate() { return rate; }
+    double rate() {
+        return rate;
+    }
 
     /** Takes one second of the cluster's activity, and the rate that the transfer reached in it. */
     void observe(Timeline.Point second, double usedRate) {
         double allowedMicros = baselineMicros + Math.max(MARGIN_MICROS, MARGIN_SHARE * baselineMicros);
         if (second.appends() == 0 || second.p99Micros() <= allowedMicros) {
-            rate = second.appends() == 0 ? rate * HEADROOM : Math.max(floor, Math.min(rate * RISE, usedRate * HEADROOM));
+            rate = second.appends() == 0
+                    ? rate * HEADROOM
+                    : Math.max(floor, Math.min(rate * RISE, usedRate * HEADROOM));
             atFloor.clear();
         } else if (rate > floor) {
             rate = Math.max(floor, FALL * Math.min(rate, usedRate));
@@ -59,7 +63,11 @@ final class RateController {
     }
 
     private static double medianP99Micros(List<Timeline.Point> seconds) {
-        int[] sorted = seconds.stream().filter(second -> second.appends() > 0).mapToInt(Timeline.Point::p99Micros).sorted().toArray();
+        int[] sorted = seconds.stream()
+                .filter(second -> second.appends() > 0)
+                .mapToInt(Timeline.Point::p99Micros)
+                .sorted()
+                .toArray();
         return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
     }
 }

@@ -1,15 +1,17 @@
 package io.streamlift.backup.run;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.streamlift.protocol.registry.Timeline;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class RateControllerTest {
     private static final double MIB = 1 << 20;
 
-    private final RateController controller = new RateController(4, List.of(second(3_000), second(4_000), second(90_000)));
+    private final RateController controller =
+            new RateController(4, List.of(second(3_000), second(4_000), second(90_000)));
 
     @Test
     void theRateSettlesNearTheMostThatAppendsDoNotNotice() {
@@ -45,5 +47,7 @@ class RateControllerTest {
         assertThat(idle.rate()).isLessThan(500 * MIB);
     }
 
-    private static Timeline.Point second(int p99Micros) { return new Timeline.Point(0, 1_000, 0, 0, p99Micros, List.of()); }
+    private static Timeline.Point second(int p99Micros) {
+        return new Timeline.Point(0, 1_000, 0, 0, p99Micros, List.of());
+    }
 }

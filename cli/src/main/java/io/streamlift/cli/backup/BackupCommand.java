@@ -1,6 +1,5 @@
 package io.streamlift.cli.backup;
 
-import picocli.CommandLine.Command;
 import io.streamlift.backup.Backup;
 import io.streamlift.backup.Restore;
 import io.streamlift.backup.Verification;
@@ -17,21 +16,32 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "backup", header = "Back streams up while they serve, check a backup, or restore one.", subcommands = {BackupCommand.Create.class, BackupCommand.Verify.class, BackupCommand.RestoreCommand.class})
+@Command(
+        name = "backup",
+        header = "Back streams up while they serve, check a backup, or restore one.",
+        subcommands = {BackupCommand.Create.class, BackupCommand.Verify.class, BackupCommand.RestoreCommand.class})
 public final class BackupCommand {
     /** Gives a command the options that choose among a backup's parts and generations. */
     static final class Choice {
         @Parameters(paramLabel = "PATH", description = "The backup's directory.")
         Path path;
 
-        @Option(names = "--part", paramLabel = "K/N", description = "Only this part of a backup that was split. Default: every part, and all must be there.")
-        @Nullable String part;
+        @Option(
+                names = "--part",
+                paramLabel = "K/N",
+                description = "Only this part of a backup that was split. Default: every part, and all must be there.")
+        @Nullable
+        String part;
 
-        @Option(names = "--generation", paramLabel = "N", description = "The backup as that run left it. Default: the last run that finished.")
+        @Option(
+                names = "--generation",
+                paramLabel = "N",
+                description = "The backup as that run left it. Default: the last run that finished.")
         int generation;
 
         /** Says which they are, since the last run may not have finished. */
@@ -41,41 +51,60 @@ public final class BackupCommand {
             for (Generation each : chosen) {
                 Manifest manifest = each.manifest();
                 Generation last = directory.generations(each.part()).getLast();
-                output.warn(String.format(Locale.ROOT, "Generation %d of part %s has %,d streams, as of %s.%s", each.number(), each.part(), manifest.streams(), Instant.ofEpochMilli(manifest.begunMillis()),
+                output.warn(String.format(
+                        Locale.ROOT,
+                        "Generation %d of part %s has %,d streams, as of %s.%s",
+                        each.number(),
+                        each.part(),
+                        manifest.streams(),
+                        Instant.ofEpochMilli(manifest.begunMillis()),
                         last.isFinished() ? "" : " Generation " + last.number() + " is unfinished, and is not used."));
             }
             return chosen;
         }
     }
 
-    @Command(name = "create", header = "Save streams to a directory.",
-            description = "It saves every event that was acknowledged before it began, with each stream's factor, retention and metadata. Each run adds a generation, and copies only what the directory lacks, so after an interruption run it again. Exits 1 if any stream could not be read.",
+    @Command(
+            name = "create",
+            header = "Save streams to a directory.",
+            description =
+                    "It saves every event that was acknowledged before it began, with each stream's factor, retention and metadata. Each run adds a generation, and copies only what the directory lacks, so after an interruption run it again. Exits 1 if any stream could not be read.",
             footer = {"%nExample:", "  streamlift backup create /backups/chat --prefix chat/ --dir /tmp/c"})
     static final class Create implements Callable<Integer> {
         @Parameters(paramLabel = "PATH", description = "The backup's directory.")
         Path path;
 
-        @Option(names = "--prefix", paramLabel = "TEXT", description = "Streams whose names begin with this. Default: all.")
+        @Option(
+                names = "--prefix",
+                paramLabel = "TEXT",
+                description = "Streams whose names begin with this. Default: all.")
         String prefix = "";
 
-        @Option(names = "--part", paramLabel = "K/N", description = "This machine's share, if N machines make the backup. Default: 1/1.")
+        @Option(
+                names = "--part",
+                paramLabel = "K/N",
+                description = "This machine's share, if N machines make the backup. Default: 1/1.")
         String part = "1/1";
 
-        // Lets earlier generations be deleted, with the deleted events that they hold. Off, because it copies everything
+        // Lets earlier generations be deleted, with the deleted events that they hold. Off, because it copies
+        // everything
         // again. Turn it on now and then, and after a check has found damage. See journal/backup.md.
         @Option(names = "--full", description = "Copy everything again, so that earlier generations can be deleted.")
         boolean full;
 
-        @Mixin Bulk bulk;
+        @Mixin
+        Bulk bulk;
 
-        @Mixin Output output;
+        @Mixin
+        Output output;
 
         @Override
         public Integer call() {
             Part share = Part.parse(part);
             try (ProgressReport report = new ProgressReport(output)) {
                 bulk.run((client, pacer) -> {
-                    Generation written = new Backup(client, pacer, report.progress()).create(new BackupDirectory(path), prefix, share, full);
+                    Generation written = new Backup(client, pacer, report.progress())
+                            .create(new BackupDirectory(path), prefix, share, full);
                     output.warn("Generation " + written.number() + " of part " + share + " is finished.");
                 });
                 return report.finish("Saved");
@@ -83,49 +112,73 @@ public final class BackupCommand {
         }
     }
 
-    @Command(name = "verify", header = "Check every byte that a restore would read.", description = "It needs no cluster. Exits 1 if the backup is damaged, or lacks a part or a stream.")
+    @Command(
+            name = "verify",
+            header = "Check every byte that a restore would read.",
+            description = "It needs no cluster. Exits 1 if the backup is damaged, or lacks a part or a stream.")
     static final class Verify implements Callable<Integer> {
-        @Mixin Choice choice;
+        @Mixin
+        Choice choice;
 
-        @Mixin Output output;
+        @Mixin
+        Output output;
 
         @Override
         public Integer call() {
             try (ProgressReport report = new ProgressReport(output)) {
                 for (Generation generation : choice.generations(output)) {
                     int oldest = Verification.run(generation, report.progress());
-                    output.warn("Part " + generation.part() + " needs the generations from " + oldest + " to " + generation.number() + ".");
+                    output.warn("Part " + generation.part() + " needs the generations from " + oldest + " to "
+                            + generation.number() + ".");
                 }
                 return report.finish("Verified");
             }
         }
     }
 
-    @Command(name = "restore", header = "Create the streams of a backup in a cluster.",
-            description = "Events keep their positions, ids and times. A stream that exists with another history is named and left as it is, and the command then exits 1. After an interruption run it again.",
-            footer = {"%nExample:", "  streamlift backup restore /backups/chat --prefix chat/ --as restored/ --dir /tmp/c"})
+    @Command(
+            name = "restore",
+            header = "Create the streams of a backup in a cluster.",
+            description =
+                    "Events keep their positions, ids and times. A stream that exists with another history is named and left as it is, and the command then exits 1. After an interruption run it again.",
+            footer = {
+                "%nExample:",
+                "  streamlift backup restore /backups/chat --prefix chat/ --as restored/ --dir /tmp/c"
+            })
     static final class RestoreCommand implements Callable<Integer> {
-        @Mixin Choice choice;
+        @Mixin
+        Choice choice;
 
-        @Option(names = "--prefix", paramLabel = "TEXT", description = "Streams whose names begin with this. Default: all.")
+        @Option(
+                names = "--prefix",
+                paramLabel = "TEXT",
+                description = "Streams whose names begin with this. Default: all.")
         String prefix = "";
 
         @Option(names = "--as", paramLabel = "TEXT", description = "Put this in the place of that prefix.")
-        @Nullable String newPrefix;
+        @Nullable
+        String newPrefix;
 
-        @Option(names = "--factor", paramLabel = "1-5", description = "How many copies each gets. Default: as many as it had.")
+        @Option(
+                names = "--factor",
+                paramLabel = "1-5",
+                description = "How many copies each gets. Default: as many as it had.")
         int factor;
 
-        @Mixin Bulk bulk;
+        @Mixin
+        Bulk bulk;
 
-        @Mixin Output output;
+        @Mixin
+        Output output;
 
         @Override
         public Integer call() {
             List<Generation> generations = choice.generations(output);
-            Restore.Options options = new Restore.Options(prefix, Objects.requireNonNullElse(newPrefix, prefix), factor);
+            Restore.Options options =
+                    new Restore.Options(prefix, Objects.requireNonNullElse(newPrefix, prefix), factor);
             try (ProgressReport report = new ProgressReport(output)) {
-                bulk.run((client, pacer) -> generations.forEach(new Restore(client, options, pacer, report.progress())::run));
+                bulk.run((client, pacer) ->
+                        generations.forEach(new Restore(client, options, pacer, report.progress())::run));
                 Progress.Counts counts = report.progress().counts();
                 if (!prefix.isEmpty() && choice.part == null && counts.streams() + counts.failed() == 0) {
                     throw new IllegalArgumentException("the backup has no stream that begins with '" + prefix + "'");

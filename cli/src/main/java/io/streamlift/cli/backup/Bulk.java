@@ -12,7 +12,11 @@ import picocli.CommandLine.Option;
 
 /** Gives a command that copies many streams its cluster and its pacing. */
 final class Bulk {
-    @Option(names = "--cap", paramLabel = "MIB/S", description = "The most that this command may copy. Seldom needed: it slows down when the cluster's appends do.")
+    @Option(
+            names = "--cap",
+            paramLabel = "MIB/S",
+            description =
+                    "The most that this command may copy. Seldom needed: it slows down when the cluster's appends do.")
     double capMibPerSecond;
 
     // Copies as fast as the cluster allows. Off, because appends then wait behind the copy. Turn it on when nobody else
@@ -24,7 +28,8 @@ final class Bulk {
     Target target;
 
     void run(BiConsumer<StreamliftClient, Pacer> transfer) {
-        try (Session session = target.connect(); Pacer pacer = pacerFor(session.client())) {
+        try (Session session = target.connect();
+                Pacer pacer = pacerFor(session.client())) {
             transfer.accept(session.client(), pacer);
         }
     }
@@ -37,7 +42,12 @@ final class Bulk {
         try {
             return unpaced ? Pacer.fixed(cap) : Pacer.sparingAppends(client.admin(), cap);
         } catch (StreamliftException e) {
-            throw e.code() != ErrorCode.DENIED ? e : new IllegalArgumentException(e.getMessage() + ". Pacing by the latency of appends needs the cluster's admin; with any other token, give --unpaced and a --cap", e);
+            throw e.code() != ErrorCode.DENIED
+                    ? e
+                    : new IllegalArgumentException(
+                            e.getMessage()
+                                    + ". Pacing by the latency of appends needs the cluster's admin; with any other token, give --unpaced and a --cap",
+                            e);
         }
     }
 }

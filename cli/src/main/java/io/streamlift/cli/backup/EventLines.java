@@ -1,14 +1,12 @@
 package io.streamlift.cli.backup;
 
-import io.streamlift.protocol.stream.StoredEvent;
-import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.server.http.EventLine;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import io.streamlift.server.http.EventLine;
-import java.io.ByteArrayOutputStream;
 
 /** Splits an import's input into lines, and names the line in any complaint about one. */
 final class EventLines {
@@ -19,14 +17,19 @@ final class EventLines {
     private final ByteArrayOutputStream line = new ByteArrayOutputStream();
     private long number = 1;
 
-    private EventLines(Consumer<EventLine.Parsed> taker) { this.taker = taker; }
+    private EventLines(Consumer<EventLine.Parsed> taker) {
+        this.taker = taker;
+    }
 
     static void read(InputStream in, Consumer<EventLine.Parsed> taker) {
         EventLines lines = new EventLines(taker);
         try {
             lines.readAll(in);
         } catch (IllegalArgumentException e) {
-            throw new IllegalArgumentException("line " + lines.number + ": " + e.getMessage() + ". Earlier lines may have been stored; correct it and import the file again", e);
+            throw new IllegalArgumentException(
+                    "line " + lines.number + ": " + e.getMessage()
+                            + ". Earlier lines may have been stored; correct it and import the file again",
+                    e);
         } catch (IOException e) {
             throw new UncheckedIOException("the input cannot be read: " + e.getMessage(), e);
         }

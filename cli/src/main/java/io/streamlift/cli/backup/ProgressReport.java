@@ -13,29 +13,49 @@ final class ProgressReport implements AutoCloseable {
 
     private final Output output;
     private final Progress progress;
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().factory());
 
     ProgressReport(Output output) {
         this.output = output;
         progress = new Progress(output::warn);
-        var _ = timer.scheduleAtFixedRate(() -> output.warn("So far: " + inWords(progress.counts())), EVERY_SECONDS, EVERY_SECONDS, TimeUnit.SECONDS);
+        var _ = timer.scheduleAtFixedRate(
+                () -> output.warn("So far: " + inWords(progress.counts())),
+                EVERY_SECONDS,
+                EVERY_SECONDS,
+                TimeUnit.SECONDS);
     }
 
-    Progress progress() { return progress; }
+    Progress progress() {
+        return progress;
+    }
 
     /** Prints the totals after a word such as "Saved", and returns the exit code. */
     int finish(String verb) {
         timer.close();
         Progress.Counts counts = progress.counts();
         output.print(counts, verb + " " + inWords(counts));
-        return counts.failed() == 0 ? 0 : 1;
+        return exitCode();
+    }
+
+    int exitCode() {
+        return progress.counts().failed() == 0 ? 0 : 1;
     }
 
     @Override
-    public void close() { timer.close(); }
+    public void close() {
+        timer.close();
+    }
 
     private static String inWords(Progress.Counts counts) {
-        return String.format(Locale.ROOT, "%,d streams in %s (%,d events, %s, %s/s).%s", counts.streams(), Output.duration(Math.round(counts.seconds())), counts.events(), Output.bytes(counts.bytes()),
-                Output.bytes((long) (counts.bytes() / counts.seconds())), counts.failed() == 0 ? "" : " " + counts.failed() + " more FAILED.");
+        return String.format(
+                Locale.ROOT,
+                "%,d streams in %s (%,d events, %s, %s/s).%s",
+                counts.streams(),
+                Output.duration(Math.round(counts.seconds())),
+                counts.events(),
+                Output.bytes(counts.bytes()),
+                Output.bytes((long) (counts.bytes() / counts.seconds())),
+                counts.failed() == 0 ? "" : " " + counts.failed() + " more FAILED.");
     }
 }

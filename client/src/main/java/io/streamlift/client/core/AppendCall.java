@@ -16,11 +16,17 @@ final class AppendCall extends StreamCall {
     private final EventBlock events;
     private final long importMillis;
 
-    AppendCall(StreamName stream, long expected, EventBlock events, long importMillis, long deadlineMillis, Consumer<Response> caller) {
+    AppendCall(
+            StreamName stream,
+            long expected,
+            EventBlock events,
+            long importMillis,
+            long deadlineMillis,
+            Consumer<Response> caller) {
         super(stream, deadlineMillis, caller);
         this.expected = expected;
         this.events = events;
- this.importMillis = importMillis;
+        this.importMillis = importMillis;
     }
 
     @Override

@@ -51,7 +51,13 @@ public final class ClientCore {
     }
 
     /** The same. See {@link Request.Append} for {@code importMillis}. */
-    public void append(StreamName stream, long expected, EventBlock events, long importMillis, long timeoutMillis, Consumer<Response> to) {
+    public void append(
+            StreamName stream,
+            long expected,
+            EventBlock events,
+            long importMillis,
+            long timeoutMillis,
+            Consumer<Response> to) {
         long now = transport.nowMillis();
         Call call = new AppendCall(stream, expected, events, importMillis, deadline(now, timeoutMillis), to);
         call.patient = patient;

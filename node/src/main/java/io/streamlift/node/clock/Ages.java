@@ -23,7 +23,8 @@ public final class Ages {
         long position = firstPosition;
         for (int offset = 0; offset < events.sizeBytes(); offset = events.after(offset), position++) {
             latest = Math.max(latest, events.timeMillis(offset));
-            Births.Mark mark = ages.markForCopy(position, events.timeMillis(offset), Math.max(0, wallMillis - latest), 0, 0);
+            Births.Mark mark =
+                    ages.markForCopy(position, events.timeMillis(offset), Math.max(0, wallMillis - latest), 0, 0);
             ages = mark == null ? ages : ages.with(mark, 0, 0);
         }
         return ages;

@@ -1,7 +1,7 @@
 package io.streamlift.node.replication;
 
-import io.streamlift.node.log.Births;
 import io.streamlift.node.log.Ballot;
+import io.streamlift.node.log.Births;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.log.Run;
 import io.streamlift.node.log.StreamLog;

@@ -1,6 +1,5 @@
 package io.streamlift.node.shard;
 
-import org.jspecify.annotations.Nullable;
 import io.streamlift.node.call.Call;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
@@ -10,6 +9,7 @@ import io.streamlift.protocol.stream.StreamMetadata;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** What a request must be, whichever client sent it. */
 final class Validation {

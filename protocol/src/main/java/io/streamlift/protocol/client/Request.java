@@ -54,13 +54,16 @@ public sealed interface Request {
      * @param importMillis 0, or for an import the sender's time of day. An import's events keep their own times, and their ages count
      *     from those. It needs a position, by which alone its retry is recognised
      */
-    record Append(long id, StreamName stream, int epoch, boolean insist, long expected, EventBlock events, long importMillis)
+    record Append(
+            long id, StreamName stream, int epoch, boolean insist, long expected, EventBlock events, long importMillis)
             implements Routed {
         public Append(long id, StreamName stream, int epoch, boolean insist, long expected, EventBlock events) {
             this(id, stream, epoch, insist, expected, events, 0);
         }
 
-        public boolean isImport() { return importMillis != 0; }
+        public boolean isImport() {
+            return importMillis != 0;
+        }
     }
 
     /** Asks for up to {@code limit} events starting at {@code from}, inclusive in either direction. */

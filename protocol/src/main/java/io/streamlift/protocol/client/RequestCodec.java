@@ -125,7 +125,8 @@ final class RequestCodec {
         int kind = in.u8();
         long id = in.varlong();
         return switch (kind) {
-            case APPEND, IMPORT, READ, SUBSCRIBE, RETAIN, RETAIN_EXCLUSIVE, RETAIN_WITH_METADATA -> readRouted(kind, id, in);
+            case APPEND, IMPORT, READ, SUBSCRIBE, RETAIN, RETAIN_EXCLUSIVE, RETAIN_WITH_METADATA ->
+                readRouted(kind, id, in);
             case CREDIT -> {
                 byte[] name = in.bytes();
                 int bytes = in.varint();

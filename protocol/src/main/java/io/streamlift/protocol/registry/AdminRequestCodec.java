@@ -1,17 +1,17 @@
 package io.streamlift.protocol.registry;
 
-import io.streamlift.protocol.registry.AdminRequest.FindMetadata;
-import io.streamlift.protocol.registry.AdminRequest.CreateStreams;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.registry.AdminRequest.AddMember;
 import io.streamlift.protocol.registry.AdminRequest.CancelWave;
 import io.streamlift.protocol.registry.AdminRequest.CheckRestart;
+import io.streamlift.protocol.registry.AdminRequest.CreateStreams;
 import io.streamlift.protocol.registry.AdminRequest.CreateToken;
 import io.streamlift.protocol.registry.AdminRequest.Describe;
 import io.streamlift.protocol.registry.AdminRequest.Drain;
 import io.streamlift.protocol.registry.AdminRequest.DryRun;
 import io.streamlift.protocol.registry.AdminRequest.Explain;
+import io.streamlift.protocol.registry.AdminRequest.FindMetadata;
 import io.streamlift.protocol.registry.AdminRequest.GetActivity;
 import io.streamlift.protocol.registry.AdminRequest.GetMetadata;
 import io.streamlift.protocol.registry.AdminRequest.GetWave;
@@ -216,8 +216,16 @@ final class AdminRequestCodec {
                     out.fixed32(list.limit());
                     out.bool(list.withHidden());
                 });
-        codec.add(182, CreateStreams.class, in -> new CreateStreams(in.list(NewStream::read)), (create, out) -> out.list(create.streams(), NewStream::write));
-        codec.add(183, FindMetadata.class, in -> new FindMetadata(in.list(StreamName::read)), (find, out) -> out.list(find.streams(), StreamName::write));
+        codec.add(
+                182,
+                CreateStreams.class,
+                in -> new CreateStreams(in.list(NewStream::read)),
+                (create, out) -> out.list(create.streams(), NewStream::write));
+        codec.add(
+                183,
+                FindMetadata.class,
+                in -> new FindMetadata(in.list(StreamName::read)),
+                (find, out) -> out.list(find.streams(), StreamName::write));
     }
 
     private static void addTokens(Union<RegistryRequest> codec) {

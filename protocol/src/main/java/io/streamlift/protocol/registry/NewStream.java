@@ -15,7 +15,13 @@ public record NewStream(StreamName stream, int factor, Retention retention) {
     /** Leaves half of all positions for the events that follow. */
     public static final long MAX_FIRST_POSITION = Long.MAX_VALUE / 2;
 
-    static NewStream read(WireReader in) { return new NewStream(StreamName.read(in), in.fixed32(), Retention.read(in)); }
+    static NewStream read(WireReader in) {
+        return new NewStream(StreamName.read(in), in.fixed32(), Retention.read(in));
+    }
 
-    void write(WireWriter out) { stream.write(out); out.fixed32(factor); retention.write(out); }
+    void write(WireWriter out) {
+        stream.write(out);
+        out.fixed32(factor);
+        retention.write(out);
+    }
 }

@@ -126,7 +126,13 @@ final class ClusterReports {
     }
 
     Streams withMetadata(List<StreamName> streams) {
-        return new Streams(streams.stream().filter(stream -> tables.metadata.latest(stream) != null).map(stream -> new StreamEntry(stream, tables.records.stored(stream).record())).toList(), null);
+        return new Streams(
+                streams.stream()
+                        .filter(stream -> tables.metadata.latest(stream) != null)
+                        .map(stream -> new StreamEntry(
+                                stream, tables.records.stored(stream).record()))
+                        .toList(),
+                null);
     }
 
     Streams listOn(ListStreamsOn request) {

@@ -123,8 +123,10 @@ public final class Caller {
             }
             case AdminRequest.GetMetadata get ->
                 require(Right.READ, get.stream().toString());
-            case AdminRequest.CreateStreams(var streams) -> streams.forEach(each -> require(Right.ADMIN, each.stream().toString()));
-            case AdminRequest.FindMetadata(var streams) -> streams.forEach(stream -> require(Right.READ, stream.toString()));
+            case AdminRequest.CreateStreams(var streams) ->
+                streams.forEach(each -> require(Right.ADMIN, each.stream().toString()));
+            case AdminRequest.FindMetadata(var streams) ->
+                streams.forEach(stream -> require(Right.READ, stream.toString()));
             case AdminRequest.StartWave start ->
                 require(Right.ADMIN, start.spec().selection().prefix());
             case AdminRequest.DryRun run ->

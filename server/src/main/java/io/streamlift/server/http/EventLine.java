@@ -1,9 +1,8 @@
 package io.streamlift.server.http;
 
-import io.streamlift.protocol.registry.NewStream;
-import io.streamlift.client.Transfer;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
@@ -83,13 +82,16 @@ public final class EventLine {
     private static long millisOf(String time) {
         try {
             // RFC 3339 allows a space for the T, and SQL databases write one.
-            long millis = OffsetDateTime.parse(time.replace(' ', 'T')).toInstant().toEpochMilli();
+            long millis =
+                    OffsetDateTime.parse(time.replace(' ', 'T')).toInstant().toEpochMilli();
             if (millis < 1 || millis > Limits.MAX_TIME_MILLIS) {
                 throw ApiException.malformed("the time " + time + " is not between the years 1970 and 9999");
             }
             return millis;
         } catch (DateTimeParseException | ArithmeticException e) {
-            throw ApiException.malformed("a time needs its zone, as in 2024-05-01T09:30:00Z or 2024-05-01T11:30:00+02:00; this one is '" + time + "'");
+            throw ApiException.malformed(
+                    "a time needs its zone, as in 2024-05-01T09:30:00Z or 2024-05-01T11:30:00+02:00; this one is '"
+                            + time + "'");
         }
     }
 }

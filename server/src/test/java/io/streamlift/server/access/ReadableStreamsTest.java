@@ -48,6 +48,14 @@ class ReadableStreamsTest {
         assertThatThrownBy(() -> listAll("", 10)).isInstanceOf(Denial.class);
     }
 
+    @Test
+    void aBackupsListingIsWholeOrDenied() {
+        assertThatThrownBy(() -> ReadableStreams.list(
+                                caller, new ListByPrefix("", null, 10, true), ReadableStreamsTest::registry)
+                        .join())
+                .isInstanceOf(Denial.class);
+    }
+
     private List<String> listAll(String prefix, int limit) {
         List<String> names = new ArrayList<>();
         StreamName after = null;

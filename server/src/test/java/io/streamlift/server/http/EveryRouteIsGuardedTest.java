@@ -88,7 +88,8 @@ class EveryRouteIsGuardedTest {
         HttpRequest head = new DefaultHttpRequest(
                 HttpVersion.HTTP_1_1,
                 HttpMethod.valueOf(route.method()),
-                route.template().replaceAll("\\{\\w+}", "1"));
+                route.template().replaceAll("\\{\\w+}", "1")
+                        + (route.parameters().contains("prefix") ? "?prefix=1" : ""));
         head.headers().set("authorization", "Bearer " + token);
         byte[] wave = "{\"prefix\": \"\", \"factor\": 1}".getBytes(StandardCharsets.UTF_8);
         CompletableFuture<?> answer = routes.answer(new ApiRequest(

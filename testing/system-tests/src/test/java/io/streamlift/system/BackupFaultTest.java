@@ -1,5 +1,11 @@
 package io.streamlift.system;
 
+import static io.streamlift.system.StreamContents.eventsOf;
+import static io.streamlift.system.StreamContents.fill;
+import static io.streamlift.system.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.local.LocalProcess;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -11,12 +17,6 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.streamlift.system.StreamContents.eventsOf;
-import static io.streamlift.system.StreamContents.fill;
-import static io.streamlift.system.StreamContents.under;
-import static io.streamlift.system.TestCluster.eventually;
-import io.streamlift.local.LocalProcess;
 
 class BackupFaultTest {
     private static final int STREAMS = 12;
@@ -33,19 +33,26 @@ class BackupFaultTest {
             streams.forEach(stream -> fill(cluster, stream, EVENTS_IN_STREAM, 10_000));
             cluster.client.retention("chat/0").truncateBefore(7).join();
             AtomicBoolean posting = new AtomicBoolean(true);
-            CompletableFuture<Void> poster = CompletableFuture.runAsync(() -> {
-                while (posting.get()) {
-                    cluster.appendToEach(streams);
-                }
-            }, Thread::startVirtualThread);
+            CompletableFuture<Void> poster = CompletableFuture.runAsync(
+                    () -> {
+                        while (posting.get()) {
+                            cluster.appendToEach(streams);
+                        }
+                    },
+                    Thread::startVirtualThread);
 
-            killOnce(cluster, "backup create " + dir + " --prefix chat/", () -> Files.exists(dir.resolve("part-1-of-1/000001/000000.index")));
+            killOnce(
+                    cluster,
+                    "backup create " + dir + " --prefix chat/",
+                    () -> Files.exists(dir.resolve("part-1-of-1/000001/000000.index")));
             cluster.cli("backup restore " + dir).failedSaying("no finished generation");
-            Map<String, Long> acknowledged = streams.stream().collect(Collectors.toMap(stream -> stream, stream -> endOf(cluster, stream)));
+            Map<String, Long> acknowledged =
+                    streams.stream().collect(Collectors.toMap(stream -> stream, stream -> endOf(cluster, stream)));
             long resumedBytes = whileALeaderDies(cluster, "chat/0", "backup create " + dir + " --prefix chat/");
             posting.set(false);
             poster.join();
-            long savedBytes = Cli.run("backup verify --json " + dir).json().get("bytes").asLong();
+            long savedBytes =
+                    Cli.run("backup verify --json " + dir).json().get("bytes").asLong();
             assertThat(resumedBytes).isBetween(1L, savedBytes - 1);
 
             String restore = "backup restore " + dir + " --as copy/";
@@ -72,23 +79,31 @@ class BackupFaultTest {
 
             LocalProcess home = cluster.homeOf("chat/lost");
             home.kill();
+            Cli.run(create + " --timeout 5 --dir " + cluster.local.dir()).failedSaying("chat/lost: ");
             home.wipe();
             home.start();
             cluster.cli(create).failedSaying("chat/lost: ");
             Cli.run("backup verify " + dir).failedSaying("chat/lost: the backup lacks any events from position 5 on");
-            cluster.cli("backup restore " + dir + " --factor 1 --as stale/").failedSaying("stale/chat/lost: the backup lacks");
+            cluster.cli("backup restore " + dir + " --factor 1 --as stale/")
+                    .failedSaying("stale/chat/lost: the backup lacks");
             assertThat(eventsOf(cluster, "stale/chat/lost")).isEqualTo(beforeTheLoss);
         }
     }
 
-    private static long endOf(TestCluster cluster, String stream) { return cluster.client.retention(stream).get().join().nextPosition(); }
+    private static long endOf(TestCluster cluster, String stream) {
+        return cluster.client.retention(stream).get().join().nextPosition();
+    }
 
     /** Runs a command slowly in a process of its own, and kills that when the condition holds. */
     private static void killOnce(TestCluster cluster, String command, BooleanSupplier midway) throws Exception {
-        Process process = Cli.java("io.streamlift.cli.Main", (command + " --cap 1 --dir " + cluster.local.dir()).split(" ", -1)).redirectErrorStream(true).start();
+        Process process = Cli.java(
+                        "io.streamlift.cli.Main", (command + " --cap 1 --dir " + cluster.local.dir()).split(" ", -1))
+                .redirectErrorStream(true)
+                .start();
         try {
             eventually("the command is midway", () -> !process.isAlive() || midway.getAsBoolean());
-            assertThat(process.isAlive() ? "" : process.inputReader().readAllAsString()).isEmpty();
+            assertThat(process.isAlive() ? "" : process.inputReader().readAllAsString())
+                    .isEmpty();
         } finally {
             process.destroyForcibly().waitFor();
         }
@@ -97,7 +112,8 @@ class BackupFaultTest {
     /** Runs a command across the death of a stream's leader, and returns how many bytes it copied. */
     private static long whileALeaderDies(TestCluster cluster, String stream, String command) {
         LocalProcess leader = cluster.homeOf(stream);
-        CompletableFuture<Void> death = CompletableFuture.runAsync(leader::kill, CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
+        CompletableFuture<Void> death =
+                CompletableFuture.runAsync(leader::kill, CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
         long bytes = cluster.json(command + " --unpaced --cap 12").get("bytes").asLong();
         death.join();
         leader.start();

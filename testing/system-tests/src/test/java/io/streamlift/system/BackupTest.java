@@ -1,29 +1,31 @@
 package io.streamlift.system;
 
-import java.util.concurrent.CompletableFuture;
-import io.streamlift.client.StreamliftClient;
-import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.Order;
-import io.streamlift.protocol.stream.EventBlock;
-import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.client.Events;
-import io.streamlift.client.AppendResult;
-import io.streamlift.protocol.Limits;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.streamlift.system.StreamContents.eventsOf;
 import static io.streamlift.system.StreamContents.fill;
 import static io.streamlift.system.StreamContents.under;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.client.AppendResult;
+import io.streamlift.client.Events;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamName;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Backups from one cluster into a smaller one. Each test has a prefix of its own. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -42,7 +44,9 @@ class BackupTest {
 
     @AfterAll
     static void stop() {
-        try (var _ = source; var _ = target) {}
+        try (var _ = source) {
+            target.close();
+        }
     }
 
     /** It comes first, since it restores the whole cluster. */
@@ -64,23 +68,39 @@ class BackupTest {
             source.client.retention(prefix + "emptied").delete().join();
             source.client.retention(prefix + "gone").deleteForGood().join();
             for (long revision = 0; revision < 2; revision++) {
-                source.client.metadata(prefix + "counted").set(revision, Events.json("$metadata", "{\"$maxCount\":3}"), 0, 0, 3).join();
+                source.client
+                        .metadata(prefix + "counted")
+                        .set(revision, Events.json("$metadata", "{\"$maxCount\":3}"), 0, 0, 3)
+                        .join();
             }
         }
         // As the first release kept metadata.
-        source.client.transfer(StreamName.of("chat/42$$")).importEvents(0, EventBlock.timed(Events.json("$metadata", "{}"), 1_000)).join();
+        source.client
+                .transfer(StreamName.of("chat/42$$"))
+                .importEvents(0, EventBlock.timed(Events.json("$metadata", "{}"), 1_000))
+                .join();
 
-        List<String> runbook = Files.readAllLines(Path.of("../../docs/backup.md")).stream().filter(line -> line.startsWith("bin/streamlift ")).toList();
+        List<String> runbook = Files.readAllLines(Path.of("../../docs/backup.md")).stream()
+                .filter(line -> line.startsWith("bin/streamlift "))
+                .toList();
         for (String command : runbook) {
-            Cli.run(command.replace("bin/streamlift ", "").replaceFirst(" *#.*", "").replace("/backups", dir.toString())
-                    .replace("$OLD", source.local.addresses().getFirst()).replace("$NEW", target.local.addresses().getFirst())).succeeded();
+            Cli.run(command.replace("bin/streamlift ", "")
+                            .replaceFirst(" *#.*", "")
+                            .replace("/backups", dir.toString())
+                            .replace("$OLD", source.local.addresses().getFirst())
+                            .replace("$NEW", target.local.addresses().getFirst()))
+                    .succeeded();
         }
 
         assertThat(under(target, "chat/")).hasSize(14).isEqualTo(under(source, "chat/"));
         assertThat(eventsOf(source, "undeleted/42")).isEqualTo(eventsOf(source, "chat/42"));
-        assertThat(target.blocking.append("chat/three/gone", TestCluster.oneEvent())).isInstanceOf(AppendResult.Deleted.class);
-        assertThat(target.blocking.append("chat/three/emptied", TestCluster.oneEvent())).isEqualTo(new AppendResult.Appended(10, 11));
-        assertThat(target.json("backup restore " + dir + "/all").get("events").asLong()).as("repeated").isZero();
+        assertThat(target.blocking.append("chat/three/gone", TestCluster.oneEvent()))
+                .isInstanceOf(AppendResult.Deleted.class);
+        assertThat(target.blocking.append("chat/three/emptied", TestCluster.oneEvent()))
+                .isEqualTo(new AppendResult.Appended(10, 11));
+        assertThat(target.json("backup restore " + dir + "/all").get("events").asLong())
+                .as("repeated")
+                .isZero();
     }
 
     @Test
@@ -108,14 +128,41 @@ class BackupTest {
         assertThat(backUp("inc/")).as("what was deleted is copied again").isEqualTo(31);
     }
 
+    /** The second cluster stands for the first, put back from copies of all its disks and then written to. */
+    @Test
+    void aStreamWhoseHistoryHasChangedIsCopiedAfresh(@TempDir Path other) throws IOException {
+        List.of("forked/shorter", "forked/longer").forEach(stream -> fill(source, stream, 5, 50));
+        fill(target, "forked/shorter", 3, 50);
+        fill(target, "forked/longer", 8, 50);
+        backUp("forked/");
+        target.cli("backup create " + other + " --prefix forked/").succeeded();
+        Files.copy(
+                other.resolve("part-1-of-1/source"),
+                dir.resolve("part-1-of-1/source"),
+                StandardCopyOption.REPLACE_EXISTING);
+
+        target.cli("backup create " + dir + " --prefix forked/").succeeded();
+
+        restore(" --prefix forked/ --as afresh/").succeeded();
+        assertThat(under(target, "afresh/")).isEqualTo(under(target, "forked/"));
+    }
+
     @Test
     void aStreamThatExistsWithAnotherHistoryIsNamedAndLeftAlone() {
-        List<String> taken = List.of("taken/shorter", "taken/equal", "taken/longer", "taken/emptied", "taken/limited", "taken/alive", "taken/dead");
+        List<String> taken = List.of(
+                "taken/shorter",
+                "taken/equal",
+                "taken/longer",
+                "taken/emptied",
+                "taken/limited",
+                "taken/alive",
+                "taken/dead");
         taken.forEach(stream -> fill(source, stream, 5, 50));
         fill(source, "taken/free", 5, 50);
         source.client.retention("taken/alive").deleteForGood().join();
         backUp("taken/");
-        Map.of("shorter", 2, "equal", 5, "longer", 9, "emptied", 2, "alive", 1).forEach((name, events) -> fill(target, "taken/" + name, events, 50));
+        Map.of("shorter", 2, "equal", 5, "longer", 9, "emptied", 2, "alive", 1)
+                .forEach((name, events) -> fill(target, "taken/" + name, events, 50));
         target.client.retention("taken/emptied").delete().join();
         target.client.retention("taken/limited").limit(0, 1).join();
         target.client.retention("taken/dead").deleteForGood().join();
@@ -157,7 +204,10 @@ class BackupTest {
     @Test
     void aSplitBackupSavesEachStreamOnceAndNeedsAllItsParts() {
         StreamliftClient patient = source.client.waitingForRoom();
-        TestCluster.names("split/", 25_000).stream().map(stream -> patient.append(stream, TestCluster.oneEvent())).toList().forEach(CompletableFuture::join);
+        TestCluster.names("split/", 25_000).stream()
+                .map(stream -> patient.append(stream, TestCluster.oneEvent()))
+                .toList()
+                .forEach(CompletableFuture::join);
 
         long first = backUp("split/ --part 1/2");
         restore("").failedSaying("lacks part 2/2");
@@ -182,9 +232,17 @@ class BackupTest {
     }
 
     /** Returns how many events were copied. */
-    private long backUp(String prefix) { return source.json("backup create " + dir + " --unpaced --prefix " + prefix).get("events").asLong(); }
+    private long backUp(String prefix) {
+        return source.json("backup create " + dir + " --unpaced --prefix " + prefix)
+                .get("events")
+                .asLong();
+    }
 
-    private Cli restore(String options) { return target.cli("backup restore " + dir + " --unpaced" + options); }
+    private Cli restore(String options) {
+        return target.cli("backup restore " + dir + " --unpaced" + options);
+    }
 
-    private Cli verify() { return Cli.run("backup verify " + dir); }
+    private Cli verify() {
+        return Cli.run("backup verify " + dir);
+    }
 }

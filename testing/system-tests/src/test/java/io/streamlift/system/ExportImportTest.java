@@ -1,5 +1,11 @@
 package io.streamlift.system;
 
+import static io.streamlift.client.BlockingClient.await;
+import static io.streamlift.system.StreamContents.eventsOf;
+import static io.streamlift.system.StreamContents.fill;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.ClientOptions;
 import io.streamlift.client.Credentials;
@@ -22,11 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static io.streamlift.client.BlockingClient.await;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static io.streamlift.system.StreamContents.eventsOf;
-import static io.streamlift.system.StreamContents.fill;
 
 class ExportImportTest {
     private static TestCluster cluster;
@@ -35,20 +36,30 @@ class ExportImportTest {
     Path dir;
 
     @BeforeAll
-    static void start() throws IOException { cluster = new TestCluster("export-import", 3, true); }
+    static void start() throws IOException {
+        cluster = new TestCluster("export-import", 3, true);
+    }
 
     @AfterAll
-    static void stop() { cluster.close(); }
+    static void stop() {
+        cluster.close();
+    }
 
     @Test
     void anExportIsImportedByteForByteAndALaterOneAddsOnlyWhatIsNew() throws IOException {
         fill(cluster, "out/binary", 3_000, 1_000);
         cluster.client.retention("out/binary").truncateBefore(5).join();
-        cluster.blocking.append("out/json", List.of(Events.json("a", "{ \"n\":\n1.10, \"s\": \"\\u00e9\" }"), Events.json("", "null"), Events.binary("empty", new byte[0])));
+        cluster.blocking.append(
+                "out/json",
+                List.of(
+                        Events.json("a", "{ \"n\":\n1.10, \"s\": \"\\u00e9\" }"),
+                        Events.json("", "null"),
+                        Events.binary("empty", new byte[0])));
 
         for (String file : List.of("first", "second")) {
             cluster.cli("export " + dir.resolve(file) + " --prefix out/").succeeded();
-            importLines(Files.readString(dir.resolve(file)).replace("{\"stream\":\"out/", "{\"stream\":\"in/"), "").succeeded();
+            importLines(Files.readString(dir.resolve(file)).replace("{\"stream\":\"out/", "{\"stream\":\"in/"), "")
+                    .succeeded();
 
             assertThat(eventsOf(cluster, "in/binary")).isEqualTo(eventsOf(cluster, "out/binary"));
             assertThat(eventsOf(cluster, "in/json")).isEqualTo(eventsOf(cluster, "out/json"));
@@ -59,18 +70,27 @@ class ExportImportTest {
 
     @Test
     void anImportedEventsAgeCountsFromItsOwnTimeOnEveryReplica() throws IOException {
-        importLines(line("aged", 400 * 24, 1) + line("aged", 25, 2) + line("aged", 23, 3) + line("aged", 1, 4), " --factor 3").succeeded();
+        importLines(
+                        line("aged", 400 * 24, 1) + line("aged", 25, 2) + line("aged", 23, 3) + line("aged", 1, 4),
+                        " --factor 3")
+                .succeeded();
         var leader = cluster.homeOf("aged");
         leader.kill();
 
-        assertThat(cluster.client.retention("aged").limit(Duration.ofDays(1).toMillis(), 0).join().firstPosition()).isEqualTo(2);
+        assertThat(cluster.client
+                        .retention("aged")
+                        .limit(Duration.ofDays(1).toMillis(), 0)
+                        .join()
+                        .firstPosition())
+                .isEqualTo(2);
         assertThat(cluster.blocking.append("aged", TestCluster.oneEvent())).isEqualTo(new AppendResult.Appended(4, 5));
         leader.start();
     }
 
     @Test
     void linesWithoutIdsAreStoredOnceAndNeverOverOtherEvents() throws IOException {
-        String lines = "\uFEFF" + line("plain/1", 3, 1) + "\r\n" + line("plain/2", 3, 1) + line("plain/1", 2, 2).strip();
+        String lines = "\uFEFF" + line("plain/1", 3, 1) + "\r\n" + line("plain/2", 3, 1)
+                + line("plain/1", 2, 2).strip();
 
         importLines(lines, "").succeeded();
         importLines(lines, "").succeeded();
@@ -98,21 +118,28 @@ class ExportImportTest {
 
     @Test
     void keepingTimesNeedsTheAdminRightOnTheStream() throws IOException {
-        Token token = cluster.client.admin().createToken("app", List.of(new Grant(Right.ADMIN, "mine/"), new Grant(Right.APPEND, "shared/"))).join();
+        Token token = cluster.client
+                .admin()
+                .createToken("app", List.of(new Grant(Right.ADMIN, "mine/"), new Grant(Right.APPEND, "shared/")))
+                .join();
         String asApp = " --token-file " + Files.writeString(dir.resolve("token"), token.text());
 
         importLines(line("mine/1", 1, 1), asApp).failedSaying("give --unpaced");
         importLines(line("mine/1", 1, 1), asApp + " --unpaced").succeeded();
         importLines(line("shared/1", 1, 1), asApp + " --unpaced").failedSaying("no admin right");
         Credentials credentials = Credentials.ofToken(cluster.local.dir().resolve("certs/ca.pem"), token.text());
-        try (StreamliftClient app = StreamliftClient.connect(ClientOptions.of(cluster.local.addresses()).withCredentials(credentials))) {
+        try (StreamliftClient app = StreamliftClient.connect(
+                ClientOptions.of(cluster.local.addresses()).withCredentials(credentials))) {
             EventBlock event = EventBlock.timed(Events.json("a", "1"), 1_000);
-            assertThatThrownBy(() -> await(app.transfer(StreamName.of("shared/1")).importEvents(0, event))).hasMessageContaining("no admin right");
+            assertThatThrownBy(
+                            () -> await(app.transfer(StreamName.of("shared/1")).importEvents(0, event)))
+                    .hasMessageContaining("no admin right");
         }
     }
 
     private static String line(String stream, int hoursAgo, int data) {
-        return "{\"stream\": \"%s\", \"time\": \"%s\", \"data\": %d}\n".formatted(stream, Instant.now().minus(Duration.ofHours(hoursAgo)), data);
+        return "{\"stream\": \"%s\", \"time\": \"%s\", \"data\": %d}\n"
+                .formatted(stream, Instant.now().minus(Duration.ofHours(hoursAgo)), data);
     }
 
     private Cli importLines(String lines, String options) throws IOException {

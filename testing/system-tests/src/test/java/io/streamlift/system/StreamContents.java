@@ -1,9 +1,11 @@
 package io.streamlift.system;
 
-import io.streamlift.protocol.stream.StoredEvent;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.Kept;
 import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.StoredEvent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,7 +15,6 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Fills streams, and describes them so that two copies can be compared. */
 final class StreamContents {
@@ -29,7 +30,8 @@ final class StreamContents {
                     return new Event(UUID.randomUUID(), "née", new byte[index % 3], data, false);
                 })
                 .gather(Gatherers.windowFixed(Math.clamp(1_000_000 / bytes, 1, Math.max(3, events / 10))))
-                .forEach(batch -> assertThat(cluster.blocking.append(stream, batch)).isInstanceOf(AppendResult.Appended.class));
+                .forEach(batch ->
+                        assertThat(cluster.blocking.append(stream, batch)).isInstanceOf(AppendResult.Appended.class));
     }
 
     /** Each stream with the prefix, by the rest of its name: its factor, its limits, its metadata, its ends and its events. */
@@ -38,7 +40,8 @@ final class StreamContents {
         cluster.blocking.list(prefix).forEach(entry -> {
             Kept kept = cluster.client.retention(entry.name()).get().join();
             List<String> lines = new ArrayList<>(kept.isEmpty() ? List.of() : eventsOf(cluster, entry.name()));
-            lines.add("factor " + entry.factor() + ", " + kept.retention().from(kept.firstPosition()) + ", next " + kept.nextPosition());
+            lines.add("factor " + entry.factor() + ", " + kept.retention().from(kept.firstPosition()) + ", next "
+                    + kept.nextPosition());
             cluster.client.metadata(entry.name()).get().join().ifPresent(set -> lines.add("metadata " + describe(set)));
             streams.put(entry.name().substring(prefix.length()), lines);
         });
@@ -46,11 +49,21 @@ final class StreamContents {
     }
 
     static List<String> eventsOf(TestCluster cluster, String stream) {
-        return cluster.blocking.read(stream, 0, Integer.MAX_VALUE).stream().map(StreamContents::describe).toList();
+        return cluster.blocking.read(stream, 0, Integer.MAX_VALUE).stream()
+                .map(StreamContents::describe)
+                .toList();
     }
 
     private static String describe(StoredEvent stored) {
-            Event event = stored.event();
-            return List.of(stored.position(), stored.timeMillis(), event.id(), event.type(), event.json(), Arrays.hashCode(event.metadata()), Arrays.hashCode(event.data())).toString();
+        Event event = stored.event();
+        return List.of(
+                        stored.position(),
+                        stored.timeMillis(),
+                        event.id(),
+                        event.type(),
+                        event.json(),
+                        Arrays.hashCode(event.metadata()),
+                        Arrays.hashCode(event.data()))
+                .toString();
     }
 }

@@ -1,7 +1,5 @@
 package io.streamlift.sim.cluster;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import io.streamlift.client.core.ClientCore;
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.client.core.Tail;
@@ -26,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** An application with the real client core inside. All that it is told goes into the streams' histories. */

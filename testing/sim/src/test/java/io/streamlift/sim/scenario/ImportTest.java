@@ -1,5 +1,8 @@
 package io.streamlift.sim.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
@@ -12,6 +15,8 @@ import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,10 +26,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.streamlift.client.core.RetentionChange;
-import io.streamlift.sim.cluster.SimNode;
-import io.streamlift.sim.cluster.SimulatedCluster;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Streams that a restore creates at a position above 0, and fills with events that keep their own times. */
@@ -34,7 +35,9 @@ class ImportTest {
     private static final long HOUR = 3_600_000;
     private static final int TIMEOUT_MILLIS = 60_000;
 
-    static LongStream seeds() { return LongStream.rangeClosed(1, Long.getLong("seeds", 12)); }
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Long.getLong("seeds", 12));
+    }
 
     @ParameterizedTest
     @MethodSource("seeds")
@@ -49,7 +52,10 @@ class ImportTest {
             AtomicBoolean restarted = new AtomicBoolean();
             cluster.world().after(Duration.ofNanos(random.nextLong(part == 0 ? 40_000_000 : 4_000_000)), () -> {
                 victim.crash();
-                cluster.world().after(Duration.ofSeconds(2), () -> { victim.start(); restarted.set(true); });
+                cluster.world().after(Duration.ofSeconds(2), () -> {
+                    victim.start();
+                    restarted.set(true);
+                });
             });
             if (part == 3) {
                 cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 4));
@@ -75,11 +81,18 @@ class ImportTest {
         cluster.nodes().forEach(node -> node.skewClock(Duration.ofDays(1)));
         create(cluster, 3, HOUR);
 
-        EventBlock events = EventBlock.concat(List.of(event(0, 1), event(1, now - 2 * HOUR), event(2, now - HOUR + 20_000), event(3, now - 5 * HOUR), event(4, now)));
+        EventBlock events = EventBlock.concat(List.of(
+                event(0, 1),
+                event(1, now - 2 * HOUR),
+                event(2, now - HOUR + 20_000),
+                event(3, now - 5 * HOUR),
+                event(4, now)));
         cluster.client().callUnchecked((core, to) -> core.append(STREAM, FIRST, events, now, TIMEOUT_MILLIS, to));
         assertThat(read(cluster, STREAM).firstPosition()).isEqualTo(FIRST + 2);
 
-        var state = (Response.Retained) cluster.client().callUnchecked((core, to) -> core.retain(STREAM, Request.ANY_POSITION, RetentionChange.NONE, TIMEOUT_MILLIS, to));
+        var state = (Response.Retained) cluster.client()
+                .callUnchecked((core, to) ->
+                        core.retain(STREAM, Request.ANY_POSITION, RetentionChange.NONE, TIMEOUT_MILLIS, to));
         cluster.machineOf(state.record().quorum().get(0)).crash();
         cluster.runFor(Duration.ofSeconds(22));
         assertThat(read(cluster, STREAM).firstPosition()).isEqualTo(FIRST + 4);
@@ -89,7 +102,8 @@ class ImportTest {
     void anImportNeedsAPositionAndTimes() {
         var cluster = SimulatedCluster.of(1, "a");
 
-        assertThat(importAt(cluster, Request.ANY_POSITION, event(0, 1)).toString()).contains("INVALID", "needs the position");
+        assertThat(importAt(cluster, Request.ANY_POSITION, event(0, 1)).toString())
+                .contains("INVALID", "needs the position");
         assertThat(importAt(cluster, 0, event(0, 0)).toString()).contains("INVALID", "needs a time");
         assertThat(importAt(cluster, 0, event(0, Long.MAX_VALUE)).toString()).contains("INVALID", "needs a time");
     }
@@ -97,7 +111,8 @@ class ImportTest {
     private static void create(SimulatedCluster cluster, int factor, long maxAgeMillis) {
         var stream = new NewStream(STREAM, factor, new Retention(FIRST, maxAgeMillis, Retention.UNLIMITED, false));
         cluster.stream(STREAM).history().keeping().restoredWith(stream.retention());
-        assertThat(cluster.registry().administer(new AdminRequest.CreateStreams(List.of(stream)))).isEqualTo(new RegistryReply.Streams(List.of(), null));
+        assertThat(cluster.registry().administer(new AdminRequest.CreateStreams(List.of(stream))))
+                .isEqualTo(new RegistryReply.Streams(List.of(), null));
     }
 
     private static long timeOfDay(SimulatedCluster cluster) {
@@ -107,11 +122,14 @@ class ImportTest {
     }
 
     private static Response importAt(SimulatedCluster cluster, long position, EventBlock events) {
-        return cluster.client().callUnchecked((core, to) -> core.append(STREAM, position, events, Limits.MAX_TIME_MILLIS, TIMEOUT_MILLIS, to));
+        return cluster.client()
+                .callUnchecked((core, to) ->
+                        core.append(STREAM, position, events, Limits.MAX_TIME_MILLIS, TIMEOUT_MILLIS, to));
     }
 
     private static Response.Page read(SimulatedCluster cluster, StreamName stream) {
-        return (Response.Page) cluster.client().callUnchecked((core, to) -> core.read(stream, 0, 100, false, 1 << 20, TIMEOUT_MILLIS, to));
+        return (Response.Page) cluster.client()
+                .callUnchecked((core, to) -> core.read(stream, 0, 100, false, 1 << 20, TIMEOUT_MILLIS, to));
     }
 
     private static EventBlock event(long id, long timeMillis) {

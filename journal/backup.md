@@ -1,0 +1,45 @@
+# Backup and restore
+
+**The problem.** A copy of a node's disk is useless as a backup, because the cluster rightly distrusts old disks: after snapshots of running nodes, no node
+started. Nothing could undo a deletion, and nothing could bring a history in with its times.
+
+**The choice.** A backup is logical. It is a client that lists the streams and reads each from its leader, so it needs no rule of its own in replication, saves one copy
+instead of three, and restores into any cluster.
+
+## Resuming
+
+| option | why not, or why |
+|---|---|
+| Go on from the last finished segment | A run that was killed on Monday and finished on Tuesday would pass for Tuesday's backup, with half of it a day old. |
+| **Every run is a new generation, and an unfinished one is a base like any other** | The promise is always about the run that finished, and there is no code for resuming. It costs one request for each stream that was already saved. |
+
+Each generation's index lists every stream in name order, so the next run merge-joins it with the listing, in bounded memory. A page of events is one Zstandard frame.
+Blocks that span streams would compress short streams better, but would need a cache to restore from; that was not tried.
+
+The first design trusted the epoch of a stream's last forced recovery to show that its history had changed. But a whole cluster that is put back from its disks forks
+with no recovery, so the last saved event is also compared before anything is added to it. A fork of exactly the same length shows only once the stream grows.
+
+## Restoring at a position above 0
+
+| option | why not, or why |
+|---|---|
+| Filler events, then a truncation | A busy stream with a count limit may begin at a billion, which is 32 GB of headers. |
+| A gap in an append | A new way for a log to skip, in the middle of the append path. |
+| The path of `stream recover` | It serves only lost streams, and gives factor 1. |
+| **The registry creates the record with its retention and factor** | A leader's first entry already skips to the record's first position, for recoveries. Tombstones, limits and the factor come with it, 500 streams to a command. |
+
+`ImportTest` ran 400 seeds of that skip under crashes and a move, at factors 1 and 3.
+
+## Imports
+
+An import is an append that keeps its stamps. Its ids are not looked up or remembered: a history may use an id twice, and a restore would fill the room for ids. Its
+retry is recognised by the ids at its expected position. Ages are the earlier of the leader's and the sender's time of day, less the stamp, so one fast clock expires nothing
+early. Times that fall are accepted, since a stored history can have them. Such an event counts as no older than the one before it, because expiry takes a prefix.
+
+A file that is imported twice must not double its events. So lines without positions count from 0, and never from the stream's end, and a missing id is a hash of the event.
+
+## Pacing
+
+A wave is paced inside each node, by its flush times. A backup's reads look like anyone's, so it is paced from outside, by the 99th percentile of appends that the registry
+already gathers each second, with a wave's margins. Imports are left out of that percentile, or a restore would throttle itself. This reacts in two seconds, where a
+wave takes a tenth of one, and it is one rate for the whole cluster.
