@@ -32,6 +32,7 @@ public final class Meta {
         AUTHOR,
         DROP_TALLY,
         HOLD,
+        CERTIFICATE,
         /** Not loaded at start: see {@link MetadataTable}. */
         STREAM_METADATA
     }
