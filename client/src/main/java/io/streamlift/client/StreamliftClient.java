@@ -203,6 +203,11 @@ public final class StreamliftClient implements AutoCloseable {
         return new MetadataAccess(this, stream);
     }
 
+    /** Reading and writing encoded events with their own times, as a backup and a restore do. */
+    public Transfer transfer(StreamName stream) {
+        return new Transfer(this, stream);
+    }
+
     /**
      * Lists up to {@code limit} streams whose names begin with the prefix, in the order of their UTF-8 bytes. It leaves out those that
      * are deleted for good, and those that the client may not read. The pages together hold every other stream that existed when the first was asked for.
@@ -372,6 +377,11 @@ public final class StreamliftClient implements AutoCloseable {
 
     Duration deadline() {
         return options.deadline();
+    }
+
+    <T> CompletableFuture<T> call(
+            StreamName stream, int payloadBytes, Lane.Operation operation, Function<Response, T> meaning) {
+        return laneOf(stream).call(payloadBytes, timeoutMillis, waitsForRoom, consent, operation, meaning);
     }
 
     <T> CompletableFuture<T> retain(

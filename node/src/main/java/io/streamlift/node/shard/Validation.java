@@ -9,6 +9,7 @@ import io.streamlift.protocol.stream.StreamMetadata;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** What a request must be, whichever client sent it. */
 final class Validation {
@@ -29,6 +30,7 @@ final class Validation {
         String problem = switch (call.request()) {
             case Request.Append append when append.events().count() == 0 -> "an append needs at least one event";
             case Request.Append append when append.expected() < Request.ANY_POSITION -> "positions count from 0";
+            case Request.Append append when append.isImport() -> problemWithImport(append);
             case Request.Append append
             when repeatsAnId(append.events()) -> "the events of an append need different ids";
             case Request.Append append
@@ -45,6 +47,20 @@ final class Validation {
             call.fail(ErrorCode.INVALID, problem);
         }
         return problem != null;
+    }
+
+    /** An import may repeat an id, or go to a name that ends in {@code $$}, since the history that it restores may have. */
+    private static @Nullable String problemWithImport(Request.Append append) {
+        if (append.expected() < 0 || append.expected() > Limits.MAX_POSITION) {
+            return "an import needs the position of its first event";
+        }
+        EventBlock events = append.events();
+        for (int offset = 0; offset < events.sizeBytes(); offset = events.after(offset)) {
+            if (events.timeMillis(offset) < 1 || events.timeMillis(offset) > Limits.MAX_TIME_MILLIS) {
+                return "an imported event needs a time between the years 1970 and 9999";
+            }
+        }
+        return null;
     }
 
     private static boolean isTooLarge(EventBlock events) {

@@ -30,6 +30,7 @@ final class RequestCodec {
     private static final int DEADLINE = 13;
     private static final int RETAIN_EXCLUSIVE = 28;
     private static final int RETAIN_WITH_METADATA = 29;
+    private static final int IMPORT = 34;
     private static final int SYNC_TOKENS = 32;
 
     private static final int INSIST = 1;
@@ -63,8 +64,11 @@ final class RequestCodec {
 
     static void write(Request request, WireWriter out) {
         if (request instanceof Request.Append append) {
-            writeRouted(APPEND, append, 0, append.expected(), out);
+            writeRouted(append.isImport() ? IMPORT : APPEND, append, 0, append.expected(), out);
             append.events().write(out);
+            if (append.isImport()) {
+                out.varint(append.importMillis());
+            }
         } else if (request instanceof Request.Read read) {
             writeRouted(READ, read, read.backward() ? BACKWARD : 0, read.from(), out);
             out.varint(read.limit());
@@ -129,7 +133,8 @@ final class RequestCodec {
         int kind = in.u8();
         long id = in.varlong();
         return switch (kind) {
-            case APPEND, READ, SUBSCRIBE, RETAIN, RETAIN_EXCLUSIVE, RETAIN_WITH_METADATA -> readRouted(kind, id, in);
+            case APPEND, IMPORT, READ, SUBSCRIBE, RETAIN, RETAIN_EXCLUSIVE, RETAIN_WITH_METADATA ->
+                readRouted(kind, id, in);
             case CREDIT -> {
                 byte[] name = in.bytes();
                 int bytes = in.varint();
@@ -206,9 +211,10 @@ final class RequestCodec {
         int flags = in.u8();
         boolean insist = (flags & INSIST) != 0;
         long position = (flags & HAS_POSITION) != 0 ? in.varlong() : Request.END;
-        if (kind == APPEND) {
+        if (kind == APPEND || kind == IMPORT) {
             byte[] events = in.bytes();
-            return new Request.Append(id, name(id, name), epoch, insist, position, events(id, events));
+            long importMillis = kind == IMPORT ? in.varlong() : 0;
+            return new Request.Append(id, name(id, name), epoch, insist, position, events(id, events), importMillis);
         }
         int amount = in.varint();
         if (kind == RETAIN || kind == RETAIN_EXCLUSIVE || kind == RETAIN_WITH_METADATA) {

@@ -99,6 +99,10 @@ public final class RequestLimits {
             checkLabel(member.name());
         } else if (request instanceof AdminRequest.ListByPrefix list) {
             checkPrefix(list.prefix());
+        } else if (request instanceof AdminRequest.CreateStreams create) {
+            atMost(create.streams().size(), AdminRequest.CreateStreams.MAX_STREAMS, "streams to create at a time");
+        } else if (request instanceof AdminRequest.FindMetadata find) {
+            atMost(find.streams().size(), AdminRequest.ListByPrefix.MAX_LIMIT, "streams to search at a time");
         } else if (request instanceof AdminRequest.Explain explain) {
             atMost(explain.streams().size(), MAX_EXPLAINED, "streams to explain at a time");
         } else if (request instanceof AdminRequest.CreateToken token) {

@@ -66,6 +66,13 @@ public final class EventBlock {
         return new EventBlock(out.size() == out.array().length ? out.array() : out.toByteArray(), events.size());
     }
 
+    /** Encodes one event with its own time, for an import. */
+    public static EventBlock timed(Event event, long timeMillis) {
+        EventBlock block = of(List.of(event));
+        Bytes.putLong(block.bytes, TIME, timeMillis);
+        return block;
+    }
+
     /** Checks that the bytes are whole events, and keeps the array. */
     public static EventBlock decode(byte[] bytes) {
         int count = 0;
@@ -170,6 +177,15 @@ public final class EventBlock {
             int flags = next < bytes.length ? CONTINUED_FLAG : 0;
             Bytes.putLong(bytes, offset + TIME, timeMillis);
             Bytes.putInt(bytes, offset + SHAPE, shape | flags);
+        }
+    }
+
+    /** As {@link #stamp}, for an import. The events keep their times, and the appends that they came in, of which the last ends here. */
+    public void keepStamps() {
+        for (int offset = 0, next; offset < bytes.length; offset = next) {
+            next = after(offset);
+            int cleared = OUT_OF_ORDER_FLAG | MAY_BE_AHEAD_FLAG | (next < bytes.length ? 0 : CONTINUED_FLAG);
+            Bytes.putInt(bytes, offset + SHAPE, Bytes.getInt(bytes, offset + SHAPE) & ~cleared);
         }
     }
 

@@ -7,6 +7,7 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RegistryCodec;
@@ -375,6 +376,11 @@ public final class SimRegistry {
                 observe(stream, records.getFirst());
             } else if (request instanceof AdminRequest.ConfirmReset confirm) {
                 observe(cluster.stream(confirm.stream()), records.getFirst());
+            }
+        } else if (request instanceof AdminRequest.CreateStreams(var streams)) {
+            for (NewStream created : streams) {
+                var described = (RegistryReply.Records) state.query(new AdminRequest.Describe(created.stream()));
+                observe(cluster.stream(created.stream()), described.records().getFirst());
             }
         }
     }

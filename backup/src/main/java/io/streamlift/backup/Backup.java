@@ -1,0 +1,141 @@
+package io.streamlift.backup;
+
+import static io.streamlift.client.BlockingClient.await;
+
+import io.streamlift.backup.format.BackupDirectory;
+import io.streamlift.backup.format.EarlierStreams;
+import io.streamlift.backup.format.Generation;
+import io.streamlift.backup.format.GenerationWriter;
+import io.streamlift.backup.format.Part;
+import io.streamlift.backup.format.SegmentWriter;
+import io.streamlift.backup.format.Source;
+import io.streamlift.backup.run.Pacer;
+import io.streamlift.backup.run.Progress;
+import io.streamlift.backup.run.Workers;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.StreamliftException;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.StreamEntry;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one generation of a backup. It lists the streams, and copies from each one's leader what earlier runs have not saved. A run
+ * that was killed counts as an earlier one, so resuming needs nothing more.
+ */
+public final class Backup {
+    private static final int STREAMS_IN_SEGMENT = 10_000;
+
+    /** More than one, so that a long stream does not hold up the streams after it. */
+    private static final int SEGMENTS_AT_ONCE = 4;
+
+    private static final int STREAMS_AT_ONCE_IN_SEGMENT = 64;
+
+    private final StreamliftClient client;
+    private final Pacer pacer;
+    private final Progress progress;
+
+    /** The quorums on which a stream has run out of time. */
+    private final Set<NodeList> silentQuorums = ConcurrentHashMap.newKeySet();
+
+    public Backup(StreamliftClient client, Pacer pacer, Progress progress) {
+        this.client = client.waitingForRoom();
+        this.pacer = pacer;
+        this.progress = progress;
+    }
+
+    /** With {@code full} it copies everything again, so that the generation needs no earlier one. */
+    public Generation create(BackupDirectory directory, String prefix, Part part, boolean full) {
+        long begunMillis = System.currentTimeMillis();
+        try (GenerationWriter writer =
+                directory.begin(part, new Source(await(client.view()).cluster(), prefix))) {
+            EarlierStreams earlier = full ? new EarlierStreams(List.of()) : writer.earlierStreams();
+            AtomicInteger segments = new AtomicInteger();
+            try (Workers workers = new Workers(SEGMENTS_AT_ONCE)) {
+                list(prefix)
+                        .filter(listed -> part.holds(listed.stream()))
+                        .gather(Gatherers.windowFixed(AdminRequest.ListByPrefix.MAX_LIMIT))
+                        .flatMap(listed -> prepare(listed, earlier))
+                        .gather(Gatherers.windowFixed(STREAMS_IN_SEGMENT))
+                        .forEach(streams -> {
+                            int number = segments.getAndIncrement();
+                            workers.start(() -> writer.writeSegment(number, segment -> save(streams, segment)));
+                        });
+            }
+            return writer.finish(begunMillis);
+        }
+    }
+
+    private Stream<StreamEntry> list(String prefix) {
+        return Stream.iterate(
+                        Optional.of(page(prefix, null)),
+                        Optional::isPresent,
+                        page -> page.map(RegistryReply.Streams::resumeAfter).map(after -> page(prefix, after)))
+                .flatMap(page -> page.orElseThrow().streams().stream());
+    }
+
+    private RegistryReply.Streams page(String prefix, @Nullable StreamName after) {
+        var request = new AdminRequest.ListByPrefix(prefix, after, AdminRequest.ListByPrefix.MAX_LIMIT, true);
+        return await(client.admin().send(request, RegistryReply.Streams.class));
+    }
+
+    private Stream<StreamBackup> prepare(List<StreamEntry> listed, EarlierStreams earlier) {
+        Set<StreamName> withMetadata = await(client.admin()
+                .findMetadata(listed.stream().map(StreamEntry::stream).toList()));
+        return listed.stream()
+                .map(each -> new StreamBackup(each, withMetadata.contains(each.stream()), earlier.find(each.stream())));
+    }
+
+    private void save(List<StreamBackup> streams, SegmentWriter segment) {
+        ClusterView view = await(client.view());
+        try (Workers workers = new Workers(STREAMS_AT_ONCE_IN_SEGMENT)) {
+            streams.forEach(stream -> workers.start(() -> save(stream, segment, view)));
+        }
+    }
+
+    private void save(StreamBackup stream, SegmentWriter segment, ClusterView view) {
+        StreamName name = stream.listed().stream();
+        NodeList quorum = stream.listed().record().quorum();
+        segment.add(name, stream::saved);
+        // A dead node may hold a million streams, and waiting out the deadline for each would take hours.
+        if (!stream.listed().record().retention().deleted()
+                && silentQuorums.contains(quorum)
+                && !quorum.majority(id -> isUp(view.node(id)))) {
+            fail(stream, "its nodes are down");
+            return;
+        }
+        try {
+            stream.update(client, segment, pacer, progress);
+            progress.streamDone();
+        } catch (StreamliftException e) {
+            if (e.code() == ErrorCode.DENIED) {
+                throw e;
+            }
+            if (e.code() != ErrorCode.LOST) {
+                silentQuorums.add(quorum);
+            }
+            fail(stream, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static boolean isUp(@Nullable NodeInfo node) {
+        return node != null && node.state() == NodeInfo.State.UP;
+    }
+
+    private void fail(StreamBackup stream, String reason) {
+        stream.fail(reason);
+        progress.streamFailed(stream.listed().stream().toString(), reason);
+    }
+}
