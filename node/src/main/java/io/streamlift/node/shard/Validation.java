@@ -5,9 +5,11 @@ import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamMetadata;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** What a request must be, whichever client sent it. */
 final class Validation {
@@ -21,14 +23,18 @@ final class Validation {
                     "an event may have " + Limits.MAX_EVENT_BYTES + " bytes, and an append " + Limits.MAX_APPEND_BYTES);
             return true;
         }
+        if (call.request() instanceof Request.Retain retain && retain.metadataBytes() > StreamMetadata.MAX_BYTES) {
+            call.fail(ErrorCode.TOO_LARGE, StreamMetadata.TOO_LARGE);
+            return true;
+        }
         String problem = switch (call.request()) {
             case Request.Append append when append.events().count() == 0 -> "an append needs at least one event";
             case Request.Append append when append.expected() < Request.ANY_POSITION -> "positions count from 0";
+            case Request.Append append when append.isImport() -> problemWithImport(append);
             case Request.Append append
             when repeatsAnId(append.events()) -> "the events of an append need different ids";
             case Request.Append append
-            when append.stream().holdsMetadata() && !append.setsMetadata() ->
-                "a name that ends in $$ holds another stream's metadata, which only gRPC sets";
+            when append.stream().holdsMetadata() -> "a name that ends in $$ is reserved for another stream's metadata";
             case Request.Read read
             when read.limit() < 1 || read.limit() > Limits.MAX_READ_EVENTS ->
                 "the limit must be from 1 to " + Limits.MAX_READ_EVENTS;
@@ -41,6 +47,20 @@ final class Validation {
             call.fail(ErrorCode.INVALID, problem);
         }
         return problem != null;
+    }
+
+    /** An import may repeat an id, or go to a name that ends in {@code $$}, since the history that it restores may have. */
+    private static @Nullable String problemWithImport(Request.Append append) {
+        if (append.expected() < 0 || append.expected() > Limits.MAX_POSITION) {
+            return "an import needs the position of its first event";
+        }
+        EventBlock events = append.events();
+        for (int offset = 0; offset < events.sizeBytes(); offset = events.after(offset)) {
+            if (events.timeMillis(offset) < 1 || events.timeMillis(offset) > Limits.MAX_TIME_MILLIS) {
+                return "an imported event needs a time between the years 1970 and 9999";
+            }
+        }
+        return null;
     }
 
     private static boolean isTooLarge(EventBlock events) {

@@ -1,0 +1,89 @@
+package io.streamlift.backup.format;
+
+import com.github.luben.zstd.Zstd;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamName;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+
+/**
+ * The data file and the index of one segment, for many threads at once. The index is rewritten every few seconds, so that a backup which
+ * is killed leaves most of its work to the next one.
+ */
+public final class SegmentWriter {
+    private static final int COMPRESSION_LEVEL = 1;
+    private static final long CHECKPOINT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final Generation generation;
+    private final int number;
+    private final FileChannel data;
+    private final AtomicLong dataBytes = new AtomicLong();
+    private final Map<StreamName, Supplier<SavedStream>> streams = new ConcurrentSkipListMap<>();
+    private final ReentrantLock checkpointing = new ReentrantLock();
+    private volatile long checkpointNanos = System.nanoTime();
+
+    SegmentWriter(Generation generation, int number, FileChannel data) {
+        this.generation = generation;
+        this.number = number;
+        this.data = data;
+    }
+
+    /** Adds a stream to the index. The supplier says how much of it has been saved so far, and is asked on any thread. */
+    public void add(StreamName name, Supplier<SavedStream> saved) {
+        streams.put(name, saved);
+    }
+
+    public Extent write(long firstPosition, EventBlock events) {
+        byte[] frame = Zstd.compress(events.bytes(), COMPRESSION_LEVEL);
+        long offset = dataBytes.getAndAdd(frame.length);
+        try {
+            ByteBuffer rest = ByteBuffer.wrap(frame);
+            while (rest.hasRemaining()) {
+                data.write(rest, offset + rest.position());
+            }
+            checkpointIfDue();
+        } catch (IOException e) {
+            throw BackupException.of(generation.dataFile(number), e);
+        }
+        return new Extent(
+                firstPosition,
+                events.count(),
+                Extent.hashOf(events, events.count() - 1),
+                events.sizeBytes(),
+                generation.number(),
+                number,
+                offset,
+                frame.length,
+                CheckedFile.checksum(frame, frame.length));
+    }
+
+    int streamCount() {
+        return streams.size();
+    }
+
+    /** Returns the index's checksum. Its entries are taken before the data is flushed, so that it names nothing that a crash could lose. */
+    int checkpoint() throws IOException {
+        List<SavedStream> entries = streams.values().stream().map(Supplier::get).toList();
+        data.force(true);
+        return CheckedFile.write(generation.indexFile(number), out -> out.list(entries, SavedStream::write));
+    }
+
+    private void checkpointIfDue() throws IOException {
+        if (System.nanoTime() - checkpointNanos > CHECKPOINT_NANOS && checkpointing.tryLock()) {
+            try {
+                checkpoint();
+                checkpointNanos = System.nanoTime();
+            } finally {
+                checkpointing.unlock();
+            }
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package io.streamlift.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.NewStream;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Streams that a restore creates at a position above 0, and fills with events that keep their own times. */
+class ImportTest {
+    private static final StreamName STREAM = StreamName.of("restored");
+    private static final long FIRST = 5_000_000_000L;
+    private static final long HOUR = 3_600_000;
+    private static final int TIMEOUT_MILLIS = 60_000;
+
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Long.getLong("seeds", 12));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void eachEventIsStoredOnceWhileNodesCrashAndTheStreamMoves(long seed) {
+        var cluster = SimulatedCluster.of(seed, "a", "b", "c", "d");
+        SplittableRandom random = new SplittableRandom(seed);
+        create(cluster, seed % 3 == 0 ? 1 : 3, Retention.UNLIMITED);
+        List<EventBlock> imported = new ArrayList<>();
+
+        for (int part = 0; part < 6; part++) {
+            SimNode victim = cluster.nodes().get(random.nextInt(4));
+            AtomicBoolean restarted = new AtomicBoolean();
+            cluster.world().after(Duration.ofNanos(random.nextLong(part == 0 ? 40_000_000 : 4_000_000)), () -> {
+                victim.crash();
+                cluster.world().after(Duration.ofSeconds(2), () -> {
+                    victim.start();
+                    restarted.set(true);
+                });
+            });
+            if (part == 3) {
+                cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 4));
+            }
+            // A history may use an id again, once it has been forgotten.
+            imported.add(EventBlock.concat(List.of(event(0, 1_000 + part), event(part, 2_000 + part))));
+
+            assertThat(importAt(cluster, FIRST + 2L * part, imported.getLast())).isInstanceOf(Response.Appended.class);
+            cluster.runUntil(() -> restarted.get() && victim.isServing());
+        }
+
+        assertThat(importAt(cluster, FIRST + 2, imported.get(1))).as("a retry").isInstanceOf(Response.Appended.class);
+        assertThat(importAt(cluster, FIRST + 2, imported.get(2))).isInstanceOf(Response.WrongPosition.class);
+        Response.Page page = read(cluster, STREAM);
+        assertThat(page.firstPosition()).isEqualTo(FIRST);
+        assertThat(page.events().bytes()).isEqualTo(EventBlock.concat(imported).bytes());
+    }
+
+    @Test
+    void agesCountFromTheEventsOwnTimesThoughEveryNodesClockIsADayFast() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        long now = timeOfDay(cluster);
+        cluster.nodes().forEach(node -> node.skewClock(Duration.ofDays(1)));
+        create(cluster, 3, HOUR);
+
+        EventBlock events = EventBlock.concat(List.of(
+                event(0, 1),
+                event(1, now - 2 * HOUR),
+                event(2, now - HOUR + 20_000),
+                event(3, now - 5 * HOUR),
+                event(4, now)));
+        cluster.client().callUnchecked((core, to) -> core.append(STREAM, FIRST, events, now, TIMEOUT_MILLIS, to));
+        assertThat(read(cluster, STREAM).firstPosition()).isEqualTo(FIRST + 2);
+
+        var state = (Response.Retained) cluster.client()
+                .callUnchecked((core, to) ->
+                        core.retain(STREAM, Request.ANY_POSITION, RetentionChange.NONE, TIMEOUT_MILLIS, to));
+        cluster.machineOf(state.record().quorum().get(0)).crash();
+        cluster.runFor(Duration.ofSeconds(22));
+        assertThat(read(cluster, STREAM).firstPosition()).isEqualTo(FIRST + 4);
+    }
+
+    @Test
+    void anImportNeedsAPositionAndTimes() {
+        var cluster = SimulatedCluster.of(1, "a");
+
+        assertThat(importAt(cluster, Request.ANY_POSITION, event(0, 1)).toString())
+                .contains("INVALID", "needs the position");
+        assertThat(importAt(cluster, 0, event(0, 0)).toString()).contains("INVALID", "needs a time");
+        assertThat(importAt(cluster, 0, event(0, Long.MAX_VALUE)).toString()).contains("INVALID", "needs a time");
+    }
+
+    private static void create(SimulatedCluster cluster, int factor, long maxAgeMillis) {
+        var stream = new NewStream(STREAM, factor, new Retention(FIRST, maxAgeMillis, Retention.UNLIMITED, false));
+        cluster.stream(STREAM).history().keeping().restoredWith(stream.retention());
+        assertThat(cluster.registry().administer(new AdminRequest.CreateStreams(List.of(stream))))
+                .isEqualTo(new RegistryReply.Streams(List.of(), null));
+    }
+
+    private static long timeOfDay(SimulatedCluster cluster) {
+        StreamName clock = StreamName.of("clock");
+        cluster.client().callUnchecked((core, to) -> core.append(clock, 0, event(0, 0), TIMEOUT_MILLIS, to));
+        return read(cluster, clock).events().timeMillis(0);
+    }
+
+    private static Response importAt(SimulatedCluster cluster, long position, EventBlock events) {
+        return cluster.client()
+                .callUnchecked((core, to) ->
+                        core.append(STREAM, position, events, Limits.MAX_TIME_MILLIS, TIMEOUT_MILLIS, to));
+    }
+
+    private static Response.Page read(SimulatedCluster cluster, StreamName stream) {
+        return (Response.Page) cluster.client()
+                .callUnchecked((core, to) -> core.read(stream, 0, 100, false, 1 << 20, TIMEOUT_MILLIS, to));
+    }
+
+    private static EventBlock event(long id, long timeMillis) {
+        return EventBlock.timed(new Event(new UUID(1, id), "imported", new byte[0], new byte[600], false), timeMillis);
+    }
+}
