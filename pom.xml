@@ -22,6 +22,7 @@
     <module>node</module>
     <module>kurrent</module>
     <module>server</module>
+    <module>backup</module>
     <module>tools/authority</module>
     <module>tools/local-cluster</module>
     <module>tools/workload</module>

@@ -33,6 +33,9 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Answered {@code Records} with the stream's current record. */
     record Describe(StreamName stream) implements AdminRequest {}
 
+    /** Answered {@code Metadata}, which also says whether metadata with this event id has been set. */
+    record GetMetadata(StreamName stream, @Nullable UUID id) implements AdminRequest {}
+
     /** Answered {@code Cluster}. */
     record Status() implements AdminRequest {}
 
@@ -117,6 +120,14 @@ public sealed interface AdminRequest extends RegistryRequest {
             implements AdminRequest {
         public static final int MAX_LIMIT = 1_000;
     }
+
+    /** Creates those of the streams that do not exist. Answered {@code Streams} with the others, which are left as they are. */
+    record CreateStreams(List<NewStream> streams) implements AdminRequest {
+        public static final int MAX_STREAMS = 500;
+    }
+
+    /** Answered {@code Streams}, with those of these whose metadata is in the registry. */
+    record FindMetadata(List<StreamName> streams) implements AdminRequest {}
 
     /** The streams with the node of this id in their quorum. Answered {@code Streams}, in name order. */
     record ListStreamsOn(int node, @Nullable StreamName after, int limit) implements AdminRequest {}
@@ -210,6 +221,7 @@ public sealed interface AdminRequest extends RegistryRequest {
         return this instanceof DryRun
                 || this instanceof ListStreams
                 || this instanceof ListByPrefix
+                || this instanceof FindMetadata
                 || this instanceof ListStreamsOn
                 || this instanceof ListAwaitingReset
                 || this instanceof ListPending;

@@ -55,6 +55,7 @@ class ArchitectureTest {
         mayUse("kurrent", "protocol", "client");
         mayUse("server", "kurrent", "protocol", "client", "storage", "registry", "node");
         mayUse("sim", "protocol", "client", "storage", "registry", "node");
+        mayUse("backup", "protocol", "client");
         mayUse("authority", "protocol");
         mayUse("local", "protocol", "client", "authority");
         mayUse("workload", "protocol", "client", "local", "registry\\.link");

@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** An application with the real client core inside. All that it is told goes into the streams' histories. */
@@ -177,6 +179,13 @@ public final class SimClient {
         SimTail tail = new SimTail(this, stream, from, create, dice.fork());
         tails.add(tail);
         return tail;
+    }
+
+    /** Makes any call on the client core, and runs the cluster until it is answered. No checker sees it. */
+    public Response callUnchecked(BiConsumer<ClientCore, Consumer<Response>> call) {
+        CompletableFuture<Response> answer = new CompletableFuture<>();
+        execute(() -> call.accept(core, answer::complete));
+        return cluster.await(answer);
     }
 
     /** Collects all that a subscription is told. No checker sees it, and it is neither closed nor opened again. */

@@ -1,0 +1,97 @@
+package io.streamlift.server.http;
+
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.registry.NewStream;
+import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.StoredEvent;
+import io.streamlift.protocol.stream.StreamName;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** One line of an export or an import: an event as the HTTP API shows it, with the name of its stream. */
+public final class EventLine {
+    private @Nullable StreamName stream;
+    private long position = Request.ANY_POSITION;
+    private long timeMillis;
+    private UUID id = new UUID(0, 0);
+    private boolean hasId;
+    private String type = "";
+    private byte[] metadata = {};
+    private byte @Nullable [] exactMetadata;
+    private byte @Nullable [] json;
+    private byte @Nullable [] exactData;
+
+    /** A line that has been read. Its position is {@link Request#ANY_POSITION} if it has none. */
+    public record Parsed(StreamName stream, StoredEvent event, boolean hasId) {}
+
+    private EventLine() {}
+
+    /** Without the line break. */
+    public static byte[] write(String stream, StoredEvent event) {
+        return Json.object(out -> {
+            out.writeStringProperty("stream", stream);
+            EventJson.write(event, out);
+        });
+    }
+
+    /** Throws {@link IllegalArgumentException} with what is wrong. */
+    public static Parsed read(byte[] line) {
+        try {
+            return Json.parse(line, new EventLine()::readFields);
+        } catch (ApiException e) {
+            throw new IllegalArgumentException(String.valueOf(e.getMessage()).replace("the body", "the line"), e);
+        }
+    }
+
+    private Parsed readFields(JsonInput in) {
+        in.beginObject("each line");
+        for (String field = in.nextField(); field != null; field = in.nextField()) {
+            if (!in.isNull() || field.equals("data")) {
+                readField(field, in);
+            }
+        }
+        byte[] data = exactData != null ? exactData : json;
+        if (stream == null || timeMillis == 0 || data == null) {
+            throw ApiException.malformed("an event needs stream, time, and data or data_base64");
+        }
+        Event event = new Event(id, type, exactMetadata != null ? exactMetadata : metadata, data, json != null);
+        return new Parsed(stream, new StoredEvent(position, timeMillis, event), hasId);
+    }
+
+    private void readField(String field, JsonInput in) {
+        switch (field) {
+            case "stream" -> stream = StreamName.of(in.string());
+            case "position" -> position = in.number(0, NewStream.MAX_FIRST_POSITION);
+            case "time" -> timeMillis = millisOf(in.string());
+            case "id" -> {
+                id = EventJson.id(in.string());
+                hasId = true;
+            }
+            case "type" -> type = in.string();
+            case "metadata" -> metadata = in.anyValue();
+            case "metadata_base64" -> exactMetadata = in.base64();
+            case "data" -> json = in.anyValue();
+            case "data_base64" -> exactData = in.base64();
+            default -> throw in.unknownField();
+        }
+    }
+
+    private static long millisOf(String time) {
+        try {
+            // RFC 3339 allows a space for the T, and SQL databases write one.
+            long millis =
+                    OffsetDateTime.parse(time.replace(' ', 'T')).toInstant().toEpochMilli();
+            if (millis < 1 || millis > Limits.MAX_TIME_MILLIS) {
+                throw ApiException.malformed("the time " + time + " is not between the years 1970 and 9999");
+            }
+            return millis;
+        } catch (DateTimeParseException | ArithmeticException e) {
+            throw ApiException.malformed(
+                    "a time needs its zone, as in 2024-05-01T09:30:00Z or 2024-05-01T11:30:00+02:00; this one is '"
+                            + time + "'");
+        }
+    }
+}
