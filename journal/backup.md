@@ -43,3 +43,7 @@ A file that is imported twice must not double its events. So lines without posit
 A wave is paced inside each node, by its flush times. A backup's reads look like anyone's, so it is paced from outside, by the 99th percentile of appends that the registry
 already gathers each second, with a wave's margins. Imports are left out of that percentile, or a restore would throttle itself. This reacts in two seconds, where a
 wave takes a tenth of one, and it is one rate for the whole cluster.
+
+The first baseline was the median of the seconds' percentiles, and was learnt again only after ten slow seconds in a row. On a host that stole a quarter of the processor,
+noise alone passed it so often that a backup stayed at its floor of 3 MiB/s for 38 s, and appends gained nothing. The baseline is now the upper quartile, and is learnt again
+after any ten seconds near the floor. Under such noise in a unit test, the mean rate went from 5.5 to over 50 of a possible 100 MiB/s.

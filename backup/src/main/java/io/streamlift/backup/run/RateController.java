@@ -27,14 +27,14 @@ final class RateController {
     private static final int RELEARN_SECONDS = 10;
 
     private final double floor;
-    private final List<Timeline.Point> atFloor = new ArrayList<>();
+    private final List<Timeline.Point> nearFloor = new ArrayList<>();
     private double baselineMicros;
     private double rate;
 
     /** Takes the seconds before the transfer, oldest first. With no appends to spare, it starts with no limit. */
     RateController(int nodes, List<Timeline.Point> before) {
         floor = nodes * FLOOR_PER_NODE;
-        baselineMicros = medianP99Micros(before);
+        baselineMicros = baselineOf(before);
         boolean idle = before.reversed().stream().limit(IDLE_SECONDS).allMatch(second -> second.appends() == 0);
         rate = idle ? Double.POSITIVE_INFINITY : nodes * FIRST_PER_NODE;
     }
@@ -50,24 +50,31 @@ final class RateController {
             rate = second.appends() == 0
                     ? rate * HEADROOM
                     : Math.max(floor, Math.min(rate * RISE, usedRate * HEADROOM));
-            atFloor.clear();
-        } else if (rate > floor) {
-            rate = Math.max(floor, FALL * Math.min(rate, usedRate));
         } else {
-            atFloor.add(second);
-            if (atFloor.size() == RELEARN_SECONDS) {
-                baselineMicros = medianP99Micros(atFloor);
-                atFloor.clear();
-            }
+            rate = Math.max(floor, FALL * Math.min(rate, usedRate));
+        }
+        relearnNearFloor(second);
+    }
+
+    private void relearnNearFloor(Timeline.Point second) {
+        if (rate > HEADROOM * floor) {
+            nearFloor.clear();
+            return;
+        }
+        nearFloor.add(second);
+        if (nearFloor.size() == RELEARN_SECONDS) {
+            baselineMicros = baselineOf(nearFloor);
+            nearFloor.clear();
         }
     }
 
-    private static double medianP99Micros(List<Timeline.Point> seconds) {
+    /** The upper quartile of the seconds' 99th percentiles. Noise alone passes the median often enough to hold the rate at its floor. */
+    private static double baselineOf(List<Timeline.Point> seconds) {
         int[] sorted = seconds.stream()
                 .filter(second -> second.appends() > 0)
                 .mapToInt(Timeline.Point::p99Micros)
                 .sorted()
                 .toArray();
-        return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
+        return sorted.length == 0 ? 0 : sorted[3 * (sorted.length - 1) / 4];
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.registry.Timeline;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +36,19 @@ class RateControllerTest {
 
         IntStream.range(0, 25).forEach(_ -> controller.observe(second(20_000), controller.rate()));
         assertThat(controller.rate()).isGreaterThan(40 * MIB);
+    }
+
+    @Test
+    void latencyThatSwingsByItselfDoesNotKeepItAtTheFloor() {
+        Random random = new Random(1);
+        double copied = 0;
+        for (int i = 0; i < 300; i++) {
+            double used = Math.min(controller.rate(), 100 * MIB);
+            copied += used;
+            controller.observe(second(random.nextInt(10_000, 60_000)), used);
+        }
+
+        assertThat(copied / 300).isGreaterThan(50 * MIB);
     }
 
     @Test

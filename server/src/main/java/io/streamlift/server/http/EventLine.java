@@ -7,12 +7,25 @@ import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
 import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
+import java.util.Locale;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** One line of an export or an import: an event as the HTTP API shows it, with the name of its stream. */
 public final class EventLine {
+    /** ISO 8601, with the zone as Z, +02, +0200 or +02:00. */
+    private static final DateTimeFormatter TIME = new DateTimeFormatterBuilder()
+            .parseCaseInsensitive()
+            .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+            .parseLenient()
+            .appendOffset("+HH", "Z")
+            .toFormatter(Locale.ROOT)
+            .withResolverStyle(ResolverStyle.STRICT);
+
     private @Nullable StreamName stream;
     private long position = Request.ANY_POSITION;
     private long timeMillis;
@@ -82,8 +95,9 @@ public final class EventLine {
     private static long millisOf(String time) {
         try {
             // RFC 3339 allows a space for the T, and SQL databases write one.
-            long millis =
-                    OffsetDateTime.parse(time.replace(' ', 'T')).toInstant().toEpochMilli();
+            long millis = OffsetDateTime.parse(time.replace(' ', 'T'), TIME)
+                    .toInstant()
+                    .toEpochMilli();
             if (millis < 1 || millis > Limits.MAX_TIME_MILLIS) {
                 throw ApiException.malformed("the time " + time + " is not between the years 1970 and 9999");
             }
