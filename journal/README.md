@@ -47,6 +47,9 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [What the registry stores, and how fast](registry-state.md)
 - [Few peers and even load](registry-placement.md)
 - [How a registry member restarts](registry-restarts.md)
+- [Spreading the witnesses](spreading-witnesses.md)
+- [Starting without the witnesses](starting-without-witnesses.md)
+- [The operator vouches for the disks](vouching.md)
 
 ## Clients and the process
 

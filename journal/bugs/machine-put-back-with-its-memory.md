@@ -21,5 +21,11 @@ Positions are now compared too.
 **Cost.** About 15 bytes in each frame between peers, and wire version 7. A process that was killed and has streams at factor 1 starts up to half a second later.
 A running node that is reverted loses its id even if nothing was written meanwhile, and its streams at factor 1 must then be recovered from its directory.
 
-**What remains.** If nobody who heard the lost time is within reach, a reverted machine and a paused one look the same to everybody, and a paused one must go on. So no fix is possible for that (`OldDiskIssues`).
+**What remains.** If nobody who heard the lost time is within reach, a reverted machine and a paused one look the same to everybody, and a paused one must go on. So no fix is possible for that.
 That includes peers that have restarted since, for anything but a start with streams at factor 1, and a machine that, before anybody hears it again, has run for as long and written as much as it lost. Members of the registry have no such check.
+
+**Since then.** A stream at factor 1 [waits for witnesses that are down](../starting-without-witnesses.md), whatever its machine remembers, and a witness that restarts recalls from its file how far its owners had come.
+
+Members of the registry now have the check too (`MemberRollbackDetector`). A leader that wakes in its old term writes other entries at indexes that its followers already hold, and Raft takes them for duplicates.
+Comparing the ends of the logs would not do, since the woken leader's log grows past the followers' while it is cut off. Counting the answers that it has had does, as `testing/spec/model/putback.pml` shows.
+It costs about 40 bytes for each exchange. The counts are in memory, so a peer that has restarted since cannot tell. `MemberRollbackDetectorTest` and `ProvenDiskTest` plant the lost exchanges; no real machine was reverted.

@@ -12,3 +12,5 @@ Their logs said to retire it, but `node retire` could not be run.
 **Test.** `RetiredDiskTest.aNodeIsRetiredThoughNoNodeServes`.
 
 **Cost.** One more option. The wait itself remains, as a known issue: the nodes that are left cannot know what the dead one alone had witnessed.
+
+**Since then.** Such nodes [start anyway](../starting-without-witnesses.md), and only their streams at factor 1 wait.

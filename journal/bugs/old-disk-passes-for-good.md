@@ -28,4 +28,6 @@ A stream whose disk is exposed says "lost". Its events are gone unless some copy
 
 **What cannot be had.** With two peers, either an append needs both or a boot does. The one that is up cannot know what the other alone has witnessed. Appends go on without the registry and one peer, so it is the boot
 that waits. With no peer, an append either waits for the registry or has no witness. Both are in `FrozenStreamIssues`.
-And if the witnesses have lost their disks as well, nothing is left that knows of the forgotten events, so an old disk cannot be told from a sound one (`OldDiskIssues`).
+And if the witnesses have lost their disks as well, nothing is left that knows of the forgotten events, so an old disk cannot be told from a sound one.
+
+**Since then.** The node [starts anyway](../starting-without-witnesses.md), and testimony that is missing never counts for the disk.

@@ -15,3 +15,5 @@ The model's "witnessed" runs now let the owner pass over any sync node. Without 
 **Cost.** Three numbers in each node's row of the registry, and one in the answer to a boot. Rows from before still open.
 
 **What remains.** After a power cut that also rebooted the witnesses, the stream still waits for a target that does not come back (`FrozenStreamIssues`). Going on would trust disks that may all be old, while the target holds what they forgot.
+
+**Since then.** [`cluster vouch`](../vouching.md) ends that wait, and the test is in `VouchTest`.

@@ -19,3 +19,5 @@ A first version kept, of a leader's own entries, only those that it had committe
 A and B hold the same bytes in both, so if they go on in the second they lose the entry in the first. They therefore wait (`bin/known-issues registry-stops-with-two-of-three-up`).
 
 **Later.** The file [could be out of date](stale-floor-proves-an-old-copy.md).
+
+**Since then.** [`cluster vouch`](../vouching.md) ends that wait with no restart. `ProvenDiskTest` and `PowerCutTest` have replaced the script.

@@ -18,3 +18,5 @@ With both taken for proven, an entry that the peer and a third node had committe
 
 **What remains.** After a reboot no fix is possible. Say that b reboots and c is dead. Either b's disk is sound, or it is old and has forgotten an event that only b and c held. The two cases leave a and b exactly alike,
 and going on in the second loses an acknowledged event. So the stream waits (`FrozenStreamIssues`).
+
+**Since then.** [`cluster vouch`](../vouching.md) ends that wait, and the test is in `VouchTest`.

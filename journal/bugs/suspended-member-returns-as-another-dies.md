@@ -14,3 +14,5 @@ The suspension promises that they go on in that case, and they would then lose a
 **What an operator can do.** Start the member that died. If it is gone for good, follow what `/healthz` of the others says.
 
 **Test.** `bin/known-issues suspended-member-returns-as-another-dies`, which is expected to fail.
+
+**Why `cluster vouch` does not end it.** It speaks of the past, and the restore in the argument above comes afterwards.

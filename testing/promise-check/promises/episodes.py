@@ -201,6 +201,19 @@ class Operator:
             finally:
                 await c.down()
 
+    async def vouch(self, promise, *words, advised=False):
+        """Says that no disk has been restored, which the episode must know to be true."""
+        if advised:
+            self.finding(promise, "cluster vouch" in (await self.c.status()).get("vouch_advice", ""), "streams wait for a vouch, and the status does not name the command")
+        code, lines = await self.c.command("cluster", "vouch", *words)
+        self.finding(promise, code == 0, f"the vouch was not taken: {lines}")
+
+    async def vouch_for_members(self, *members):
+        async def advised():
+            return all(["cluster vouch" in (await member.http("GET", "/healthz"))[1].get("obstacle", "") for member in members])
+        self.finding(30, await self.c.until(advised, 60), f"{members} rebooted beside a dead member, and do not name the command that ends their wait")
+        await self.vouch(30, "--registry", self.c.addresses(self.c.members))
+
     async def leader_of(self, stream):
         replicas = (await self.c.ask("GET", path(stream, "/replicas")))[1].get("replicas", [])
         return next((self.c.named[r["node"]] for r in replicas if r["role"] == "leader"), None)
@@ -516,6 +529,9 @@ async def crash_beside(o, seconds, promise):
     await sleep(seconds)
     await crashed.stop()
     await o.restart(crashed)
+    if o.c.rebooting and seconds < 10:
+        await sleep(6)
+        await o.vouch(promise, advised=True)
     with o.must_serve(promise, dead):
         await sleep(8)
 
@@ -666,6 +682,8 @@ async def registry_crash_beside_dead_member(o):
     await sleep(1)
     await crashed.stop()
     crashed.start()
+    if o.c.rebooting:
+        await o.vouch_for_members(crashed)
     await o.registry_works(30, 25, f"while two of three registry members ran on sound disks ({crashed} had restarted 1 s after {dead} died)")
 
 

@@ -179,7 +179,7 @@ async def long_absent_node_returns_without_the_registry(o):
         await sleep(7)
 
 
-@carve_out
+@episode
 async def owner_reboots_with_its_witness(o):
     async with o.aside(nodes=2) as o:
         owner, witness = o.c.nodes
@@ -187,7 +187,28 @@ async def owner_reboots_with_its_witness(o):
         await gather(owner.stop(), witness.stop())
         owner.reboot()
         owner.start()
-        o.finding(28, await owner.serving(15) and await o.get(stream) == ["base"], "a stream at factor 1 did not serve after its node had rebooted, while a node that holds no copy of it was down")
+        o.finding(28, await owner.serving(15), "a node did not start after a reboot, while its witness was down")
+        o.finding(24, await o.get(stream, 3) != ["base"], "a stream at factor 1 was read from a disk that no witness had spoken for")
+        await o.vouch(28, advised=True)
+        o.finding(28, await o.get(stream, 5) == ["base"], "a stream at factor 1 did not serve within 5 s of a vouch")
+
+
+@episode
+async def power_cut_that_two_do_not_survive(o):
+    """A node and a member of the registry stay dead."""
+    c, dead = o.c, [o.random.choice(await o.quorum()), o.random.choice(o.c.members)]
+    c.rebooting = True
+    await gather(*(server.stop() for server in c.servers))
+    for server in o.others(*dead, among=c.servers):
+        server.start()
+
+    async def asking():
+        return all("Waiting for the registry" in node.last_words() for node in o.others(*dead))
+    await c.until(asking, 60)
+    await o.vouch_for_members(*o.others(*dead, among=c.members))
+    o.finding(28, all(await gather(*(node.serving(5) for node in o.others(*dead)))), "the nodes did not start within 5 s of a vouch")
+    with o.must_serve(28, *dead):
+        await sleep(10)
 
 
 @episode

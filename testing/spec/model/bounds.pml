@@ -51,6 +51,9 @@
 #ifndef SAME_MACHINE      /* a crash may leave the machine's memory, which then proves the disk */
 #define SAME_MACHINE 0
 #endif
+#ifndef VOUCH             /* the operator may vouch for every running node, while no disk has been restored */
+#define VOUCH 0
+#endif
 #ifndef SHUN              /* the peer that the ROLLBACK node may shun, and deal with again */
 #define SHUN 0
 #endif
@@ -62,6 +65,9 @@
 #define CLOSING 0
 #endif
 
+#ifndef PAST_EPOCHS       /* a node that knows of a later epoch may still follow a joint ballot, which the code never does */
+#define PAST_EPOCHS 1
+#endif
 #ifndef SLOW_FLUSH        /* a leader's own flush is a step of its own, so a crash loses entries that it has sent */
 #define SLOW_FLUSH 0
 #endif

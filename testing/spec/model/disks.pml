@@ -19,6 +19,7 @@ inline restart(n) {
   };
   if :: report.pending && report.to == n -> forgetReport() :: else fi;
   if :: isProposer(n) && !deletion.landed && !broken(DELETION_OUTLIVES_BOOT) -> forgetDeletion() :: else fi;
+  if :: !broken(VOUCH_OUTLIVES_BOOT) -> vouched = vouched & ~bit(n) :: else fi;
   if :: broken(DOUBT_IN_MEMORY) -> disk[n].waitsFor = 0 :: else fi;
   boot[n].foundPlan = (isMoving(disk[n].epoch) && (quorum[disk[n].epoch] == bit(n) || (next(disk[n].epoch) == bit(n) && epoch > disk[n].epoch)) -> disk[n].epoch : 0);
   boot[n].prover = 0; boot[n].due = 0; boot[n].toCompare = 0;
@@ -39,6 +40,11 @@ inline crash(n) {
   restart(n);
   boot[n].toCompare = (has(nodes(epoch), n) -> nodes(epoch) & ~bit(n) & ~boot[n].excused & ~retired : 0)
 }
+
+/* The operator's word is true when it is given. A node may hear of it much later, and another's disk may be restored meanwhile. */
+#define mayVouch (VOUCH && (backup != RESTORED || broken(VOUCHES_FOR_OLD_DISK)))
+inline vouch() { for (i : 0 .. N - 1) { vouched = vouched | (inDoubt(i) != 0) << i }; printf("> the operator vouches\n") }
+inline takeVouch(n) { printf("> %c hears of the vouch\n", name(n)); boot[n].toCompare = 0; prove(n) }
 
 inline takeBackup() { copyDisk(saved, disk[OLD]); backup = TAKEN; printf("> %c is backed up\n", name(OLD)) }
 

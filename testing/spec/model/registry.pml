@@ -23,6 +23,9 @@
 #ifndef KEPT               /* whether B's machine may remember its floor, so that it need hear nobody */
 #define KEPT 0
 #endif
+#ifndef VOUCH              /* whether B may first reboot on its own disk, and the operator vouch for that process */
+#define VOUCH 0
+#endif
 #ifndef SURVEYS            /* those after the first can only lower the floor */
 #define SURVEYS 1
 #endif
@@ -37,6 +40,7 @@
 #define IMPOSES_AMONG_THREE 8
 #define KEEPS_NO_TERM 9
 #define KEEPS_NO_OWN_ENTRY 10
+#define VOUCH_OUTLIVES_PROCESS 11
 #ifndef BREAK
 #define BREAK 0
 #endif
@@ -56,7 +60,7 @@ byte role[3], votes[3];
 byte floorTerm, floorLog;
 byte keptTerm, keptLog;    /* VoteWatermarkFile */
 byte heard, heardTerm, heardLog, surveys;
-bit excused, backedUp;
+bit excused, backedUp, vouched;
 byte owed;                 /* how many committed entries B had when it lost its disk */
 byte committed[ENTRIES], committedLength, elected;
 hidden byte i;
@@ -193,6 +197,8 @@ init {
   member(A, B, C) member(B, A, C) member(C, A, B) suspend(A) suspend(B) hear(A) hear(C)
   copyFrom(A) copyFrom(C) impose(A)
 
+  /* MemberRejoin.vouch. The code also has a majority answer, which can only raise the floor. */
+  :: d_step { VOUCH && surveys == 0 && !vouched -> become(B, FOLLOWER); vouched = true; printf("> B reboots, and is vouched for\n") }
   /* A disk that was never backed up comes back empty. */
   :: d_step { surveys == 0 && !backedUp -> copy(backup, disk[B]); backedUp = true; printf("> B's disk is copied\n") }
   :: d_step { surveys == 0 ->
@@ -203,7 +209,7 @@ init {
        for (i : 0 .. ENTRIES - 1) { backup.entry[i] = 0 }
        beginSurvey(); printf("> B restarts on that copy\n") }
   :: d_step { surveys > 0 && surveys < SURVEYS && heard == 0 -> beginSurvey(); printf("> B asks again\n") }
-  :: d_step { heard == 7 || (heard == 3 && excused) || (BREAK == MAJORITY_ANSWERS && heard > bitOf(B)) ->
+  :: d_step { heard == 7 || (heard == 3 && excused) || ((BREAK == MAJORITY_ANSWERS || (BREAK == VOUCH_OUTLIVES_PROCESS && vouched)) && heard > bitOf(B)) ->
        floorTerm = min(floorTerm, heardTerm); floorLog = min(floorLog, heardLog);
        heard = 0; heardTerm = 0; heardLog = 0; excused = false;
        role[B] = (role[B] == WAITING -> FOLLOWER : role[B]); printf("> B has its floor\n") }

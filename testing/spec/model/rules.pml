@@ -10,6 +10,7 @@ mtype = {
   PROOF_BY_MAJORITY, PROOF_TO_COMMIT_POINT, NEEDS_ONE_DEEP, AGREES_WITH_UNSURE_PEER,
   COMPARES_POINTS_ONLY, COMPARES_PROMISES_ONLY, JOINT_COMPARES_EQUAL, REPORTS_FLUSHED_ONLY,
   DOUBT_IN_MEMORY, CLEAN_STOP_ENDS_COMPARISON, MACHINE_ENDS_COMPARISON, WHOLE_THOUGH_AWAITED, OWNER_UNATTESTED, HEIR_UNATTESTED, JOINT_UNATTESTED,
+  VOUCH_OUTLIVES_BOOT, VOUCHES_FOR_OLD_DISK,
   SHUNS_UNWITNESSED, SHUNS_UNCOMPARED, SHUNS_AND_LISTENS, JOINS_SHUNNED_NEXT, RETIRES_UNWITNESSED,
   ANY_JOINT_UNOPPOSED, FIRST_TERM_OF_ANY_LEADER, FIRST_TERM_NOT_LOWEST, FIRST_TERM_AFTER_RESTART, FIRST_TERM_OF_ANY_EPOCH,
   DOUBT_ON_PROPOSER, SUCCESSOR_REOPENS, DELETES_BEFORE_MARK, DELETION_UNWITNESSED, DELETION_OUTLIVES_BOOT
@@ -70,7 +71,8 @@ inline carries(b, trusting, skippingOld, skippingNew) {
   (isJoint(b) && next(epochOf(b)) == bit(n) \
    && (disk[n].epoch > epochOf(b) || (boot[n].foundPlan == epochOf(b) && !broken(HEIR_RESUMES_OLD_PLAN))))
 #define hears(n, b) \
-  (!isRestartedHeir(n, b) && !shuns(n, bit(ballot[b].owner)) && !(isJoint(b) && shuns(n, next(epochOf(b)) & ~retired) && !broken(JOINS_SHUNNED_NEXT)))
+  ((PAST_EPOCHS || !isJoint(b) || disk[n].epoch <= epochOf(b)) \
+   && !isRestartedHeir(n, b) && !shuns(n, bit(ballot[b].owner)) && !(isJoint(b) && shuns(n, next(epochOf(b)) & ~retired) && !broken(JOINS_SHUNNED_NEXT)))
 #define mayShun \
   (SHUN && !shunned && (heartbeatsCommit(OLD) || broken(SHUNS_UNWITNESSED)) \
    && (!(boot[OLD].toCompare & (SHUN)) || broken(SHUNS_UNCOMPARED)))

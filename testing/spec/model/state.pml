@@ -51,6 +51,7 @@ Report report;
 #define nodes(e) (quorum[e] | next(e))
 byte epoch, quorum[LAST_EPOCH + 1], retired;
 byte shunned;                     /* by the ROLLBACK node, as of its last committed heartbeat */
+byte vouched;                     /* the nodes whose present boot the operator has vouched for */
 
 /* A conditional deletion on its way to the registry, with the position that it was checked at. */
 typedef Deletion { bool asked, witnessed, landed; byte by, position }

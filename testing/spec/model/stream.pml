@@ -63,6 +63,7 @@ end:
      }
   :: d_step { report.pending && report.to == me -> compare(me) }
   :: d_step { disk[me].waitsFor && !needsOf(me) -> prove(me) }  /* all it waited for have left or been retired */
+  :: d_step { has(vouched, me) && inDoubt(me) -> takeVouch(me) }
   :: d_step { mayRestart(me) -> restarts++; crash(me) }
   :: d_step { mayStopCleanly(me) -> restarts++; stopCleanly(me) }
   :: d_step { mayCrashWhole(me) -> restarts++; crashWhole(me) }
@@ -83,6 +84,7 @@ end:
   :: d_step { secondBackup == NOT_TAKEN -> takeSecondBackup() }
   :: d_step { secondBackup == TAKEN -> restoreSecondBackup() }
 #endif
+  :: d_step { mayVouch -> vouch() }
   :: d_step { mayShun -> shun() }
   :: d_step { shunned && !retired && heartbeatsCommit(OLD) -> shunned = 0 }
   :: d_step { mayRetire -> retire() }

@@ -500,6 +500,7 @@ components:
       properties:
         cluster: { $ref: "#/components/schemas/Id" }
         healthy: { type: boolean, description: "Every process is up and ready, and no stream is degraded, waiting or lost." }
+        vouch_advice: { type: string, description: "Present while streams wait for a proof of restarted nodes' disks, which `streamlift cluster vouch` can stand in for." }
         default_factor: { $ref: "#/components/schemas/Factor" }
         grace_seconds: { type: integer, description: How long a node may be down before repair starts. }
         streams:

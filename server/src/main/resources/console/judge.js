@@ -47,7 +47,7 @@ function inTheDark({ failure, recent }) {
         }
       : {
           title: "The cluster's state cannot be had",
-          advice: `The node says: ${failure.message}. If the registry has no majority, start its members. Appends, reads and failovers go on without it; new streams and waves wait.`,
+          advice: `The node says: ${failure.message}. If the registry has no majority, start its members; if they wait for one that is gone, see \`streamlift cluster vouch --help\`. Appends, reads and failovers go on without it; new streams and waves wait.`,
         };
   return { level: "bad", answer: `${finding.title}.`, outlook: since, findings: [{ level: "bad", ...finding }] };
 }
@@ -63,7 +63,7 @@ function outlook(waves, recent, subject) {
   return `${subject} ends in about ${duration(seconds)}${at}${paces.length < waves.length ? ", but for what is paused" : ""}.`;
 }
 
-function* ofStreams({ streams, nodes, grace_seconds }) {
+function* ofStreams({ streams, nodes, grace_seconds, vouch_advice }) {
   const down = some(nodes.filter((node) => node.state === "down").map((node) => node.name));
   const are = (n) => plural(n, "stream is", "streams are");
   if (streams.lost > 0) {
@@ -79,7 +79,9 @@ function* ofStreams({ streams, nodes, grace_seconds }) {
     yield {
       level: "bad",
       title: `${are(streams.waiting)} unavailable`,
-      advice: `They wait for ${down || "nodes that cannot reach each other"}, and serve again when that is back. Retire a node only if its disk is gone for good: streams that have no majority without it are then lost.`,
+      advice:
+        vouch_advice ??
+        `They wait for ${down || "nodes that cannot reach each other"}, and serve again when that is back. Retire a node only if its disk is gone for good: streams that have no majority without it are then lost.`,
       link: "#/streams/waiting",
     };
   }
@@ -103,7 +105,7 @@ function* ofNodes(cluster) {
     [
       (node) => node.state === "up" && !node.proven,
       "recovering from a crash",
-      "Such a node compares its copies with each of its peers. If that lasts, a peer is down: start it, or retire it.",
+      "Such a node compares its copies with each of its peers. If that lasts, a peer is down: start it, or see `streamlift cluster vouch --help`.",
     ],
     [
       (node) => node.state === "up" && node.readiness === "unreachable",

@@ -14,6 +14,7 @@ import io.streamlift.node.host.NodeSettings;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.VouchAdvice;
 import io.streamlift.protocol.tls.Role;
 import io.streamlift.registry.link.MembersFile;
 import io.streamlift.registry.link.RegistryLink;
@@ -163,7 +164,7 @@ public final class NodeServer {
     private CompletableFuture<RegistryReply> askOnceServing(AdminRequest request) {
         return serving.isDone()
                 ? registry.ask(request)
-                : CompletableFuture.completedFuture(new RegistryReply.Unavailable("this node is starting"));
+                : CompletableFuture.completedFuture(new RegistryReply.Unavailable(VouchAdvice.STARTING));
     }
 
     /**

@@ -2,10 +2,16 @@ package io.streamlift.cli.cluster;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.streamlift.cli.session.Output;
+import io.streamlift.cli.session.Session;
+import io.streamlift.client.ClientOptions;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.StreamliftException;
 import io.streamlift.local.ClusterOptions;
 import io.streamlift.local.LocalCluster;
 import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.registry.VouchAdvice;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -18,10 +24,13 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "cluster",
-        header = "Run a whole cluster on this machine.",
+        header = "Run a whole cluster on this machine, or vouch for any cluster's disks.",
+        subcommands = VouchCommand.class,
         description = "Every node and registry member is a process of its own on loopback, with its data and log under"
                 + " DIR/NAME. They keep running until 'cluster down'. STREAMLIFT_SERVER_JAVA_OPTS adds JVM flags.")
 public final class ClusterCommand {
+    private static final Duration ADVICE_DEADLINE = Duration.ofSeconds(2);
+
     static final class Directory {
         @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Where the cluster lives.")
         Path path;
@@ -70,7 +79,12 @@ public final class ClusterCommand {
         }
     }
 
-    record Status(List<Entry> nodes, List<Entry> registry) {}
+    record Status(
+            List<Entry> nodes,
+            List<Entry> registry,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String vouchAdvice) {}
 
     record Entry(
             String name,
@@ -188,13 +202,44 @@ public final class ClusterCommand {
                                 .filter(node -> node.state.equals("serving"))
                                 .findFirst()
                                 .map(node -> "\nEvery node serves the console, as at " + node.http)
-                                .orElse(""));
+                                .orElse("")
+                        + (status.vouchAdvice == null ? "" : "\n" + status.vouchAdvice));
+    }
+
+    /** Only a process that is stopped makes others wait for a vouch, so the status of a whole cluster asks no node. */
+    private static @Nullable String vouchAdvice(LocalCluster cluster) {
+        if (cluster.processes().stream().allMatch(LocalProcess::isRunning)) {
+            return null;
+        }
+        List<LocalProcess> members = cluster.registry();
+        if (cluster.registryLeader().isEmpty()) {
+            long running = members.stream().filter(LocalProcess::isRunning).count();
+            return running < members.size() && 2 * running > members.size()
+                    ? "The registry has no leader, and its members may be waiting for one that is stopped. "
+                            + VouchAdvice.WAY_OUT
+                    : null;
+        }
+        List<String> serving = cluster.nodes().stream()
+                .filter(LocalProcess::isServing)
+                .map(LocalProcess::address)
+                .toList();
+        if (serving.isEmpty()) {
+            return null;
+        }
+        ClientOptions options =
+                ClientOptions.of(serving).withDeadline(ADVICE_DEADLINE).withCredentials(cluster.operator());
+        try (Session session = new Session(StreamliftClient.connect(options))) {
+            return VouchAdvice.of(session.status());
+        } catch (StreamliftException _) {
+            return null;
+        }
     }
 
     private static Status statusOf(LocalCluster cluster) {
         return new Status(
                 cluster.nodes().stream().map(ClusterCommand::entryOf).toList(),
-                cluster.registry().stream().map(ClusterCommand::entryOf).toList());
+                cluster.registry().stream().map(ClusterCommand::entryOf).toList(),
+                vouchAdvice(cluster));
     }
 
     private static Entry entryOf(LocalProcess process) {

@@ -1,5 +1,6 @@
 package io.streamlift.cli.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.streamlift.cli.serve.RunNodeCommand;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.RegistrySession;
@@ -13,6 +14,7 @@ import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.VouchAdvice;
 import java.io.Console;
 import java.time.Duration;
 import java.util.List;
@@ -42,7 +44,10 @@ public final class NodeCommand {
             long degraded,
             long waiting,
             long unknown,
-            long lost) {}
+            long lost,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String vouchAdvice) {}
 
     record Verdict(boolean safe, long unreplicated, long atRisk, String reason) {}
 
@@ -116,6 +121,7 @@ public final class NodeCommand {
                     .forEach(expired -> output.warn(
                             "The certificate of " + expired.name() + " has expired; see 'certs add --renew'."));
         }
+        String advice = VouchAdvice.of(status);
         List<Long> byFactor = status.streamsByFactor();
         String factors = IntStream.range(0, byFactor.size())
                 .filter(index -> byFactor.get(index) > 0)
@@ -130,22 +136,25 @@ public final class NodeCommand {
                         status.degraded(),
                         status.waiting(),
                         status.unknown(),
-                        status.lost()),
-                String.format(
-                        Locale.ROOT,
-                        "%s%n%nThe cluster is %s.%n%,d streams%s; %,d moving, %,d degraded, %,d waiting, %,d lost%s",
-                        Output.table("ID,NAME,ZONE,STATE,ADDRESS,REPLICAS,LEADS,USED,FREE", nodes, Entry::cells),
-                        status.isHealthy() ? "healthy" : "not healthy",
-                        status.streams(),
-                        factors,
-                        status.syncing(),
-                        status.degraded(),
-                        status.waiting(),
                         status.lost(),
-                        status.unknown() == 0
-                                ? ""
-                                : "; unknown for " + status.unknown()
-                                        + ", whose nodes run but cannot reach the registry"));
+                        advice),
+                String.format(
+                                Locale.ROOT,
+                                "%s%n%nThe cluster is %s.%n%,d streams%s; %,d moving, %,d degraded, %,d waiting, %,d lost%s",
+                                Output.table(
+                                        "ID,NAME,ZONE,STATE,ADDRESS,REPLICAS,LEADS,USED,FREE", nodes, Entry::cells),
+                                status.isHealthy() ? "healthy" : "not healthy",
+                                status.streams(),
+                                factors,
+                                status.syncing(),
+                                status.degraded(),
+                                status.waiting(),
+                                status.lost(),
+                                status.unknown() == 0
+                                        ? ""
+                                        : "; unknown for " + status.unknown()
+                                                + ", whose nodes run but cannot reach the registry")
+                        + (advice == null ? "" : "\n\n" + advice));
     }
 
     @Command(
@@ -244,7 +253,7 @@ public final class NodeCommand {
                                     + " crashed peer go on with what their other nodes hold, and need no recovery.")
                     boolean acceptDataLoss,
             // Works while no node can start. Off, because it needs a node's certificate and a way to the registry's
-            // ports. Turn it on when every node waits for the one that is gone. The gain was not measured. See
+            // ports. Turn it on when every node is down or is refused its start. The gain was not measured. See
             // journal/bugs/no-node-starts-and-none-can-be-retired.md.
             @Option(
                             names = "--registry",

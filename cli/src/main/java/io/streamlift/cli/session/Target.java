@@ -4,6 +4,7 @@ import io.streamlift.client.ClientOptions;
 import io.streamlift.client.Credentials;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.local.LocalCluster;
+import io.streamlift.local.LocalProcess;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.tls.Role;
@@ -51,7 +52,21 @@ public final class Target {
 
     /** Connects to these members of the registry, which on a secured cluster takes a node's certificate. */
     public RegistrySession connectToRegistry(List<String> members) {
-        Tls tls = security.tls == null ? null : Tls.loadAs(Role.NODE, security.tls);
+        return connectToRegistry(members, security.tls);
+    }
+
+    /** Connects to the registry of the cluster in {@code --dir}, or is null without that option. */
+    public @Nullable RegistrySession connectToLocalRegistry() {
+        if (dir == null) {
+            return null;
+        }
+        LocalCluster local = LocalCluster.open(dir);
+        return connectToRegistry(
+                local.registry().stream().map(LocalProcess::address).toList(), local.nodeCertificate());
+    }
+
+    private RegistrySession connectToRegistry(List<String> members, @Nullable Path certificate) {
+        Tls tls = certificate == null ? null : Tls.loadAs(Role.NODE, certificate);
         return new RegistrySession(
                 RegistryLink.borrowing(members, tls), Duration.ofMillis(Math.round(timeoutSeconds * 1000)));
     }

@@ -213,6 +213,7 @@ public final class Leaders {
 
     private boolean canReachMajority(Replica replica) {
         return replica.record().quorum().majority(shard.peers::isAlive)
+                && !shard.membership.awaitsTestimony(replica.record())
                 && (replica.record().factor() == 1 || !shard.journal.isStalled());
     }
 }

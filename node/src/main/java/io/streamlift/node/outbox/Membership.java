@@ -6,6 +6,7 @@ import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.DiskStanding;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.WitnessSet;
 import java.util.Optional;
@@ -20,6 +21,7 @@ public final class Membership {
     private final int vouchedSinceBoot;
     private volatile ClusterView view;
     private NodeList toCompare;
+    private DiskStanding disk;
 
     public Membership(RegistryReply.Booted booted) {
         this.self = booted.node();
@@ -29,6 +31,7 @@ public final class Membership {
         this.vouchedSinceBoot = booted.vouchedSinceBoot();
         this.view = booted.view();
         this.toCompare = booted.toCompare();
+        this.disk = booted.disk();
     }
 
     public int self() {
@@ -62,6 +65,27 @@ public final class Membership {
         }
     }
 
+    /** Takes the registry's word on this boot's disk, unless a later one has overtaken it. */
+    public void offer(DiskStanding other) {
+        if (other.compareTo(disk) > 0) {
+            disk = other;
+        }
+    }
+
+    public DiskStanding disk() {
+        return disk;
+    }
+
+    /**
+     * P5: whether this disk is the stream's only copy, and may yet turn out to be old. The stream must then not even be led, since a
+     * recovery would rank a short log with a new mark above the true one.
+     */
+    public boolean awaitsTestimony(StreamRecord record) {
+        return disk == DiskStanding.AWAITS_WITNESSES
+                && record.factor() == 1
+                && record.quorum().contains(self);
+    }
+
     /** The peers that the node has yet to compare its replicas with. */
     public NodeList uncompared() {
         return toCompare;
@@ -80,7 +104,9 @@ public final class Membership {
         if (view.needsRetiredDisk(state.record())) {
             return state.record().quorum().filter(view::isRetired);
         }
-        if ((toCompare.isEmpty() && state.waitsFor().isEmpty()) || state.provenBoot() == boot) {
+        if ((toCompare.isEmpty() && state.waitsFor().isEmpty())
+                || state.provenBoot() == boot
+                || disk == DiskStanding.VOUCHED) {
             return NodeList.EMPTY;
         }
         NodeList others = state.record().nodes().filter(node -> node != self && !view.isRetired(node));

@@ -1,5 +1,7 @@
 package io.streamlift.node.peer;
 
+import io.streamlift.protocol.registry.DiskWatermark;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -57,6 +59,11 @@ public final class RollbackDetector {
         this.startPosition = startPosition;
         position = new AtomicLong(startPosition);
         this.exposed = exposed;
+    }
+
+    /** Takes what earlier processes on this disk have witnessed, so that a restart does not make this node forget a peer's past. */
+    public void recall(List<DiskWatermark> witnessed) {
+        witnessed.forEach(disk -> peers.merge(disk.node(), new Heard(disk.boot(), 0, disk.position(), 0), Heard::and));
     }
 
     /** Numbers a heartbeat. Only one thread may. */

@@ -8,6 +8,7 @@ import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.shard.Shards;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.DiskStanding;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -59,7 +60,7 @@ public final class RejoinCheck {
     public void tick() {
         for (int peer : List.copyOf(cursors.keySet())) {
             Cursor cursor = requireNonNull(cursors.get(peer));
-            if (home.membership.view().isRetired(peer)) {
+            if (home.membership.view().isRetired(peer) || home.membership.disk() == DiskStanding.VOUCHED) {
                 // A page that is open may still leave replicas in doubt, and none may be after the comparison has
                 // ended.
                 if (cursor.pagesOpen == 0) {

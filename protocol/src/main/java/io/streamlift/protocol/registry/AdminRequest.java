@@ -96,6 +96,18 @@ public sealed interface AdminRequest extends RegistryRequest {
         }
     }
 
+    /**
+     * Says that no node runs on an old copy of its disk, so that none need wait for a peer or a witness to prove it. It covers the
+     * processes that had asked to start when its ticket was issued, and no later ones. Answered {@code Done}.
+     */
+    record VouchForNodes() implements Sequenced {}
+
+    /**
+     * Says the same of these processes of the registry's members. It needs no leader: every member in reach is asked, and answers
+     * for itself. Answered {@code Members}, so a request that names none finds out which there are.
+     */
+    record VouchForMembers(List<Long> processes) implements AdminRequest {}
+
     /** Has the node and its peers test their links and report afresh. Answered {@code Probe}. */
     record ProbePeers(String node) implements AdminRequest {}
 

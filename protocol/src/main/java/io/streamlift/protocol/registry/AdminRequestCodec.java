@@ -103,6 +103,12 @@ final class AdminRequestCodec {
             out.varint(ask.probe());
         });
         codec.add(100, ProbePeers.class, in -> new ProbePeers(in.string()), (ask, out) -> out.string(ask.node()));
+        codec.add(130, AdminRequest.VouchForNodes.class, in -> new AdminRequest.VouchForNodes(), (vouch, out) -> {});
+        codec.add(
+                131,
+                AdminRequest.VouchForMembers.class,
+                in -> new AdminRequest.VouchForMembers(in.list(WireReader::fixed64)),
+                (vouch, out) -> out.list(vouch.processes(), (process, to) -> to.fixed64(process)));
         codec.add(37, AddMember.class, in -> new AddMember(in.string()), (add, out) -> out.string(add.name()));
         codec.add(
                 38,

@@ -45,6 +45,12 @@ public record WitnessSet(long version, NodeList members) {
         return Math.max(1, (members.size() + 1) / 2);
     }
 
+    /** The members that have not testified, if they are enough to have witnessed something without the others. Otherwise none. */
+    public NodeList missing(NodeList testified) {
+        NodeList silent = members.filter(id -> !testified.contains(id));
+        return silent.size() < needed() ? NodeList.EMPTY : silent;
+    }
+
     public static WitnessSet read(WireReader in) {
         return new WitnessSet(in.varlong(), NodeList.read(in));
     }

@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryMark;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.wire.Hello;
 import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
@@ -15,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -154,6 +158,10 @@ final class Members {
                 locate(address);
             }
         }
+    }
+
+    void askEach(AdminRequest.VouchForMembers request, CompletableFuture<RegistryReply> reply) {
+        MemberPoll.run(loop, tls, addresses(), new Call.Ask(cluster, RegistryMark.NONE, request), reply);
     }
 
     /** Closes the connections of members that have fallen silent, which hands their calls back. */

@@ -2,6 +2,7 @@ package io.streamlift.registry.link;
 
 import io.netty.channel.EventLoop;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -155,6 +156,10 @@ public final class RegistryLink implements AutoCloseable {
                     closed ? "the link to the registry is closed" : "too many requests are waiting for the registry");
             return;
         }
+        if (question.request instanceof AdminRequest.VouchForMembers vouch) {
+            members.askEach(vouch, question.reply);
+            return;
+        }
         open.add(question);
         send(question);
         members.search();
@@ -279,7 +284,8 @@ public final class RegistryLink implements AutoCloseable {
                     late,
                     unsent.contains(late)
                             ? "found no registry leader at " + String.join(", ", members.addresses())
-                                    + "; if its members have all moved, restart the node with their addresses in --registry"
+                                    + "; if its members have all moved, restart the node with their addresses in --registry."
+                                    + " If they wait for one that is gone, see `streamlift cluster vouch --help`"
                             : "the registry did not answer in time");
         }
         members.watch();

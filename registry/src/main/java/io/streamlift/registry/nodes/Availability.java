@@ -30,7 +30,7 @@ public final class Availability {
 
     public Readiness of(int node) {
         NodeHealth health = nodes.get(node).health;
-        if (!health.isProven()) {
+        if (!health.isProven() || nodes.get(node).awaitsTestimony()) {
             return Readiness.UNPROVEN;
         }
         if (unreachable.get(node) || nodes.get(node).isUnanswered()) {

@@ -179,8 +179,9 @@ public final class RestartCheck {
             pending = true;
             return true;
         }
-        pending |= witnesses && !owner.isUp() && !isWitnessedBy(nodes, shape, node, id -> !nodes.isUp(id));
-        return (witnesses && !owner.isUp()) || (syncs && SoleCopies.needsWordOf(node, owner));
+        boolean inDoubt = !owner.isUp() || owner.awaitsTestimony();
+        pending |= witnesses && inDoubt && !isWitnessedBy(nodes, shape, node, id -> !nodes.isUp(id));
+        return (witnesses && inDoubt) || (syncs && SoleCopies.needsWordOf(node, owner));
     }
 
     /** Whether the stream needs a recovery, and was on this machine under an earlier id, whose files its disk may still hold. */
@@ -220,7 +221,7 @@ public final class RestartCheck {
     /** Whether the stream's only node, if it has stopped, needs this one to prove its disk while those other witnesses are away. */
     private static boolean isWitnessedBy(NodeTable nodes, Shape shape, int node, IntPredicate away) {
         return shape.quorum().size() == 1
-                && WitnessAssignment.hingesOn(nodes, nodes.get(shape.quorum().get(0)), node, away);
+                && DiskVerification.hingesOn(nodes, nodes.get(shape.quorum().get(0)), node, away);
     }
 
     private boolean hasReported(int id) {

@@ -37,7 +37,7 @@ public final class SoleCopies {
     /** Streams that were being copied to it from a lone owner that has crashed, and may have forgotten what this disk has. */
     public long unasked;
 
-    /** Streams at factor 1 on nodes that are down, whose disks only this one can show to be old. */
+    /** Streams at factor 1 on nodes that are down or await testimony, whose disks only this one can show to be old. */
     public long witnessed;
 
     /** Lost streams that it still has a copy of, from before they left it. */
@@ -134,8 +134,9 @@ public final class SoleCopies {
                     + " when their only node crashed, and may have events that are only there");
         }
         if (witnessed > 0) {
-            counts.add(witnessed + " streams at factor 1 are on nodes that are down, and only their witness " + name
-                    + " can tell whether those nodes' disks have all their events");
+            counts.add(witnessed
+                    + " streams at factor 1 are on nodes that are down or have just restarted, and only their witness "
+                    + name + " can tell whether those nodes' disks have all their events");
         }
         if (leftOver > 0) {
             counts.add(name + " may have the last copy of " + leftOver
@@ -209,9 +210,10 @@ public final class SoleCopies {
     /** An owner that runs replaces a witness that is leaving, and its heartbeat shows when it has changed over. */
     private void addIfWitnessed(NodeList quorum, long streams) {
         NodeEntry owner = nodes.get(quorum.get(0));
-        if (quorum.size() == 1 && WitnessAssignment.hingesOn(nodes, owner, node.id())) {
-            witnessed += owner.isUp() ? 0 : streams;
-            witnessPending |= owner.isUp();
+        if (quorum.size() == 1 && DiskVerification.hingesOn(nodes, owner, node.id(), _ -> false)) {
+            boolean replacesIt = owner.isUp() && !owner.awaitsTestimony();
+            witnessed += replacesIt ? 0 : streams;
+            witnessPending |= replacesIt;
         }
     }
 

@@ -8,6 +8,9 @@ import java.util.function.IntPredicate;
 
 /** Chooses quorums from one set of nodes. Immutable, and the same arguments always give the same choice. */
 public final class Placement {
+    /** Enough neighbours in the ring to meet every zone that is not much smaller than the others. */
+    private static final int WITNESS_CANDIDATES = 8;
+
     private final Ring ring;
     private final int[] accepting;
 
@@ -50,6 +53,18 @@ public final class Placement {
             begun = NodeList.of(home != NodeList.NOBODY ? home : accepting[slot % accepting.length]);
         }
         return grow(begun, factor, usual, scrambled % Ring.WINDOW, ring::isTight);
+    }
+
+    /**
+     * The node's witnesses: the nearest fit nodes after it in the ring, from as many zones as they can be. So every node
+     * witnesses about as many others as witness it, and the choice costs the same in a cluster of any size.
+     */
+    public NodeList witnessesOf(int node, IntPredicate fit, int wanted) {
+        NodeList neighbours = NodeList.of(ring.following(node, fit, WITNESS_CANDIDATES));
+        NodeList otherZonesFirst = neighbours
+                .filter(other -> ring.zoneOf(other) != ring.zoneOf(node))
+                .union(neighbours);
+        return shrink(otherZonesFirst, Math.min(neighbours.size(), wanted));
     }
 
     /** The same nodes, with a first that varies evenly by slot. */

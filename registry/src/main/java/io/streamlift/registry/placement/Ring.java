@@ -6,6 +6,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** Nodes in a circle, each zone spread evenly around it. */
 final class Ring {
@@ -59,6 +61,16 @@ final class Ring {
 
     boolean isTight(int node) {
         return contains(node) && places[indexById[node]].site().tight();
+    }
+
+    /** Up to so many of the nodes after this one that pass the test, nearest first. */
+    int[] following(int node, IntPredicate test, int limit) {
+        return IntStream.range(1, places.length)
+                .map(step ->
+                        places[(indexById[node] + step) % places.length].site().id())
+                .filter(test)
+                .limit(limit)
+                .toArray();
     }
 
     /** A number that two nodes share exactly if they share a zone. */

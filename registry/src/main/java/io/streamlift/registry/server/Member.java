@@ -152,6 +152,10 @@ final class Member implements AutoCloseable {
         kept.close();
     }
 
+    long process() {
+        return process;
+    }
+
     long claim() {
         return claim;
     }

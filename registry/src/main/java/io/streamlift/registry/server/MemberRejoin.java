@@ -2,6 +2,7 @@ package io.streamlift.registry.server;
 
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.protocol.registry.MemberProcess;
 import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.registry.raft.LogFetcher;
@@ -39,8 +40,8 @@ import org.slf4j.LoggerFactory;
  * below its floor, and there is no leader            copy the best log first; see Copier
  * the other of two voters has moved                  give it a new id at its new address; see Survey
  * its disk is proven, and a majority confirms that    take the floor from those and the machine; see FloorFile
- * vouched for, and a majority answers                take the floor from those
- * vouched for, and those left can elect nobody        the one with the best log makes itself the only voter
+ * vouched for or trusted, and a majority answers     take the floor from those
+ * trusted, and those left can elect nobody            the one with the best log makes itself the only voter
  * it leads, and a voter has long been silent         suspend that voter, so that no restart has to wait for it
  * a majority runs, and commits nothing               start Ratis again with longer timeouts; see Patience
  * the log to follow lacks what it knew committed     wait, and say so: following would overwrite the newer copy
@@ -60,7 +61,7 @@ final class MemberRejoin implements Runnable {
     /** How long a member of a registry that is behind stays, so that the others learn of it too. */
     private static final long FAREWELL_MILLIS = 1_500;
 
-    /** How long a member that is vouched for gives the others to start, before it goes on without them. */
+    /** How long a member whose directory is trusted gives the others to start, before it goes on without them. */
     private static final long TRUST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** Members that are too slow to elect a leader are too slow for the usual probe as well. */
@@ -76,8 +77,11 @@ final class MemberRejoin implements Runnable {
     private volatile String obstacle = "it is starting";
     private long complainedNanos = System.nanoTime();
 
-    /** When the operator's word began to count. It is null without one, and once there has been a leader. */
+    /** When {@code --trust-this-directory} began to count. It is null without that, and once there has been a leader. */
     private @Nullable Long trustedSinceNanos;
+
+    /** Whether the operator has said that the directory on which this process started is no old copy. */
+    private volatile boolean vouched;
 
     /** Whether the leader has yet to confirm this member's new id as a voter. */
     private boolean joining;
@@ -103,6 +107,15 @@ final class MemberRejoin implements Runnable {
         return obstacle;
     }
 
+    /** Takes the operator's word if it names this process, and says how this member stands. Any thread. */
+    MemberProcess vouch(List<Long> processes) {
+        if (!vouched && processes.contains(member.process())) {
+            LOG.warn("taking the operator's word that {} is not an old copy", directory.path());
+            vouched = true;
+        }
+        return new MemberProcess(settings.name(), member.process(), obstacle);
+    }
+
     void stop() {
         stopped.countDown();
     }
@@ -125,7 +138,7 @@ final class MemberRejoin implements Runnable {
 
     /** A proven disk, or the operator's word, stands in for the members that do not answer. Neither outweighs one that does. */
     private Optional<VoteWatermark> floorFrom(MemberState own, RejoinSurvey survey) {
-        Optional<VoteWatermark> standIn = trustedSinceNanos != null
+        Optional<VoteWatermark> standIn = trustedSinceNanos != null || (vouched && survey.isVoter(own))
                 ? Optional.of(VoteWatermark.NONE)
                 : survey.isVoter(own)
                         ? Optional.ofNullable(proof).map(VoteWatermarkFile.Kept::floor)
@@ -334,7 +347,7 @@ final class MemberRejoin implements Runnable {
         } else if (floor.isEmpty() || seat.isEmpty()) {
             memberRpc.introduce(own, answers);
             waitFor(
-                    trustedSinceNanos == null
+                    trustedSinceNanos == null && !vouched
                             ? survey.obstacle()
                             : survey.lackOfMajority().orElse("it waits for a leader to be elected"));
         } else if (mayFollow(own, leader.orElse(survey.best()))
@@ -390,7 +403,10 @@ final class MemberRejoin implements Runnable {
             } else if (survey.lackOfMajority().isPresent()) {
                 waitFor(survey.lackOfMajority().get());
             } else if (!obstacle.isEmpty()) {
-                waitFor(trustedSinceNanos == null ? survey.obstacle() : "it waits for a leader to be elected");
+                waitFor(
+                        trustedSinceNanos == null && !vouched
+                                ? survey.obstacle()
+                                : "it waits for a leader to be elected");
             }
         } else if (joining) {
             if (join(leader.get(), run, true)) {

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The standing connections that carry Raft's messages, one to each member, all on one event loop. */
@@ -36,10 +37,12 @@ final class RaftConnections implements RaftSender {
 
     private final EventLoop loop;
     private final @Nullable SslContext tls;
+    private final MemberRollbackDetector rollbackDetector;
     private final Map<String, Wire> raftConnections = new HashMap<>();
     private final Semaphore relayRoom = new Semaphore(RELAYED_KIB);
 
-    RaftConnections(EventLoop loop, @Nullable SslContext tls) {
+    RaftConnections(EventLoop loop, @Nullable SslContext tls, MemberRollbackDetector rollbackDetector) {
+        this.rollbackDetector = rollbackDetector;
         this.tls = tls;
         this.loop = loop;
         var _ = loop.scheduleWithFixedDelay(this::watch, WATCH_MILLIS, WATCH_MILLIS, TimeUnit.MILLISECONDS);
@@ -86,12 +89,23 @@ final class RaftConnections implements RaftSender {
                 Wire wire = raftConnections.compute(
                         address, (_, old) -> old == null || old.connection().isClosed() ? open(address) : old);
                 var _ = wire.settled()
-                        .thenRun(() -> wire.connection().call(call, got -> answer.complete(Optional.ofNullable(got))));
+                        .thenRun(() -> send(
+                                address, wire.connection(), call, got -> answer.complete(Optional.ofNullable(got))));
             });
         } catch (RejectedExecutionException stopping) {
             answer.complete(Optional.empty());
         }
         return answer;
+    }
+
+    /** Raft's messages are numbered only here, so that they leave in the order of their numbers. */
+    private void send(String address, Connection connection, Call call, Consumer<@Nullable Answer> answered) {
+        if (call instanceof Call.Raft message) {
+            Call.Numbered numbered = rollbackDetector.number(address, message);
+            connection.call(numbered, got -> answered.accept(rollbackDetector.open(address, numbered, got)));
+        } else {
+            connection.call(call, answered);
+        }
     }
 
     private Wire open(String address) {

@@ -54,16 +54,20 @@ public final class RegistryServer implements AutoCloseable {
         this.directory = directory;
         this.onFailure = onFailure;
         SslContext calling = RegistryTls.calling(settings.tls());
-        member = new Member(settings, directory, new RaftConnections(raftLoop.next(), calling), kept, this::fail);
+        MemberRollbackDetector rollbackDetector = new MemberRollbackDetector(this::putBack);
+        member = new Member(
+                settings, directory, new RaftConnections(raftLoop.next(), calling, rollbackDetector), kept, this::fail);
         MemberRpc memberRpc = new MemberRpc(loops, calling, settings.members());
-        service = new Service(member, memberRpc, new RaftConnections(loops.next(), calling));
+        admission = new MemberRejoin(settings, directory, member, memberRpc, this::fail);
+        RaftConnections relays = new RaftConnections(loops.next(), calling, rollbackDetector);
+        service = new Service(member, memberRpc, relays, admission, rollbackDetector);
         try {
             port = new Port(settings.listen(), settings.tls(), loops, service::answer);
         } catch (IOException e) {
             stopNetwork();
             throw e;
         }
-        admission = new MemberRejoin(settings, directory, member, memberRpc, this::fail);
+
         admissionThread =
                 Thread.ofPlatform().name("registry-admission").daemon().start(admission);
     }
@@ -159,6 +163,14 @@ public final class RegistryServer implements AutoCloseable {
             // The callback may close this server or exit, and either can wait for the thread that failed.
             Thread.ofPlatform().name("registry-failure").start(() -> onFailure.accept(reason));
         }
+    }
+
+    /** Its log may by now have other entries than its peers under the same terms, which Raft would never notice. */
+    private void putBack(String evidence) {
+        String reason = "its machine has been put back to an earlier state: " + evidence
+                + ". Start this member on an empty directory, and it will rejoin";
+        markUnfit(reason);
+        fail("this member must stop", new IOException(reason));
     }
 
     private void markUnfit(String reason) {

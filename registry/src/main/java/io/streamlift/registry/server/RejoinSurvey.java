@@ -93,7 +93,8 @@ final class RejoinSurvey {
         if (!missing().isEmpty()) {
             return "its disk may be old, so it waits to compare logs with " + missing()
                     + ". Start them, even on empty directories. If they have been replaced, restart it with the present"
-                    + " members in --registry. Only if neither can be done, vouch for this directory";
+                    + " members in --registry. If they will not be back soon, and no data directory has been restored from a backup or a"
+                    + " snapshot, run `streamlift cluster vouch`";
         }
         return lackOfMajority().orElse("it waits for a leader to be elected");
     }

@@ -26,9 +26,18 @@ final class Service {
     private final Member member;
     private final MemberRpc memberRpc;
     private final RaftConnections relays;
+    private final MemberRejoin rejoin;
+    private final MemberRollbackDetector rollbackDetector;
 
     /** The relays have connections of their own, so that nodes cannot hold up Raft's messages. */
-    Service(Member member, MemberRpc memberRpc, RaftConnections relays) {
+    Service(
+            Member member,
+            MemberRpc memberRpc,
+            RaftConnections relays,
+            MemberRejoin rejoin,
+            MemberRollbackDetector rollbackDetector) {
+        this.rejoin = rejoin;
+        this.rollbackDetector = rollbackDetector;
         this.relays = relays;
         this.memberRpc = memberRpc;
         this.member = member;
@@ -39,6 +48,11 @@ final class Service {
         Member.Run run = member.serving();
         return switch (call) {
             case Call.Raft message -> deliver(message);
+            case Call.Numbered numbered -> rollbackDetector.answer(numbered, this::deliver);
+            case Call.Ask(UUID cluster, RegistryMark _, AdminRequest.VouchForMembers(List<Long> processes))
+            when mayBelongTo(cluster) ->
+                CompletableFuture.completedFuture(
+                        new Answer.Reply(new RegistryReply.Members(List.of(rejoin.vouch(processes)))));
             case Call.Probe _ ->
                 CompletableFuture.completedFuture(Objects.requireNonNullElse(member.standing(), NOT_HERE));
             case Call.Claim claim -> CompletableFuture.completedFuture(answerClaim(claim));
@@ -96,6 +110,12 @@ final class Service {
     private static boolean serves(Member.Run run, UUID cluster) {
         UUID own = run.registry().cluster();
         return own != null && (cluster.equals(own) || cluster.equals(Hello.ANY_CLUSTER));
+    }
+
+    /** A member that has no snapshot learns its cluster only from a leader. */
+    private boolean mayBelongTo(UUID cluster) {
+        Member.Run run = member.run();
+        return run == null || run.registry().cluster() == null || serves(run, cluster);
     }
 
     private static boolean canServe(Member.Run run, RegistryRequest request) {

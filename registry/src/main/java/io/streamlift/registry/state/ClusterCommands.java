@@ -103,9 +103,9 @@ final class ClusterCommands {
     }
 
     private static String consequences(SoleCopies dependents, boolean acceptDataLoss) {
-        long goingOn = dependents.unasked + dependents.witnessed + (acceptDataLoss ? dependents.unproven : 0);
+        long goingOn = dependents.unasked + (acceptDataLoss ? dependents.unproven : 0);
         long waiting = dependents.stranded + (acceptDataLoss ? 0 : dependents.unproven);
-        long lost = dependents.total() - goingOn - waiting - dependents.unconfirmed;
+        long lost = dependents.total() - goingOn - waiting - dependents.witnessed - dependents.unconfirmed;
         return (lost == 0
                         ? ""
                         : ". " + lost + " of its streams are lost; keep its disk for `streamlift stream recover`")
@@ -116,6 +116,10 @@ final class ClusterCommands {
                 + (goingOn == 0
                         ? ""
                         : ". " + goingOn + " streams go on without its word, and may lack acknowledged events")
+                + (dependents.witnessed == 0
+                        ? ""
+                        : ". " + dependents.witnessed
+                                + " streams at factor 1 have lost its testimony, and wait for `streamlift cluster vouch`")
                 + (dependents.unconfirmed == 0
                         ? ""
                         : ". It may have the best copy of " + dependents.unconfirmed
@@ -145,9 +149,12 @@ final class ClusterCommands {
                                         + " then wait until they are recovered. If its disk is gone,"
                                         + " --force --accept-data-loss lets the " + dependents.unproven
                                         + " go on with what their other nodes hold")
-                        + (dependents.witnessed + dependents.unasked == 0
+                        + (dependents.witnessed + dependents.unasked + dependents.unproven == 0
                                 ? ""
-                                : ". With --force alone, " + (dependents.witnessed + dependents.unasked)
+                                : ". If no disk has been restored from a copy, first run `streamlift cluster vouch`: no running node then needs its word")
+                        + (dependents.unasked == 0
+                                ? ""
+                                : ". With --force alone, " + dependents.unasked
                                         + " at factor 1 go on without its word, and may lack acknowledged events"));
     }
 

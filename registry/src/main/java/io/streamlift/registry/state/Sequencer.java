@@ -17,6 +17,7 @@ import io.streamlift.protocol.registry.AdminRequest.SetGracePeriod;
 import io.streamlift.protocol.registry.AdminRequest.SetWaveCap;
 import io.streamlift.protocol.registry.AdminRequest.StartWave;
 import io.streamlift.protocol.registry.AdminRequest.Undrain;
+import io.streamlift.protocol.registry.AdminRequest.VouchForNodes;
 import io.streamlift.protocol.registry.RegistryCodec;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Ticket;
@@ -121,7 +122,8 @@ final class Sequencer {
             case RemoveMember(String name) -> "member '" + name + "'";
             case Drain drain -> "node '" + drain.node() + "'";
             case Undrain undrain -> "node '" + undrain.node() + "'";
-            case StartWave _, Rebalance _, CancelWave _, Retire _ -> "";
+
+            case StartWave _, Rebalance _, CancelWave _, Retire _, VouchForNodes _ -> "";
         };
     }
 

@@ -71,6 +71,11 @@ public final class NodeTable {
         return get(id).isUp();
     }
 
+    /** Whether the quorum is one node, which {@link NodeEntry#awaitsTestimony}. */
+    public boolean awaitsTestimony(NodeList quorum) {
+        return quorum.size() == 1 && get(quorum.get(0)).awaitsTestimony();
+    }
+
     public boolean isLost(NodeList quorum) {
         return Quorums.isLost(quorum, id -> get(id).isRetired());
     }

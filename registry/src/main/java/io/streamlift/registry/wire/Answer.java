@@ -7,9 +7,11 @@ import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a member says to a {@link Call}. */
-public sealed interface Answer permits Answer.Reply, Answer.Directions, Answer.Claims, Answer.Raft, MemberState {
+public sealed interface Answer
+        permits Answer.Reply, Answer.Directions, Answer.Claims, Answer.Raft, Answer.Receipt, MemberState {
     /** {@code members} is the hash of the list that {@link Directions} would give, or 0, so that a change is noticed at once. {@code mark} covers all that the reply tells of. */
     record Reply(RegistryReply reply, int members, RegistryMark mark) implements Answer {
         public Reply(RegistryReply reply) {
@@ -36,6 +38,16 @@ public sealed interface Answer permits Answer.Reply, Answer.Directions, Answer.C
         }
     }
 
+    /**
+     * Answers a {@link Call.Numbered}, with the highest {@code number} and {@code answered} that this process has had in its session.
+     * The reply is null if the message was refused.
+     */
+    record Receipt(
+            long process,
+            long number,
+            long answered,
+            @Nullable Raft reply) implements Answer {}
+
     static Answer read(WireReader in) {
         int code = in.u8();
         return switch (code) {
@@ -44,6 +56,7 @@ public sealed interface Answer permits Answer.Reply, Answer.Directions, Answer.C
             case 3 -> MemberState.readFields(in);
             case 4 -> new Raft(in.bytes());
             case 5 -> new Claims(in.fixed64(), in.fixed64());
+            case 30 -> new Receipt(in.fixed64(), in.varlong(), in.varlong(), in.bool() ? new Raft(in.bytes()) : null);
             default -> throw new MalformedException("unknown answer " + code);
         };
     }
@@ -69,6 +82,16 @@ public sealed interface Answer permits Answer.Reply, Answer.Directions, Answer.C
                 out.u8(5);
                 out.fixed64(callers);
                 out.fixed64(own);
+            }
+            case Receipt(long process, long number, long answered, Raft reply) -> {
+                out.u8(30);
+                out.fixed64(process);
+                out.varint(number);
+                out.varint(answered);
+                out.bool(reply != null);
+                if (reply != null) {
+                    out.bytes(reply.payload());
+                }
             }
             case Raft raft -> {
                 out.u8(4);

@@ -79,6 +79,16 @@ public sealed interface Call {
         }
     }
 
+    /**
+     * One of Raft's messages, with the numbers by which either end can tell that it has been put back to an earlier state. Answered {@code Receipt}.
+     *
+     * @param session made up by the calling process, for all its messages to one address
+     * @param number rises within the session
+     * @param answered the highest number that has had a receipt, or 0
+     * @param answeredBy the {@link Answer.Receipt#process} of that receipt
+     */
+    record Numbered(long session, long number, long answered, long answeredBy, Raft message) implements Call {}
+
     static Call read(WireReader in) {
         int code = in.u8();
         return switch (code) {
@@ -86,12 +96,23 @@ public sealed interface Call {
             case 2 -> new Locate(in.uuid());
             case 3 -> new Probe();
             case 4 -> new Join(in.uuid(), Peer.read(in), in.bool());
-            case 5 -> new Raft(in.string(), in.oneOf(Raft.Kind.values()), in.bytes());
+            case 5 -> readRaft(in);
             case 6 -> new Introduce(Peer.read(in));
             case 7 -> new Relay(readAsk(in));
             case 8 -> new Claim(in.uuid(), Peer.read(in), in.fixed64());
+            case 30 -> new Numbered(in.fixed64(), in.varlong(), in.varlong(), in.fixed64(), readRaft(in));
             default -> throw new MalformedException("unknown call " + code);
         };
+    }
+
+    private static Raft readRaft(WireReader in) {
+        return new Raft(in.string(), in.oneOf(Raft.Kind.values()), in.bytes());
+    }
+
+    private static void writeRaft(Raft raft, WireWriter out) {
+        out.string(raft.to());
+        out.u8(raft.kind().ordinal());
+        out.bytes(raft.payload());
     }
 
     private static Ask readAsk(WireReader in) {
@@ -137,9 +158,15 @@ public sealed interface Call {
             }
             case Raft raft -> {
                 out.u8(5);
-                out.string(raft.to());
-                out.u8(raft.kind().ordinal());
-                out.bytes(raft.payload());
+                writeRaft(raft, out);
+            }
+            case Numbered(long session, long number, long answered, long answeredBy, Raft message) -> {
+                out.u8(30);
+                out.fixed64(session);
+                out.varint(number);
+                out.varint(answered);
+                out.fixed64(answeredBy);
+                writeRaft(message, out);
             }
         }
     }

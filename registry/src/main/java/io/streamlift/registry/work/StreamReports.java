@@ -65,6 +65,10 @@ public final class StreamReports {
             return "it waits for `streamlift stream recover`, since it may have events that are only on the disks of these retired nodes: "
                     + names(quorum.filter(id -> nodes.get(id).isRetired()));
         }
+        if (nodes.awaitsTestimony(quorum) && quorum.all(nodes::isUp)) {
+            return "it waits for the witnesses of " + names(quorum)
+                    + " to show that its disk is not old, or for `streamlift cluster vouch`";
+        }
         if (targets.worker(quorum) == NodeList.NOBODY) {
             return "it waits for nodes that are down: " + names(down(quorum));
         }

@@ -41,7 +41,7 @@ final class Targets {
 
     /** The node that gets the stream's jobs, or nobody while too few are up to move it. */
     int worker(NodeList quorum) {
-        return quorum.majority(nodes::isUp) && !nodes.needsRecovery(quorum)
+        return quorum.majority(nodes::isUp) && !nodes.needsRecovery(quorum) && !nodes.awaitsTestimony(quorum)
                 ? quorum.first(nodes::isUp)
                 : NodeList.NOBODY;
     }

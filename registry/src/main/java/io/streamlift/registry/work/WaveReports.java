@@ -112,7 +112,15 @@ public final class WaveReports {
         Targets targets = new Targets(nodes, waves);
         Predicate<Shape> waits =
                 shape -> targets.worker(shape.quorum()) == NodeList.NOBODY && !nodes.needsRecovery(shape.quorum());
-        long waiting = waves.remaining(wave, waits);
+        long unverified = waves.remaining(
+                wave,
+                shape -> nodes.awaitsTestimony(shape.quorum()) && shape.quorum().all(nodes::isUp));
+        if (unverified > 0) {
+            obstacles.add(unverified + " streams wait for the witnesses of "
+                    + names(nodes, node -> node.isUp() && node.awaitsTestimony())
+                    + ", or for `streamlift cluster vouch`");
+        }
+        long waiting = waves.remaining(wave, waits) - unverified;
         if (waiting > 0) {
             obstacles.add(waiting + " streams wait for nodes that are down: " + names(nodes, node -> !node.isUp()));
         }

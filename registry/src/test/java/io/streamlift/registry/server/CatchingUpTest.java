@@ -110,7 +110,7 @@ class CatchingUpTest {
             AtomicInteger stood = new AtomicInteger();
             EventLoopGroup played = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
             try (var _ = new Port(candidate.peer().address(), null, played, call -> {
-                if (call instanceof Call.Raft raft && raft.kind() == Call.Raft.Kind.VOTE) {
+                if (call instanceof Call.Numbered raft && raft.message().kind() == Call.Raft.Kind.VOTE) {
                     stood.incrementAndGet();
                 }
                 return CompletableFuture.completedFuture(new Answer.Directions(false, List.of()));

@@ -22,6 +22,7 @@ import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.link.MarkFile;
 import io.streamlift.registry.link.RegistryLink;
 import io.streamlift.registry.raft.VoteWatermarkFile;
+import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.MemberState;
 import io.streamlift.registry.wire.Peer;
@@ -188,6 +189,18 @@ final class Members implements AutoCloseable {
                 }
                 pause();
             }
+        } finally {
+            var _ = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        }
+    }
+
+    Answer call(String name, Call call) {
+        EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+        try {
+            return new MemberRpc(loops, null, List.of())
+                    .call(address(name), call, PATIENCE.toMillis())
+                    .join()
+                    .orElseThrow();
         } finally {
             var _ = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         }

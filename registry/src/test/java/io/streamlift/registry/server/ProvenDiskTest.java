@@ -2,7 +2,12 @@ package io.streamlift.registry.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.MemberProcess;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.registry.raft.VoteWatermarkFile;
+import io.streamlift.registry.wire.Answer;
+import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.MemberState;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,13 +60,54 @@ class ProvenDiskTest {
     }
 
     @Test
-    void afterARebootItWaits() throws IOException {
-        members.stop("c", "b");
-        FileUtils.deleteFully(memory);
-        Files.createDirectory(memory);
-        members.start("b");
+    void afterARebootItWaitsUntilTheOperatorVouches() throws IOException {
+        members.create("s", 5);
+        members.stop("c");
+        reboot("b");
+        assertWaits("b");
+        assertThat(members.server("b").obstacle()).contains("streamlift cluster vouch");
+
+        members.ask(vouchForAll());
+
+        members.awaitAllVoting();
+        members.assertExist("s", 5);
+        members.create("t", 5);
+    }
+
+    @Test
+    void aVouchCoversNoLaterProcessHoweverLateItArrives() throws IOException {
+        members.stop("c");
+        reboot("b");
+        AdminRequest vouch = vouchForAll();
+        members.ask(vouch);
+        members.awaitAllVoting();
+
+        reboot("b");
+        members.ask(vouch);
 
         assertWaits("b");
+    }
+
+    /** A process cannot be copied, so this plays a peer that has heard answers which the member has since forgotten. */
+    @Test
+    void aMemberThatIsPutBackWhileItRunsStopsAndRejoinsOnlyOnAnEmptyDirectory() throws IOException {
+        members.create("s", 5);
+        Call.Raft message = new Call.Raft("b", Call.Raft.Kind.COMMITTED, new byte[0]);
+        var receipt = (Answer.Receipt) members.call("b", new Call.Numbered(1, 1, 0, 0, message));
+
+        members.call("b", new Call.Numbered(1, 9, 8, receipt.process(), message));
+
+        members.await("b to stop", () -> members.failures.stream().anyMatch(reason -> reason.contains("put back")));
+        members.stop("b");
+        members.start("b");
+        members.await(
+                "b to refuse its directory",
+                () -> members.server("b").obstacle().contains("put back"));
+        members.stop("b");
+        members.wipe("b");
+        members.start("b");
+        members.awaitAllVoting();
+        members.assertExist("s", 5);
     }
 
     @Test
@@ -132,6 +178,19 @@ class ProvenDiskTest {
 
         assertThat(VoteWatermarkFile.under(memory, Members.BOOT).recall(b.group(), b.peer()))
                 .isEmpty();
+    }
+
+    private void reboot(String name) throws IOException {
+        members.stop(name);
+        FileUtils.deleteFully(memory);
+        Files.createDirectory(memory);
+        members.start(name);
+    }
+
+    private AdminRequest vouchForAll() {
+        var running = (RegistryReply.Members) members.ask(new AdminRequest.VouchForMembers(List.of()));
+        return new AdminRequest.VouchForMembers(
+                running.members().stream().map(MemberProcess::process).toList());
     }
 
     /** It says the same until the other has answered, so it is watched for some rounds more. */

@@ -61,6 +61,8 @@ class RandomHistoriesTest {
         scene.startTogether(scene.nodes.stream()
                 .filter(node -> !node.running && !view.isRetired(node.id))
                 .toList());
+        // The witnesses of some may have been retired meanwhile.
+        scene.vouch();
         waves(scene).forEach(wave -> scene.ask(new ResumeWave(wave.id())));
         scene.settle();
 

@@ -38,6 +38,7 @@ import io.streamlift.protocol.registry.RegistryReply.Rejected;
 import io.streamlift.protocol.registry.RegistryReply.Wave;
 import io.streamlift.protocol.registry.RegistryReply.Work;
 import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.registry.Ticket;
 import io.streamlift.protocol.registry.Traffic;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
@@ -77,7 +78,7 @@ final class Scene {
         boolean replacesLostDisk = true;
         WitnessSet panel = WitnessSet.NONE;
         List<WitnessSet.Closing> inquiries = List.of();
-        List<DiskWatermark> witnessed = List.of();
+        List<DiskWatermark> witnessed = List.of(new DiskWatermark(NodeList.NOBODY, 0, 0));
         boolean whole;
 
         Node(UUID token, String name, String zone) {
@@ -286,6 +287,14 @@ final class Scene {
     void kill(int id) {
         node(id).running = false;
         pass(5_500);
+    }
+
+    void vouch() {
+        pass(500);
+        AdminRequest.VouchForNodes vouch = new AdminRequest.VouchForNodes();
+        var ticketed = (RegistryReply.Ticketed) ask(new AdminRequest.Ordered(Ticket.NONE, vouch));
+        assertThat(ask(new AdminRequest.Ordered(ticketed.ticket(), vouch))).isInstanceOf(Done.class);
+        pass(500);
     }
 
     void retire(int id) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest.Retire;
+import io.streamlift.protocol.registry.DiskStanding;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Booted;
@@ -13,6 +14,8 @@ import io.streamlift.protocol.registry.RegistryReply.Unavailable;
 import io.streamlift.protocol.registry.WitnessSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A boot of n1, which has a stream at factor 1, must hear its witnesses, and they must have stopped witnessing. */
 class WitnessAssignmentTest {
@@ -89,15 +92,15 @@ class WitnessAssignmentTest {
     }
 
     @Test
-    void theRefusalSaysThatForceLetsSuchStreamsGoOnAndForceSaysSoToo() {
+    void theRefusalNamesTheVouchAndForceSaysThatSuchStreamsWaitForIt() {
         owner.running = false;
         scene.kill(3);
 
         assertThat(scene.rejection(new Retire("n3", false)))
-                .contains("With --force alone, 1 at factor 1 go on without its word, and may lack acknowledged events")
+                .contains("first run `streamlift cluster vouch`")
                 .doesNotContain("recovered");
         assertThat(((Done) scene.ask(new Retire("n3", true))).message())
-                .endsWith("1 streams go on without its word, and may lack acknowledged events");
+                .endsWith("1 streams at factor 1 have lost its testimony, and wait for `streamlift cluster vouch`");
     }
 
     @Test
@@ -128,6 +131,47 @@ class WitnessAssignmentTest {
         replacement.replacesLostDisk = true;
 
         assertThat(scene.ask(scene.bootOf(replacement))).isInstanceOf(Booted.class);
+    }
+
+    @Test
+    void aCopyThatRanUnverifiedDoesNotPassForTheLongerOneThatWasVerified() {
+        scene.node(3).witnessed = List.of(new DiskWatermark(1, 1, 10));
+        owner.running = false;
+        scene.kill(3);
+        assertThat(bootUnheard(1, 0)).isInstanceOf(Booted.class);
+        scene.node(3).running = true;
+        scene.pass(1_500);
+        assertThat(((Booted) bootUnheard(1, 10)).disk()).isEqualTo(DiskStanding.ADMITTED);
+
+        assertThat(bootUnheard(2, 20)).isInstanceOf(Retired.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "3, false", "3, true"})
+    void noNodeWitnessesMoreThanFiveOthersWhateverTheOrderOfJoining(int zones, boolean zoneByZone) {
+        scene = new Scene(0);
+        for (int i = 0; i < 140; i++) {
+            scene.add("n" + i, "z" + (zoneByZone ? i * zones / 140 : i % zones));
+        }
+        scene.pass(2_000);
+
+        assertThat(scene.nodes).allSatisfy(node -> {
+            assertThat(node.panel.members().size()).isEqualTo(3);
+            assertThat(node.panel.members().stream()
+                            .mapToObj(id -> scene.node(id).zone)
+                            .distinct())
+                    .hasSize(zones);
+            assertThat(scene.nodes)
+                    .filteredOn(other -> other.panel.members().contains(node.id))
+                    .hasSizeBetween(1, 5);
+        });
+    }
+
+    /** Starts the owner on that disk, and ends it before its first heartbeat. */
+    private RegistryReply bootUnheard(int lastBoot, long position) {
+        owner.boot = lastBoot;
+        owner.position = position;
+        return scene.askUntilAnswered(scene.bootOf(owner));
     }
 
     private RegistryReply boot() {

@@ -8,6 +8,7 @@ import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.Timeline;
+import io.streamlift.protocol.registry.VouchAdvice;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.server.access.Caller;
@@ -139,6 +140,10 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
     private static void writeCluster(ClusterStatus status, JsonGenerator out) {
         out.writeStringProperty("cluster", status.cluster().toString());
         out.writeBooleanProperty("healthy", status.isHealthy());
+        String vouchAdvice = VouchAdvice.of(status);
+        if (vouchAdvice != null) {
+            out.writeStringProperty("vouch_advice", vouchAdvice);
+        }
         out.writeNumberProperty("default_factor", status.defaultFactor());
         out.writeNumberProperty("grace_seconds", status.graceMillis() / 1000);
         out.writeObjectPropertyStart("streams");

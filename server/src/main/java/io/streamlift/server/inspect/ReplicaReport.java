@@ -92,10 +92,10 @@ public record ReplicaReport(
             }
             if (replica.waitsFor != null && !replica.waitsFor.isEmpty()) {
                 reasons.add(replica.node + " has crashed, and waits for " + String.join(", ", replica.waitsFor)
-                        + " to vouch for it");
+                        + " to vouch for it, or for `streamlift cluster vouch`");
             }
             if (replica.lacksWitnesses) {
-                reasons.add(replica.node + " hears neither the registry nor enough of its witnesses");
+                reasons.add(replica.node + " lacks the word of enough of its witnesses");
             }
             if (replica.setback != null && !replica.setback.isEmpty()) {
                 reasons.add("on " + replica.node + ", " + replica.setback);

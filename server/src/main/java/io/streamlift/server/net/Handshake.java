@@ -9,6 +9,7 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.streamlift.protocol.budget.Budget;
+import io.streamlift.protocol.registry.VouchAdvice;
 import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.wire.Frames;
 import io.streamlift.protocol.wire.Hello;
@@ -105,7 +106,7 @@ final class Handshake extends ChannelInboundHandlerAdapter {
         if (port.gate().isSecured() && tls().isEmpty()) {
             deny("this cluster speaks only TLS; a client needs its ca.pem and a token");
         } else if (node == null) {
-            sayFarewell(Hello.Reply.refuse("this node is starting"));
+            sayFarewell(Hello.Reply.refuse(VouchAdvice.STARTING));
         } else if (peerHello != null) {
             int peer = peerHello.from();
             NativePort.Lane lane = port.laneForPeer(new WireReader(payload).varint());

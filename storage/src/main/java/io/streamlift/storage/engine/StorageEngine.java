@@ -85,6 +85,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
     @Override
     public synchronized void save(Identity identity) {
         if (IdentityFile.exists(volume.folder())) {
+            witnessFile().createIfMissing();
             IdentityFile.save(volume.folder(), identity);
             return;
         }
@@ -219,6 +220,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         closeStore();
         SealedStore.format(volume.folder(), salts.nextLong());
         Journal.format(volume.folder(), settings.geometry());
+        witnessFile().createIfMissing();
     }
 
     /** That takes room, and so will the first spill. On a full disk it is made by deleting what nothing needs. */

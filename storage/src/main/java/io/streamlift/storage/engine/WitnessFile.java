@@ -1,5 +1,6 @@
 package io.streamlift.storage.engine;
 
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.protocol.wire.WireReader;
@@ -22,12 +23,16 @@ import org.slf4j.LoggerFactory;
  * How far other nodes' journals have come, as they told this one. Any thread may use it.
  *
  * <p>The file has two halves, each a CRC, a length and the whole table. They are overwritten in turn, so a save costs one flush
- * and a torn one leaves the other. Entries only rise, so the table is the highest that either half has.
+ * and a torn one leaves the other. Each half has the table a second time from its middle on, since a flipped bit in the later half
+ * would otherwise pass for a torn save. Entries only rise, so the table is the highest that any sound copy has.
+ *
+ * <p>Every directory that has booted has at least one entry. An empty table therefore shows that the file has been lost.
  */
 final class WitnessFile {
     private static final Logger LOG = LoggerFactory.getLogger(WitnessFile.class);
     private static final String NAME = "witnessed";
     private static final int PAGE_BYTES = 4096;
+    private static final int COPIES = 4;
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
     /** A disk that hangs must not fill the heap. Whoever gets no answer asks again, and elsewhere. */
@@ -36,7 +41,7 @@ final class WitnessFile {
     private final Folder folder;
     private final Executor worker;
 
-    // Guarded by this, which is never held during a write.
+    // Guarded by this, which is never held during a save.
     private final Map<Integer, DiskWatermark> latest = new TreeMap<>();
     private Map<Integer, DiskWatermark> durable = Map.of();
     private List<Runnable> waiting = new ArrayList<>();
@@ -54,8 +59,9 @@ final class WitnessFile {
         for (int reading = 0; reading < 2 && folder.list().contains(NAME); reading++) {
             try {
                 byte[] bytes = folder.read(NAME, Integer.MAX_VALUE);
-                load(bytes, 0, bytes.length / 2);
-                load(bytes, bytes.length / 2, bytes.length / 2);
+                for (int copy = 0; copy < COPIES; copy++) {
+                    load(bytes, copy * (bytes.length / COPIES));
+                }
             } catch (UncheckedIOException e) {
                 LOG.warn("What this node had witnessed of others cannot be read: {}", e.toString());
             }
@@ -64,6 +70,14 @@ final class WitnessFile {
 
     synchronized List<DiskWatermark> all() {
         return List.copyOf(latest.values());
+    }
+
+    /** Writes the file if there is none, with an entry for no node. To be called before the first {@link #add}. */
+    synchronized void createIfMissing() {
+        if (latest.isEmpty()) {
+            raise(new DiskWatermark(NodeList.NOBODY, 0, 0));
+            var _ = write(encode(latest));
+        }
     }
 
     /** Runs the task, which must not block, once the statement or a higher one is durable. On a full disk that may be never. */
@@ -111,8 +125,9 @@ final class WitnessFile {
         }
     }
 
-    private boolean write(byte[] half) {
-        if (file != null && half.length <= halfBytes) {
+    private boolean write(byte[] table) {
+        if (file != null && table.length <= halfBytes / 2) {
+            byte[] half = twice(table);
             file.write((long) nextHalf * halfBytes, half, half.length);
             file.flush();
             nextHalf = 1 - nextHalf;
@@ -120,9 +135,9 @@ final class WitnessFile {
         }
         // Each process begins with a new file, since it cannot tell which half of the last one's is on the disk.
         close();
-        halfBytes = Math.ceilDiv(half.length, PAGE_BYTES) * PAGE_BYTES;
+        halfBytes = Math.ceilDiv(2 * table.length, PAGE_BYTES) * PAGE_BYTES;
         try {
-            folder.replace(NAME, Arrays.copyOf(half, 2 * halfBytes));
+            folder.replace(NAME, Arrays.copyOf(twice(table), 2 * halfBytes));
             file = folder.open(NAME);
             nextHalf = 1;
             return true;
@@ -130,6 +145,12 @@ final class WitnessFile {
             LOG.debug("There is no room to witness for other nodes", e);
             return false;
         }
+    }
+
+    private byte[] twice(byte[] table) {
+        byte[] half = Arrays.copyOf(table, halfBytes / 2 + table.length);
+        System.arraycopy(table, 0, half, halfBytes / 2, table.length);
+        return half;
     }
 
     private static byte[] encode(Map<Integer, DiskWatermark> table) {
@@ -143,7 +164,8 @@ final class WitnessFile {
         return half;
     }
 
-    private void load(byte[] bytes, int start, int sizeBytes) {
+    private void load(byte[] bytes, int start) {
+        int sizeBytes = bytes.length - start;
         int length = sizeBytes < HEADER_BYTES ? 0 : Bytes.getInt(bytes, start + Integer.BYTES);
         if (length > 0
                 && length <= sizeBytes - HEADER_BYTES

@@ -71,6 +71,33 @@ class WitnessFileTest {
         assertThat(new WitnessFile(folder, work::add).all()).containsExactly(new DiskWatermark(1, 1, 5));
     }
 
+    @Test
+    void noFlippedBitMakesItForgetItsLastSave() {
+        WitnessFile file = new WitnessFile(folder, work::add);
+        for (long position = 1; position <= 2; position++) {
+            add(file, 1, position);
+            runWork();
+        }
+        byte[] sound = folder.read("witnessed", Integer.MAX_VALUE);
+
+        for (int at = 0; at < sound.length; at++) {
+            byte[] damaged = sound.clone();
+            damaged[at] ^= 4;
+            folder.replace("witnessed", damaged);
+            assertThat(new WitnessFile(folder, work::add).all()).containsExactly(new DiskWatermark(1, 1, 2));
+        }
+    }
+
+    @Test
+    void oneThatHasWitnessedNothingDiffersFromOneThatIsLost() {
+        new WitnessFile(folder, work::add).createIfMissing();
+        assertThat(new WitnessFile(folder, work::add).all()).isNotEmpty();
+
+        folder.replace("witnessed", new byte[8192]);
+
+        assertThat(new WitnessFile(folder, work::add).all()).isEmpty();
+    }
+
     private void add(WitnessFile file, int node, long position) {
         file.add(new DiskWatermark(node, 1, position), () -> answered.put(node, position));
     }

@@ -118,7 +118,8 @@ class TlsTest {
         for (Call ofMembers : List.of(
                 new Call.Probe(),
                 new Call.Join(UUID.randomUUID(), Peer.fresh("x", "127.0.0.1:1"), false),
-                new Call.Raft("nobody@1", Call.Raft.Kind.READ, new byte[0]))) {
+                new Call.Raft("nobody@1", Call.Raft.Kind.READ, new byte[0]),
+                new Call.Numbered(1, 1, 0, 0, new Call.Raft("nobody@1", Call.Raft.Kind.READ, new byte[0])))) {
             try (Socket asNode = open(target, node);
                     Socket asMember = open(target, member)) {
                 greet(asNode, hello);

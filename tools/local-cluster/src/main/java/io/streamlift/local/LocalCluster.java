@@ -125,6 +125,11 @@ public final class LocalCluster implements AutoCloseable {
         return keyring.operator();
     }
 
+    /** The directory of a node's certificate, with which a command may call the registry's members; or null, if the cluster is plain. */
+    public @Nullable Path nodeCertificate() {
+        return isSecured() ? keyring.certificateOf(nodes().getFirst().entry()) : null;
+    }
+
     /** The token in {@code admin.token}, which HTTP takes too; or none, if the cluster is plain. */
     public Credentials admin() {
         return keyring.admin();

@@ -202,17 +202,17 @@ final class DiskFaults {
         long logBytes = Files.size(victim.log());
         stage.launch(victim);
         Operator.Condition ended = () -> !victim.isRunning() || victim.isServing();
-        if (stage.cluster.nodes().size() <= 4) {
+        recorder.expect(
+                Promise.RECOVERY,
+                Operator.asSoonAs(Operator.PATIENCE, ended),
+                victim + " serves or exits, whichever witness is paused");
+        if (logSince(victim, logBytes).contains("wait for more of its witnesses")) {
             recorder.expect(
                     Promise.RECOVERY,
-                    Operator.eventually(() -> ended.holds() || Refusal.awaitsOnly(logSince(victim, logBytes), names)),
-                    victim + " serves, exits, or waits only for a paused witness");
-            if (!Operator.within(Duration.ofMillis(PAUSED_MILLIS), ended)) {
-                stage.say("resume " + paused + ", whose testimony " + victim + " awaits");
-                paused.forEach(LocalProcess::resume);
-            }
+                    stage.cluster.nodes().size() <= 4 || Operator.eventually(() -> isVerifiedOrStopped(victim, id)),
+                    victim + " needs no paused witness");
+            awaitLateTestimony(victim, id, paused, logBytes);
         }
-        Operator.asSoonAs(Operator.PATIENCE, ended);
         if (!victim.isRunning() && Refusal.isOnlyFor(logSince(victim, logBytes), names)) {
             startAgainAfterRefusal(victim, id, paused);
         }
@@ -231,6 +231,29 @@ final class DiskFaults {
             stage.say("retire " + node + " by force, since its start was refused");
             stage.operator.ask(new AdminRequest.Retire(node.name(), true, true), RegistryReply.Done.class);
         }
+    }
+
+    /** Its streams at factor 1 wait meanwhile. If the testimony shows that the disk is old, the node stops, and joins anew at its next start. */
+    private void awaitLateTestimony(LocalProcess victim, int id, List<LocalProcess> paused, long logBytes)
+            throws InterruptedException {
+        recorder.note("episode", "SLIGHTLY_OLD_DISK that started before its witnesses had testified");
+        Thread.sleep(PAUSED_MILLIS);
+        stage.say("resume " + paused + ", whose testimony " + victim + " awaits");
+        paused.forEach(LocalProcess::resume);
+        stage.await(victim + " is verified, or has stopped", () -> isVerifiedOrStopped(victim, id));
+        if (!victim.isRunning() && Refusal.isExposed(logSince(victim, logBytes))) {
+            stage.excuseExit(victim);
+            startAndAwait(victim);
+            recorder.expect(
+                    Promise.P5,
+                    stage.operator.idOf(victim.name()) != id,
+                    victim + " gave up id " + id + " with its disk");
+        }
+    }
+
+    private boolean isVerifiedOrStopped(LocalProcess node, int id) throws InterruptedException {
+        return !node.isRunning()
+                || stage.operator.shows(status -> !status.nodes().get(id - 1).lacksWitnesses());
     }
 
     static String logSince(LocalProcess process, long bytes) {

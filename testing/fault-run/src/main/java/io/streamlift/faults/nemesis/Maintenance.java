@@ -9,6 +9,7 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.StreamEntry;
+import io.streamlift.protocol.registry.VouchAdvice;
 import io.streamlift.protocol.registry.WaveSpec;
 import java.io.IOException;
 import java.time.Duration;
@@ -152,9 +153,20 @@ final class Maintenance {
             }
             Thread.sleep(NOTICED_MILLIS);
             survey.waitingStreams(this::waitingStreams);
+            if (kind == 1) {
+                vouchBeside(two.getFirst(), two.getLast());
+            }
             stage.heal();
             setGracePeriod(Nemesis.GRACE_MILLIS);
         });
+    }
+
+    private void vouchBeside(LocalProcess dead, LocalProcess rebooted) throws InterruptedException, IOException {
+        int id = operator.idOf(rebooted.name());
+        stage.await("the status names the vouch", () -> operator.shows(status -> VouchAdvice.of(status) != null));
+        stage.vouch();
+        stage.await(rebooted + " is proven", () -> operator.shows(status -> Restarts.isProven(status, id)));
+        survey.replicatedStreamsServeWithout(operator.idOf(dead.name()), Promise.PROVEN);
     }
 
     private Set<String> waitingStreams() throws InterruptedException, IOException {

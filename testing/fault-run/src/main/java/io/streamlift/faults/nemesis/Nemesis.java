@@ -7,6 +7,7 @@ import io.streamlift.faults.load.Load;
 import io.streamlift.faults.load.Operator;
 import io.streamlift.local.LocalCluster;
 import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import java.io.IOException;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class Nemesis {
     /** Short, so that an outage can outlast it and start repairs. */
     static final long GRACE_MILLIS = 15_000;
+
+    private static final Duration TESTIMONY_PATIENCE = Duration.ofSeconds(20);
 
     private final Stage stage;
     private final LocalCluster cluster;
@@ -87,12 +90,27 @@ public final class Nemesis {
     }
 
     private boolean recovers() throws InterruptedException, IOException {
-        if (!stage.heal(disks::retireIfRefused) || !stage.operator.awaitHealth()) {
+        if (!stage.heal(disks::retireIfRefused)) {
+            return false;
+        }
+        vouchIfTestimonyIsLost();
+        if (!stage.operator.awaitHealth()) {
             return false;
         }
         checkIdentities();
         salvage.recoverLostStreams();
         return true;
+    }
+
+    /** Only a disk that this episode has retired can have taken testimony with it. Any other wait must end by itself. */
+    private void vouchIfTestimonyIsLost() throws InterruptedException, IOException {
+        Operator.Condition noneAwaitsTestimony = () -> stage.operator.shows(status -> status.nodes().stream()
+                .noneMatch(node -> node.info().state() == NodeInfo.State.UP && node.lacksWitnesses()));
+        if (stage.operator.nodes().stream()
+                        .anyMatch(node -> node.state() == NodeInfo.State.RETIRED && ids.containsValue(node.id()))
+                && !Operator.within(TESTIMONY_PATIENCE, noneAwaitsTestimony)) {
+            stage.vouch();
+        }
     }
 
     private void play(Episode episode, SplittableRandom random) throws InterruptedException, IOException {

@@ -3,7 +3,6 @@ package io.streamlift.faults.nemesis;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -23,19 +22,16 @@ final class Refusal {
 
     /** These are listed too, but the start accepts them. */
     private static final Pattern ACCEPTED = Pattern.compile("\\d+ streams would be lost with node '[^']+'"
-            + "|\\d+ streams at factor 1 are on nodes that are down, and only their witness '[^']+' can tell .*"
+            + "|\\d+ streams at factor 1 are on nodes that are down or have just restarted, and only their witness '[^']+' can tell .*"
             + "|'[^']+' still has copies of \\d+ streams that have left it, .*");
 
-    private static final Pattern WITNESSES =
-            Pattern.compile("only its witnesses can tell .* have been retired: (.*?)(?m:\\. While |$)");
+    private static final Pattern EXPOSED = Pattern.compile("Stopping: .*the disk of node '[^']+' is old");
 
     private Refusal() {}
 
-    /** Whether the start was last told to wait for the testimony of some of these peers, and of no other. */
-    static boolean awaitsOnly(String log, List<String> peers) {
-        List<MatchResult> waits = WITNESSES.matcher(log).results().toList();
-        return !waits.isEmpty()
-                && peers.containsAll(List.of(waits.getLast().group(1).split(", ", -1)));
+    /** Whether the node stopped because testimony has shown, since it started, that its disk is old. */
+    static boolean isExposed(String log) {
+        return EXPOSED.matcher(log).find();
     }
 
     /** Whether the start was refused, and for no other reason than that some of these peers may need the old disk's word. */

@@ -154,6 +154,13 @@ final class Stage {
         recorder.expect(Promise.HEALTHY, serves, "the registry commits a change without " + member);
     }
 
+    /** Gives the operator's word that no disk has been restored. The episode must know that to be true. */
+    void vouch() throws InterruptedException, IOException {
+        say("vouch for every disk");
+        recorder.expect(
+                Promise.RECOVERY, !cluster.command(List.of("cluster", "vouch")).isEmpty(), "the vouch is taken");
+    }
+
     /** Starts it on a disk that gives it good reason to exit. */
     void launchAiling(LocalProcess process) {
         launch(process);

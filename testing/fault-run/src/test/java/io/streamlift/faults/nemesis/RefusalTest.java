@@ -10,7 +10,7 @@ class RefusalTest {
     private static final String UNVOUCHED =
             "7 streams may have events that are only on 'a', which has yet to vouch for b after a crash";
     private static final String WITNESSED =
-            "4 streams at factor 1 are on nodes that are down, and only their witness 'a' can tell whether those nodes' disks have all their events";
+            "4 streams at factor 1 are on nodes that are down or have just restarted, and only their witness 'a' can tell whether those nodes' disks have all their events";
     private static final String UNCONFIRMED =
             "'a' still has copies of 2 streams that have left it, and whose new nodes are down";
     private static final String LEFT_OVER = "'a' may have the last copy of 1 lost streams that had left it";
@@ -36,18 +36,11 @@ class RefusalTest {
     }
 
     @Test
-    void onlyTheLastWaitForWitnessesCounts() {
-        assertThat(Refusal.awaitsOnly(waitFor("b, c") + waitFor("b"), List.of("b")))
+    void onlyAStopForItsOldDiskShowsThatARunningNodeWasExposed() {
+        assertThat(Refusal.isExposed("Stopping: the disk of node 'a' is old: it ends at boot 1"))
                 .isTrue();
-
-        assertThat(Refusal.awaitsOnly(waitFor("b") + waitFor("b, c"), List.of("b")))
+        assertThat(Refusal.isExposed("This disk cannot be trusted (the disk of node 'a' is old)\nStopping: no room"))
                 .isFalse();
-        assertThat(Refusal.awaitsOnly("", List.of("b"))).isFalse();
-    }
-
-    private static String waitFor(String peers) {
-        return "only its witnesses can tell whether this disk has all their events. It starts once more of these are running,"
-                + " or have been retired: " + peers + "\n";
     }
 
     private static String log(String... reasons) {

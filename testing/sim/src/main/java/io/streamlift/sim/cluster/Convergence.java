@@ -89,6 +89,7 @@ final class Convergence {
                 return Optional.of(node + " does not serve");
             }
         }
+        cluster.vouching().vouchIfTestimonyIsLost();
         return cluster.clients().stream()
                 .filter(client -> !client.isIdle())
                 .findFirst()

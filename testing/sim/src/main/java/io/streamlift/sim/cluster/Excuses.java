@@ -32,14 +32,17 @@ final class Excuses {
     private final Set<UUID> wipedDirectories = new HashSet<>();
     private final Set<Integer> damaged = new HashSet<>();
     private final Set<Replica> unreadable = new HashSet<>();
-    /** Replicas that a harmed disk holds less of than it did, and where they now end, until that disk boots. */
+    /** Replicas that a harmed disk holds less of than it did, and where they now end, until that disk is admitted. */
     private final Map<Replica, Long> shortened = new LinkedHashMap<>();
 
-    /** The peers that have witnessed for each id since it booted, or since the cluster was last whole. */
+    /** The peers that have witnessed for each id since it was admitted, or since the cluster was last whole. */
     private final Map<Integer, Set<Integer>> witnesses = new HashMap<>();
 
-    /** The ids for which one of those can no longer speak. */
-    private final Set<Integer> bereft = new HashSet<>();
+    /** The ids for which one of those has come back on an old disk, and so may testify to less than it has witnessed. */
+    private final Set<Integer> misled = new HashSet<>();
+
+    /** The ids that have been put back to an old disk since the cluster was last whole. */
+    private final Set<Integer> restored = new HashSet<>();
 
     /** The ids that the operator has retired by force without giving up what only their disks may hold. */
     private final Set<Integer> keptDisks = new HashSet<>();
@@ -57,7 +60,6 @@ final class Excuses {
     void diskLost(int node) {
         lastHarmNanos = cluster.world().nowNanos();
         harmed.add(node);
-        witnessLost(node);
         cluster.streams().stream()
                 .filter(stream -> stream.record().lists(node))
                 .forEach(stream -> heldWhenHarmed.add(new Replica(node, stream.name())));
@@ -80,17 +82,20 @@ final class Excuses {
 
     void witnessed(int node, int witness) {
         witnesses.computeIfAbsent(node, _ -> new HashSet<>()).add(witness);
-        if (isHarmed(witness) && cluster.registry().view().isRetired(witness)) {
-            bereft.add(node);
-        }
     }
 
-    void witnessLost(int witness) {
+    void diskRestored(int id) {
+        restored.add(id);
         witnesses.forEach((node, peers) -> {
-            if (peers.contains(witness)) {
-                bereft.add(node);
+            if (peers.contains(id)) {
+                misled.add(node);
             }
         });
+    }
+
+    /** Whether an operator who vouched now would be right. The disk of a retired id never starts again. */
+    boolean isNoDiskRestored() {
+        return restored.stream().allMatch(cluster.registry().view()::isRetired);
     }
 
     void directoryWiped(UUID token) {
@@ -121,15 +126,18 @@ final class Excuses {
         }
     }
 
-    /** At factor 1, an old disk passes for good only if a disk that witnessed for it has been harmed as well. */
     void booted(int node) {
         if (!booted.add(node)) {
             restarted.add(node);
         }
-        boolean witnessIsHarmed = bereft.remove(node);
+    }
+
+    /** At factor 1, an old disk passes for good only if one that witnessed for it is old as well, or on the operator's false word. */
+    void admitted(int node, boolean vouched) {
+        boolean mayPass = misled.remove(node) || vouched;
         witnesses.remove(node);
         shortened.forEach((replica, ownEnd) -> {
-            if (witnessIsHarmed && replica.node == node && isOnlyCopy(replica)) {
+            if (mayPass && replica.node == node && isOnlyCopy(replica)) {
                 long end = Math.max(ownEnd, endOnSyncNodes(cluster.stream(replica.stream)));
                 cluster.world()
                         .note("checker", replica.stream, "the only copy lost its events from " + end + " unnoticed");
@@ -175,7 +183,8 @@ final class Excuses {
         harmed.removeIf(
                 node -> !damaged.contains(node) && !cluster.registry().view().isRetired(node));
         witnesses.clear();
-        bereft.clear();
+        misled.clear();
+        restored.clear();
         heldWhenHarmed.removeIf(replica -> !isHarmed(replica.node));
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.streamlift.node.peer.Connectivity;
 import io.streamlift.node.peer.PeerFrame;
+import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.node.peer.RollbackDetector;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.protocol.registry.AdminRequest;
@@ -221,6 +222,7 @@ public final class SimNode implements CopyHolder {
     public void restore(Backup backup) {
         crash();
         world.note(this, "gets its old disk back");
+        cluster.excuses().diskRestored(id);
         cluster.excuses().harm(this, false, () -> disk.replaceWith(backup.image.copy()));
     }
 
@@ -282,9 +284,12 @@ public final class SimNode implements CopyHolder {
                 Connectivity.UNKNOWN,
                 beat,
                 RollbackDetector.Heard.NOTHING);
+        WireWriter attestation = new WireWriter();
+        PeerFrame.add(new PeerMessage.Attest(0, last.panelVersion(), 0, disk.position()), attestation);
         for (SimNode peer : heardBy) {
-            Objects.requireNonNull(peer.life).receive(this, PeerFrame.finish(sender, new WireWriter()));
+            Objects.requireNonNull(peer.life).receive(this, PeerFrame.finish(sender, attestation));
         }
+        cluster.excuses().diskRestored(id);
         cluster.excuses().diskLost(id);
     }
 
@@ -292,10 +297,21 @@ public final class SimNode implements CopyHolder {
     public void forgetWhatItWitnessed() {
         crash();
         world.note(this, "forgets what it witnessed");
-        cluster.excuses().witnessLost(id);
+        cluster.vouching().witnessFileLost(id);
         if (disk.files().list().contains("witnessed")) {
             disk.files().delete("witnessed");
         }
+    }
+
+    /** Copies what the disk knows of other nodes' journals. Returns what cuts the power and puts that back, as an old disk would. */
+    public Runnable snapshotWhatItWitnessed() {
+        byte[] witnessed = disk.files().read("witnessed", Integer.MAX_VALUE);
+        return () -> {
+            crash();
+            world.note(this, "gets back what it had witnessed earlier");
+            cluster.excuses().diskRestored(id);
+            disk.files().replace("witnessed", witnessed);
+        };
     }
 
     /** Cuts the power, and puts an empty disk in. */

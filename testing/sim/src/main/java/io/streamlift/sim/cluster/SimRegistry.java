@@ -358,9 +358,11 @@ public final class SimRegistry {
             cluster.statuses().heardFrom(cluster.node(boot.address()));
             if (witnesses.admitted(booted.node(), booted.boot(), boot.position())) {
                 cluster.excuses().booted(booted.node());
+                cluster.vouching().booted(booted);
             }
-        } else if (request instanceof NodeRequest.Heartbeat beat && reply instanceof RegistryReply.Pulse) {
+        } else if (request instanceof NodeRequest.Heartbeat beat && reply instanceof RegistryReply.Pulse pulse) {
             witnesses.committed(beat.disk());
+            cluster.vouching().answered(beat.disk().node(), pulse);
             cluster.statuses().committed(beat);
         } else if (request instanceof NodeRequest.Change change
                 && reply instanceof RegistryReply.Records(var records, var _, var _, var _)) {

@@ -45,6 +45,7 @@ public final class SimulatedCluster {
     private final Excuses excuses = new Excuses(this);
     private final TimeFaults timeFaults = new TimeFaults(this);
     private final Statuses statuses = new Statuses(this);
+    private final Vouching vouching = new Vouching(this);
     private final Durability durability;
     private final OtherCopies otherCopies = new OtherCopies(this);
     private final Dice dice;
@@ -96,6 +97,10 @@ public final class SimulatedCluster {
 
     public Statuses statuses() {
         return statuses;
+    }
+
+    public Vouching vouching() {
+        return vouching;
     }
 
     /** Adds a machine with an empty disk, not yet started. */

@@ -21,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -83,6 +84,24 @@ public final class Statuses {
             if (stream.record().quorum().equals(quorums.get(stream))) {
                 throw new Violation(
                         "P9", "%s waits for %s, though the status was \"%s\"".formatted(stream, node, status));
+            }
+        }
+    }
+
+    /** The operator has vouched. Every stream that has a majority without the dead node must serve in that time. */
+    public void requireServingWithout(SimNode dead, Duration limit) {
+        Predicate<SimStream> hasMajority = stream -> stream.record().exists()
+                && !stream.needsRecovery()
+                && stream.record()
+                        .quorum()
+                        .majority(id ->
+                                id != dead.id() && !cluster.registry().view().isRetired(id));
+        cluster.count("power_cuts_vouched_for");
+        for (SimStream stream :
+                notServing(cluster.streams().stream().filter(hasMajority).toList(), limit)) {
+            if (hasMajority.test(stream)) {
+                throw new Violation(
+                        "progress", "%s waits for %s, though the operator has vouched".formatted(stream, dead));
             }
         }
     }

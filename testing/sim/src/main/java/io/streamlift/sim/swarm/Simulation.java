@@ -71,6 +71,7 @@ public final class Simulation {
         Nemesis nemesis = new Nemesis(cluster, mix, load);
         Deleter deleter = new Deleter(cluster, mix, load, seed);
         Maintenance maintenance = new Maintenance(cluster, mix, load, operator.spare());
+        Vouches vouches = new Vouches(cluster, mix, load, seed);
         load.preload();
         for (int storm = 1; storm <= mix.storms(); storm++) {
             if (hardships.needsSealedStreams()) {
@@ -82,6 +83,7 @@ public final class Simulation {
             load.beginStorm();
             deleter.beginStorm();
             nemesis.beginStorm();
+            vouches.beginStorm();
             cluster.runFor(mix.storm());
             nemesis.endStorm();
             load.endStorm();
@@ -102,6 +104,7 @@ public final class Simulation {
         if (hardships.fullCaches() && hardships.lateShare() > 0) {
             new LateAnswers(cluster, operator, ownDice).play();
         }
+        vouches.drillSometimes();
         if (!drillSometimes(cluster, mix, dice) && dice.chance(SHARE_WITH_A_LONG_PAUSE)) {
             LongPause.play(cluster, dice);
         }

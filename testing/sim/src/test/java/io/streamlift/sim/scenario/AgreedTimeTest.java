@@ -126,7 +126,7 @@ class AgreedTimeTest {
         a.skewClock(ofDays(days));
         cluster.registry().skewClock(ofDays(days));
         cluster.runFor(ofMinutes(1));
-        a.start();
+        startAlone();
         cluster.runFor(ofSeconds(5));
 
         stream.appendAndAwaitAck("alone");
@@ -145,7 +145,7 @@ class AgreedTimeTest {
         cluster.runFor(ofSeconds(5));
         cluster.nodes().forEach(SimNode::killProcess);
         cluster.runFor(ofMinutes(1));
-        a.start();
+        startAlone();
 
         stream.appendAndAwaitAck("alone");
 
@@ -247,7 +247,7 @@ class AgreedTimeTest {
         cluster.registry().skewClock(ofDays(-365));
         a.skewClock(ofDays(-365));
         cluster.runFor(ofMinutes(1));
-        a.start();
+        startAlone();
         stream.appendAndAwaitAck("young");
 
         cluster.heal();
@@ -266,8 +266,7 @@ class AgreedTimeTest {
         cluster.registry().skewClock(ofMinutes(-30));
         a.skewClock(ofMinutes(-30));
         cluster.registry().start();
-        a.start();
-        cluster.runUntil(a::isServing);
+        startAlone();
         stream.appendAndAwaitAck("alone");
 
         cluster.node("b").start();
@@ -510,6 +509,14 @@ class AgreedTimeTest {
         cluster = SimulatedCluster.of(4, nodes);
         a = cluster.node("a");
         stream = cluster.createStreamOn("a");
+    }
+
+    /** Its witnesses are down, so its stream at factor 1 needs the operator's word. */
+    private void startAlone() {
+        a.start();
+        cluster.runUntil(a::isServing);
+        cluster.runFor(Duration.ofMillis(2));
+        cluster.vouching().vouch();
     }
 
     private void restart(Duration skew) {

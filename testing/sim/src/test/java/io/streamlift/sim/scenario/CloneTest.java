@@ -97,7 +97,8 @@ class CloneTest {
         cluster.runFor(ofSeconds(10));
         cluster.node("c").pause();
         clone.start();
-        cluster.runFor(ofSeconds(10));
+        // It ends while its boot still waits for c. By then b has testified, and witnesses no more.
+        cluster.runFor(ofMillis(1_200));
         assertThat(clone.isServing()).isFalse();
         clone.crash();
         a.resume();

@@ -1,10 +1,8 @@
 package io.streamlift.sim.scenario;
 
-import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.Request;
@@ -56,36 +54,6 @@ class FrozenStreamIssues {
     }
 
     @Test
-    void aMachineThatRebootsBesideADeadPeerServesAgain() {
-        replicate();
-
-        cluster.node("c").crash();
-        cluster.runFor(ofSeconds(1));
-        cluster.node("b").crash();
-        cluster.node("b").start();
-        cluster.runUntil(cluster.node("b")::isServing);
-        cluster.runFor(ofMinutes(5));
-
-        assertThat(cluster.await(stream.append("second")))
-                .as("an append, four minutes after the grace period")
-                .isEqualTo(SimClient.Outcome.STORED);
-    }
-
-    @Test
-    void aSoleOwnerThatRebootsBesideADeadWitnessServesAgain() {
-        var three = SimulatedCluster.of(1, "a", "b", "c");
-        SimStream alone = three.createStreamOn("a");
-        three.runFor(ofSeconds(3));
-
-        three.node("c").crash();
-        three.node("a").crash();
-        three.node("a").start();
-        three.runFor(ofMinutes(5));
-
-        assertThat(three.await(alone.append("first"))).isEqualTo(SimClient.Outcome.STORED);
-    }
-
-    @Test
     void aClusterOfOneNodeTakesAppendsWithoutTheRegistry() {
         var one = SimulatedCluster.of(1, "a");
         SimStream alone = one.createStreamOn("a");
@@ -132,21 +100,6 @@ class FrozenStreamIssues {
         one.registry().stop();
 
         assertThat(alone.tryReadAll()).isPresent();
-    }
-
-    @Test
-    void aSoleOwnerServesAgainAfterAPowerCutThatASyncNodeDoesNotSurvive() {
-        stream.appendAndAwaitAck(Move.TOO_LONG_TO_SKIP_SYNC);
-        new Move(cluster, stream, "a", "b", "c").runTo(Move.Step.SYNC);
-        cluster.nodes().forEach(node -> node.crash());
-        Stream.of("a", "b", "d").forEach(name -> cluster.node(name).start());
-        cluster.runUntil(cluster.node("a")::isServing);
-        cluster.runFor(ofMinutes(5));
-        assumeTrue(!stream.quorum().contains("c"), "the dead node is not in the quorum");
-
-        assertThat(cluster.await(stream.append("second")))
-                .as("an append, while the whole quorum is up")
-                .isEqualTo(SimClient.Outcome.STORED);
     }
 
     @Test

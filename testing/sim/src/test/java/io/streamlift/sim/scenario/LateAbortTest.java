@@ -73,7 +73,7 @@ class LateAbortTest {
                         .contains("new"));
     }
 
-    private void rollBackPastAJointAppend(String text, boolean witnessesForget) {
+    private void rollBackPastAJointAppend(String text, boolean witnessesAreOld) {
         stream.appendAndAwaitAck("before");
         cluster.runFor(ofSeconds(3));
         AtomicBoolean asked = new AtomicBoolean();
@@ -91,17 +91,18 @@ class LateAbortTest {
         cluster.runFor(ofSeconds(2));
 
         Backup old = a.backUp();
+        List<SimNode> witnesses = List.of(cluster.node("b"), cluster.node("c"));
+        List<Runnable> putBacks =
+                witnesses.stream().map(SimNode::snapshotWhatItWitnessed).toList();
         stream.appendAndAwaitAck(text);
         stream.appendAndAwaitAck("and one more");
         cluster.runFor(ofSeconds(2));
         assumeTrue(
                 Stream.of("a", "b", "c").allMatch(node -> stream.inspectOn(node).end() == 3));
         a.restore(old);
-        if (witnessesForget) {
-            for (SimNode witness : List.of(cluster.node("b"), cluster.node("c"))) {
-                witness.forgetWhatItWitnessed();
-                witness.start();
-            }
+        if (witnessesAreOld) {
+            putBacks.forEach(Runnable::run);
+            witnesses.forEach(SimNode::start);
         }
         cluster.network().heal();
         cluster.registry().start();

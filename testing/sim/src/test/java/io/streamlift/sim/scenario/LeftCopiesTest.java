@@ -201,13 +201,14 @@ class LeftCopiesTest {
         cluster.registry().stop();
         cluster.runFor(ofSeconds(2));
         Backup old = a.backUp();
+        Runnable putBackWitness = c.snapshotWhatItWitnessed();
         // Only c has the event beside a.
         b.pause();
         stream.appendAndAwaitAck("joint");
         a.restore(old);
         b.crash();
         // The witnesses would expose the old disk, and the stream would be lost until it was recovered.
-        c.forgetWhatItWitnessed();
+        putBackWitness.run();
         cluster.isolate("c");
         cluster.registry().start();
         a.start();

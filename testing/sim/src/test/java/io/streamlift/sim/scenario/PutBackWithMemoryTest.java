@@ -41,6 +41,44 @@ class PutBackWithMemoryTest {
     }
 
     @Test
+    void oneWhoseWitnessesAreDownServesNothingUntilTheyHaveFoundItOut() {
+        cluster.registry().stop();
+        Runnable putBack = a.snapshotWithMemory();
+        stream.appendAndAwaitAck("second");
+        putBack.run();
+        b.crash();
+        c.crash();
+        cluster.registry().start();
+        a.start();
+        cluster.runFor(ofSeconds(30));
+        assertThat(stream.tryReadAll()).isEmpty();
+
+        cluster.heal();
+
+        requireLost(cluster, stream);
+    }
+
+    @Test
+    void aWitnessThatHasRestartedStillTellsTheOwnerHowFarItHadCome() {
+        stream.appendAndAwaitAck("second");
+        cluster.runFor(ofSeconds(1));
+        a.pause();
+        cluster.isolate("a");
+        a.putBackRunning(false, b, c);
+        cluster.runFor(ofSeconds(1));
+        for (SimNode witness : List.of(b, c)) {
+            witness.crash();
+            witness.start();
+            cluster.runUntil(witness::isServing);
+        }
+        cluster.network().heal();
+        a.resume();
+
+        assertThat(cluster.await(stream.append("a fork"))).isNotEqualTo(SimClient.Outcome.STORED);
+        requireLost(cluster, stream);
+    }
+
+    @Test
     void aReplicaThatStartsOnItIsFoundOutByAPeerThatHeardMoreOfIt() {
         stream.moveAndAwaitSettled("a", "b", "c");
         cluster.runFor(ofSeconds(3));

@@ -75,6 +75,11 @@ class WitnessesTest {
         cluster.runFor(ofSeconds(20));
 
         assertThat(stream.isLost()).isEqualTo(diskIsOld);
+        if (diskIsOld) {
+            // The old disk was a witness of the others too, and what it had witnessed since is gone.
+            assertThat(cluster.await(ofB.append("too soon"))).isEqualTo(SimClient.Outcome.REFUSED);
+            cluster.vouching().vouch();
+        }
         ofB.appendAndAwaitAck("after");
         ofC.appendAndAwaitAck("after");
         cluster.healAndVerify();
@@ -104,23 +109,24 @@ class WitnessesTest {
         cluster.node("b").start();
         a.start();
         cluster.runFor(ofMinutes(1));
-        assertThat(a.isServing()).isFalse();
-
+        requireHeld();
         cluster.node("c").start();
 
         requireLostOnceStarted();
     }
 
     @Test
-    void aWitnessThatIsGoneForGoodIsWaitedForUntilItIsRetired() {
+    void aWitnessThatIsGoneForGoodIsWaitedForUntilTheOperatorVouches() {
         cluster.node("c").crash();
         a.crash();
         a.start();
         cluster.runFor(ofSeconds(20));
-        assertThat(a.isServing()).isFalse();
-
+        requireHeld();
         cluster.node("c").retire();
-        cluster.runUntil(a::isServing);
+        cluster.runFor(ofSeconds(5));
+        requireHeld();
+
+        cluster.vouching().vouch();
 
         assertThat(stream.readAll()).containsExactly("base");
     }
@@ -133,8 +139,7 @@ class WitnessesTest {
         c.start();
         a.start();
         cluster.runFor(ofMinutes(1));
-        assertThat(a.isServing()).isFalse();
-
+        requireHeld();
         mount.run();
         c.start();
 
@@ -357,13 +362,17 @@ class WitnessesTest {
     }
 
     @Test
-    void aProcessThatRestartsOnItsMachineNeedsNoWitness() {
+    void aProcessThatRestartsOnItsMachineWaitsForThemToo() {
         cluster.node("b").crash();
         cluster.node("c").crash();
         a.killProcess();
         a.start();
-
         cluster.runUntil(a::isServing);
+        requireHeld();
+
+        cluster.heal();
+
+        cluster.runFor(ofSeconds(3));
         stream.appendAndAwaitAck("after");
     }
 
@@ -399,6 +408,12 @@ class WitnessesTest {
         a.restore(backup);
         cluster.registry().start();
         cluster.node("b").start();
+    }
+
+    private void requireHeld() {
+        assertThat(a.isServing()).as("the node runs").isTrue();
+        assertThat(stream.tryReadAll()).isEmpty();
+        assertThat(cluster.await(stream.append("too soon"))).isEqualTo(SimClient.Outcome.REFUSED);
     }
 
     private void requireLostOnceStarted() {

@@ -48,6 +48,9 @@ class SeedsTest {
                         "sim_failovers_when_healthy",
                         "sim_streams_shown_waiting",
                         "sim_waves_checked_when_done",
+                        "sim_unverified_boots",
+                        "sim_vouches",
+                        "sim_power_cuts_vouched_for",
                         "disks_set_aside"))
                 .allSatisfy(branch -> assertThat(summary.seedsReaching().get(branch + "_total"))
                         .as(branch)

@@ -1,0 +1,317 @@
+package io.streamlift.registry.nodes;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.DiskStanding;
+import io.streamlift.protocol.registry.DiskWatermark;
+import io.streamlift.protocol.registry.NodeRequest.Boot;
+import io.streamlift.protocol.registry.NodeRequest.Heartbeat;
+import io.streamlift.protocol.registry.WitnessSet;
+import io.streamlift.registry.table.DiskEvidence;
+import io.streamlift.registry.table.NodeEntry;
+import io.streamlift.registry.table.NodeTable;
+import io.streamlift.registry.table.Tables;
+import io.streamlift.registry.table.UnverifiedDisk;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides how far a node may trust the disk that it starts on (P5).
+ *
+ * <p><b>The rule for old disks.</b> Nothing on a disk shows that it is an old copy. So a disk counts for a stream only once those who
+ * could know what it has forgotten have been heard, or the operator has vouched for it. Silence is never taken for their word, whether
+ * they are down, are retired or have lost their files. Only what depends on the missing word waits.
+ *
+ * <pre>
+ *   for                        who could know                                   where
+ *   the whole node             the registry, by heartbeats and farewells        {@link #whyOld}
+ *   its streams at factor 1    enough of its witnesses                          the rest of this class
+ *   its replicated streams     their other members, or its machine's memory     RejoinCheck and Membership, in node
+ *   a member of the registry   every other voter, or its machine's memory       MemberRejoin
+ * </pre>
+ *
+ * A start closes the node's panel. A member testifies only once it witnesses no more, so a process that the start displaces can
+ * acknowledge nothing afterwards.
+ *
+ * <pre>
+ *   panel closed -> enough testify -> admitted, with a new panel
+ *                -> too few do -> booted unverified -> enough testify, or the operator vouches -> admitted
+ *   from any of them: a witness names a later position -> old: the process stops, and the disk never starts again under that id
+ * </pre>
+ *
+ * Modelled in testing/spec/model/witnesses.pml.
+ */
+final class DiskVerification {
+    /** Witnesses that run testify within a second. Waiting for them keeps an old disk from being given a boot at all. */
+    private static final long TESTIMONY_PATIENCE_MILLIS = 2_000;
+
+    private final Tables tables;
+    private final NodeTable nodes;
+    private final WitnessAssignment panels;
+
+    /** Every node whose panel is closed, and perhaps others, so that a heartbeat need not look at them all. */
+    private final BitSet closed = new BitSet();
+
+    DiskVerification(Tables tables) {
+        this.tables = tables;
+        nodes = tables.nodes;
+        panels = new WitnessAssignment(tables);
+        closed.set(1, nodes.all().size() + 1);
+    }
+
+    static DiskStanding standingOf(NodeEntry node) {
+        if (node.awaitsTestimony()) {
+            return DiskStanding.AWAITS_WITNESSES;
+        }
+        return node.disk.vouchedBoot == node.boot ? DiskStanding.VOUCHED : DiskStanding.ADMITTED;
+    }
+
+    /** What shows that the disk which asks to start is old, or null if nothing does. */
+    static @Nullable String whyOld(NodeEntry node, Boot boot) {
+        DiskWatermark disk = diskOf(node, boot);
+        UnverifiedDisk unverified = node.disk.unverified;
+        boolean superseded = disk.boot() > node.witnessedBoot && disk.boot() <= node.disk.supersededBoot;
+        if (disk.boot() < node.witnessedBoot || disk.position() < node.witnessedPosition || superseded) {
+            return describeOld(node, disk, node.witnessedBoot, node.witnessedPosition)
+                    + (unverified == null && !superseded
+                            ? ""
+                            : ". Another copy of it has run since; keep both for `streamlift stream recover`");
+        }
+        return unverified == null ? null : whyOld(node, unverified.startedOn(disk));
+    }
+
+    /** What has shown, since the node booted, that its disk is old, or null if nothing has. */
+    static @Nullable String whyOld(NodeEntry node) {
+        return node.disk.unverified == null ? null : whyOld(node, node.disk.unverified);
+    }
+
+    private static @Nullable String whyOld(NodeEntry node, UnverifiedDisk disk) {
+        return disk.isOld() ? describeOld(node, disk.found(), disk.witnessedBoot(), disk.testifiedPosition()) : null;
+    }
+
+    /** Notes a request to start, whatever its answer will be. */
+    void asked(NodeEntry node, Boot boot) {
+        if (tables.globals.isFirstRelease()) {
+            return;
+        }
+        DiskEvidence disk = nodes.edit(node.id()).disk;
+        if (!disk.asker.equals(boot.attempt())) {
+            disk.asker = boot.attempt();
+            disk.askerVouched = false;
+            disk.firstAskedMillis = tables.globals.nowMillis;
+        }
+        disk.lastAskedMillis = tables.globals.nowMillis;
+        // Every boot leaves an entry in that file.
+        if (boot.lastBoot() > 0 && boot.witnessed().isEmpty()) {
+            disk.witnessFileLostPosition = tables.globals.position;
+        }
+    }
+
+    /**
+     * Takes the testimony of a node that is about to boot, and closes its own panel. Says whom the boot should wait a moment for, or is
+     * null if for nobody.
+     */
+    @Nullable
+    String obstacle(NodeEntry node, Boot boot, boolean whole) {
+        // It witnesses nothing until its boot has told it of every closing.
+        inquiriesOf(node.id()).forEach(closing -> take(node.id(), closing.testimonyFrom(boot.witnessed())));
+        if (!needsTestimony(node)) {
+            return null;
+        }
+        if (!node.isPanelClosed()) {
+            nodes.edit(node.id()).closedPanel = node.panel.version();
+            node.testified = NodeList.EMPTY;
+            node.disk.closedMillis = tables.globals.isFirstRelease() ? 0 : tables.globals.nowMillis;
+            closed.set(node.id());
+        }
+        NodeList awaited = missingWitnesses(node).filter(id -> isWorthWaitingFor(nodes.get(id), node, whole));
+        return awaited.isEmpty()
+                ? null
+                : "node '" + node.name()
+                        + "' has streams at factor 1, and its witnesses are about to say whether this disk has all their events";
+    }
+
+    /** To be called just before the node's next boot is issued. */
+    void booting(NodeEntry node, Boot boot, boolean whole) {
+        if (!whole && !isConfirmedWithoutReboots(node)) {
+            node.vouchedSinceBoot = node.boot + 1;
+        }
+        DiskEvidence disk = node.disk;
+        if (disk.askerVouched) {
+            disk.askerVouched = false;
+            disk.vouchedBoot = node.boot + 1;
+        }
+        DiskWatermark found = diskOf(node, boot);
+        if (disk.unverified != null && disk.unverified.isSupersededBy(found)) {
+            node.witnessedBoot = found.boot();
+            disk.supersededBoot = node.boot;
+        }
+        if (tables.globals.isFirstRelease() || !needsTestimony(node) || isVerified(node, node.boot + 1)) {
+            admit(node);
+            return;
+        }
+        disk.unverified = disk.unverified == null
+                ? new UnverifiedDisk(node.boot, node.reportedPosition, UnverifiedDisk.NO_TESTIMONY, found)
+                : disk.unverified.startedOn(found);
+        node.witnessedBoot = found.boot();
+    }
+
+    /** Takes the latest heartbeat of a node whose disk is not known to be old. */
+    void heard(Heartbeat beat) {
+        NodeEntry node = nodes.edit(beat.disk().node());
+        beat.testimonies().forEach(testimony -> take(node.id(), testimony));
+        if (!node.awaitsTestimony()) {
+            panels.heard(node, beat.panelVersion());
+        } else if (isVerified(node, node.boot)) {
+            admit(node);
+        }
+    }
+
+    /**
+     * Takes the operator's word for the disk of every process that had asked to start before that time, and so had read its disk by
+     * then. Returns the nodes that are running or starting and are covered.
+     */
+    List<NodeEntry> vouch(long beforeMillis) {
+        List<NodeEntry> covered = new ArrayList<>();
+        for (NodeEntry node : nodes.all()) {
+            DiskEvidence disk = nodes.edit(node.id()).disk;
+            boolean askerRuns = disk.asker.equals(node.attempt);
+            if (node.bootedMillis < beforeMillis || (askerRuns && disk.firstAskedMillis < beforeMillis)) {
+                disk.vouchedBoot = node.boot;
+            }
+            disk.askerVouched |= !askerRuns && disk.firstAskedMillis < beforeMillis;
+            if (isStarting(node)
+                    ? disk.askerVouched
+                    : node.mayBeRunning(tables.globals.nowMillis) && disk.vouchedBoot == node.boot) {
+                covered.add(node);
+            }
+        }
+        return covered;
+    }
+
+    /** The closed panels that wait for this member. */
+    List<WitnessSet.Closing> inquiriesOf(int member) {
+        List<WitnessSet.Closing> inquiries = new ArrayList<>();
+        for (int id = closed.nextSetBit(0); id >= 0; id = closed.nextSetBit(id + 1)) {
+            NodeEntry node = nodes.get(id);
+            if (!node.isPanelClosed() || node.isRetired()) {
+                closed.clear(id);
+            } else if (node.isWitnessedBy(member) && !node.testified.contains(member)) {
+                inquiries.add(new WitnessSet.Closing(id, node.closedPanel));
+            }
+        }
+        return inquiries;
+    }
+
+    /** Every closing so far, since a member forgets them when it restarts. */
+    List<WitnessSet.Closing> closings() {
+        return nodes.all().stream()
+                .filter(node -> node.closedPanel > 0 && !node.isRetired())
+                .map(node -> new WitnessSet.Closing(node.id(), node.closedPanel))
+                .toList();
+    }
+
+    /** Whether the owner's disk, should it have crashed, could not be verified without the member, while these others are away too. */
+    static boolean hingesOn(NodeTable nodes, NodeEntry owner, int member, IntPredicate away) {
+        IntPredicate unheard = id -> (id == member || !canTestify(nodes.get(id), owner) || away.test(id))
+                && !(owner.isPanelClosed() && owner.testified.contains(id));
+        return (!owner.farewell || owner.awaitsTestimony())
+                && !owner.isRetired()
+                && unheard.test(member)
+                && Stream.of(owner.panel, owner.formerPanel)
+                        .anyMatch(panel -> panel.members().contains(member)
+                                && panel.members().count(unheard) >= panel.needed());
+    }
+
+    /** A farewell tells the registry where the journal ends, but does not settle a doubt from before that boot. */
+    private boolean needsTestimony(NodeEntry node) {
+        return node.awaitsTestimony()
+                || (node.boot > 0
+                        && !node.farewell
+                        && tables.census.sum(shape -> shape.quorum().equals(NodeList.of(node.id()))) > 0);
+    }
+
+    private static boolean isVerified(NodeEntry node, int boot) {
+        return node.disk.vouchedBoot == boot || missingWitnesses(node).isEmpty();
+    }
+
+    /** The members that have not testified, of each panel in which those alone could have let an append be acknowledged. */
+    private static NodeList missingWitnesses(NodeEntry node) {
+        return node.panel.missing(node.testified).union(node.formerPanel.missing(node.testified));
+    }
+
+    private void admit(NodeEntry node) {
+        node.disk.unverified = null;
+        panels.renew(node);
+    }
+
+    private boolean isWorthWaitingFor(NodeEntry witness, NodeEntry owner, boolean whole) {
+        long now = tables.globals.nowMillis;
+        if (tables.globals.isFirstRelease()) {
+            return FirstReleaseWitnesses.waitedFor(witness, whole, now);
+        }
+        return now - owner.disk.closedMillis < TESTIMONY_PATIENCE_MILLIS
+                && canTestify(witness, owner)
+                && (witness.mayBeRunning(now) || isStarting(witness));
+    }
+
+    private boolean isStarting(NodeEntry node) {
+        return node.disk.lastAskedMillis > node.bootedMillis
+                && !node.disk.asker.equals(node.attempt)
+                && tables.globals.nowMillis - node.disk.lastAskedMillis < NodeEntry.SILENCE_MILLIS;
+    }
+
+    /** A member that has lost its file knows nothing of the time before, which matters until the owner has reported all of that time. */
+    private static boolean canTestify(NodeEntry witness, NodeEntry owner) {
+        UnverifiedDisk unverified = owner.disk.unverified;
+        long reportedPosition = unverified == null ? owner.reportedPosition : unverified.reportedPosition();
+        return !witness.isRetired() && witness.disk.witnessFileLostPosition <= reportedPosition;
+    }
+
+    /**
+     * Whether enough members have testified whose machines have run on since the node last reported its journal to the registry.
+     * The word of any other is only as good as its disk, which may be old too.
+     */
+    private boolean isConfirmedWithoutReboots(NodeEntry node) {
+        IntPredicate doubtful =
+                id -> !node.testified.contains(id) || nodes.get(id).rebootPosition > node.reportedPosition;
+        return node.isPanelClosed()
+                && Stream.of(node.panel, node.formerPanel)
+                        .allMatch(panel -> panel.members().count(doubtful) < panel.needed());
+    }
+
+    /** What a member knows always counts against the disk. It counts for the disk only if the member can have forgotten nothing. */
+    private void take(int member, WitnessSet.Testimony testimony) {
+        DiskWatermark disk = testimony.disk();
+        if (!nodes.exists(disk.node())) {
+            return;
+        }
+        NodeEntry node = nodes.get(disk.node());
+        if (!node.isPanelClosed() || testimony.version() != node.closedPanel || !node.isWitnessedBy(member)) {
+            return;
+        }
+        DiskEvidence evidence = nodes.edit(node.id()).disk;
+        if (canTestify(nodes.get(member), node)) {
+            node.testified = node.testified.union(NodeList.of(member));
+        }
+        if (evidence.unverified != null) {
+            evidence.unverified = evidence.unverified.withTestimony(disk);
+        } else if (disk.boot() == node.boot) {
+            // A displaced process of an earlier boot may have gone on writing, and nobody was told of that.
+            node.witnessedBoot = disk.boot();
+            node.witnessedPosition = Math.max(node.witnessedPosition, disk.position());
+        }
+    }
+
+    private static DiskWatermark diskOf(NodeEntry node, Boot boot) {
+        return new DiskWatermark(node.id(), boot.lastBoot(), boot.position());
+    }
+
+    private static String describeOld(NodeEntry node, DiskWatermark disk, int reachedBoot, long reachedPosition) {
+        return "the disk of node '" + node.name() + "' is old: it ends at boot " + disk.boot() + ", position "
+                + disk.position() + ", but had reached boot " + reachedBoot + ", position " + reachedPosition;
+    }
+}

@@ -1,0 +1,60 @@
+package io.streamlift.registry.table;
+
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a {@link NodeEntry} by which a disk is judged that its witnesses cannot speak for at once. Times are by {@link Globals#nowMillis}. */
+public final class DiskEvidence {
+    /** Not null while the node must leave its streams at factor 1 alone. Its panel stays closed for as long. */
+    public @Nullable UnverifiedDisk unverified;
+
+    /** The boots after {@link NodeEntry#witnessedBoot} and up to this one ran unverified, on a copy that a longer one has superseded. */
+    public int supersededBoot;
+
+    /** When its panel was last closed. */
+    public long closedMillis;
+
+    /** The registry's position when it last asked to start without its file of what it had witnessed, or 0. */
+    public long witnessFileLostPosition;
+
+    /** The process that last asked to start, and when it first and last did. */
+    public UUID asker = new UUID(0, 0);
+
+    public long firstAskedMillis;
+    public long lastAskedMillis;
+
+    /** Whether the operator has vouched for that process's disk. */
+    public boolean askerVouched;
+
+    /** The boot whose disk the operator has vouched for, or 0. */
+    public int vouchedBoot;
+
+    void read(WireReader in) {
+        unverified = in.bool() ? UnverifiedDisk.read(in) : null;
+        supersededBoot = in.varint();
+        closedMillis = in.varlong();
+        witnessFileLostPosition = in.varlong();
+        asker = in.uuid();
+        firstAskedMillis = in.varlong();
+        lastAskedMillis = in.varlong();
+        askerVouched = in.bool();
+        vouchedBoot = in.varint();
+    }
+
+    void write(WireWriter out) {
+        out.bool(unverified != null);
+        if (unverified != null) {
+            unverified.write(out);
+        }
+        out.varint(supersededBoot);
+        out.varint(closedMillis);
+        out.varint(witnessFileLostPosition);
+        out.uuid(asker);
+        out.varint(firstAskedMillis);
+        out.varint(lastAskedMillis);
+        out.bool(askerVouched);
+        out.varint(vouchedBoot);
+    }
+}

@@ -1,0 +1,96 @@
+package io.streamlift.sim.cluster;
+
+import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.DiskStanding;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.Ticket;
+import io.streamlift.protocol.registry.WitnessSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+
+/** The operator's {@code cluster vouch}, and what the simulator knows of when it is needed and when it is true. */
+public final class Vouching {
+    private final SimulatedCluster cluster;
+
+    /** The last two panels that each id was told of. */
+    private final Map<Integer, List<WitnessSet>> panels = new HashMap<>();
+
+    private final Set<Integer> unverified = new TreeSet<>();
+    private final Set<Integer> lostWitnessFiles = new HashSet<>();
+
+    /** The ids that were unverified when the operator vouched though a disk had been restored. */
+    private final Set<Integer> vouchedFalsely = new HashSet<>();
+
+    Vouching(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** Whether no node has been put back to an old disk that could still count. */
+    public boolean wouldBeTrue() {
+        return cluster.excuses().isNoDiskRestored();
+    }
+
+    /** Gives the word, true or not. */
+    public RegistryReply vouch() {
+        return begin().get();
+    }
+
+    /** Gives the word, and returns what delivers it to the registry, which the network may put off. */
+    public Supplier<RegistryReply> begin() {
+        cluster.count(wouldBeTrue() ? "vouches" : "false_vouches");
+        if (!wouldBeTrue()) {
+            vouchedFalsely.addAll(unverified);
+        }
+        AdminRequest.VouchForNodes vouch = new AdminRequest.VouchForNodes();
+        var ticketed = (RegistryReply.Ticketed) cluster.registry().ask(new AdminRequest.Ordered(Ticket.NONE, vouch));
+        return () -> cluster.registry().administer(new AdminRequest.Ordered(ticketed.ticket(), vouch));
+    }
+
+    /** Vouches only for a node that cannot do without a witness whose disk has really been harmed. Any other must come back by itself. */
+    void vouchIfTestimonyIsLost() {
+        ClusterView view = cluster.registry().view();
+        IntPredicate lost =
+                id -> lostWitnessFiles.contains(id) || (cluster.excuses().isHarmed(id) && view.isRetired(id));
+        if (unverified.stream()
+                .filter(id -> !view.isRetired(id))
+                .flatMap(id -> panels.getOrDefault(id, List.of()).stream())
+                .anyMatch(panel -> panel.members().count(lost) >= panel.needed())) {
+            cluster.count("vouches_for_lost_testimony");
+            var _ = vouch();
+        }
+    }
+
+    void witnessFileLost(int node) {
+        lostWitnessFiles.add(node);
+    }
+
+    void booted(RegistryReply.Booted booted) {
+        unverified.add(booted.node());
+        told(booted.node(), booted.disk(), booted.panel());
+    }
+
+    void answered(int node, RegistryReply.Pulse pulse) {
+        told(node, pulse.disk(), pulse.panel());
+    }
+
+    private void told(int node, DiskStanding disk, WitnessSet panel) {
+        if (disk == DiskStanding.AWAITS_WITNESSES) {
+            cluster.count("unverified_boots");
+            return;
+        }
+        if (unverified.remove(node)) {
+            cluster.excuses().admitted(node, vouchedFalsely.remove(node) && disk == DiskStanding.VOUCHED);
+        }
+        WitnessSet last = panels.getOrDefault(node, List.of(panel)).getLast();
+        if (!panels.containsKey(node) || !last.equals(panel)) {
+            panels.put(node, List.of(last, panel));
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.VouchAdvice;
+import io.streamlift.sim.cluster.Backup;
+import io.streamlift.sim.cluster.SimClient;
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A power cut that c does not survive, and the operator's word that no disk has been restored. */
+class VouchTest {
+    private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c", "d");
+    private final SimNode a = cluster.node("a");
+    private final SimNode b = cluster.node("b");
+    private final SimNode c = cluster.node("c");
+    private final SimStream stream = cluster.createStreamOn("a");
+
+    @Test
+    void aReplicatedStreamServesAtItsOldFactorAndIsRepaired() {
+        replicate();
+        cutThePower();
+        requireWaiting();
+
+        vouchAndRequireServing();
+
+        assertThat(stream.quorum()).containsExactlyInAnyOrder("a", "b", "c");
+        cluster.runFor(ofMinutes(2));
+        assertThat(stream.quorum()).containsExactlyInAnyOrder("a", "b", "d");
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void soDoesOneWhoseMemberRebootedJustAfterAnotherDiedAndHasBeenLeftInDoubt() {
+        replicate();
+        b.pause();
+        stream.appendAndAwaitAck("missed by b");
+        c.crash();
+        b.crash();
+        b.start();
+        requireWaiting();
+
+        vouchAndRequireServing();
+
+        assertThat(stream.readAll()).startsWith("first", "missed by b");
+    }
+
+    @Test
+    void soDoesOneThatWasBeingCopiedToTheDeadNode() {
+        stream.appendAndAwaitAck(Move.TOO_LONG_TO_SKIP_SYNC);
+        new Move(cluster, stream, "a", "b", "c").runTo(Move.Step.SYNC);
+        cutThePower();
+        requireWaiting();
+
+        vouchAndRequireServing();
+
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void soDoesOneAtFactorOneThatLacksTwoOfItsWitnesses() {
+        cluster.runFor(ofSeconds(3));
+        cluster.nodes().forEach(SimNode::crash);
+        a.start();
+        b.start();
+        requireWaiting();
+
+        vouchAndRequireServing();
+
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void theDeadNodeIsThenRetiredWithoutForceAndACleanRestartWaitsForNothing() {
+        replicate();
+        cutThePower();
+        requireWaiting();
+        vouchAndRequireServing();
+
+        b.stop();
+        cluster.runUntil(() -> !b.isRunning());
+        b.start();
+        cluster.runFor(ofSeconds(5));
+        stream.appendAndAwaitAck("after a restart");
+
+        assertThat(c.askToRetire(false)).isInstanceOf(RegistryReply.Unavailable.class);
+        cluster.runFor(ofSeconds(3));
+        assertThat(c.askToRetire(false)).isInstanceOf(RegistryReply.Done.class);
+    }
+
+    /** The event is on b and c. Once b has forgotten it, a vouch for b would let it go on with a. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1_500, 4_000})
+    void itCoversNoLaterStartHoweverLateItArrives(int delayMillis) {
+        replicate();
+        Supplier<RegistryReply> delivery = cluster.vouching().begin();
+        CompletableFuture<RegistryReply> reply = new CompletableFuture<>();
+        cluster.world().after(ofMillis(delayMillis), () -> reply.complete(delivery.get()));
+        cluster.isolate("a");
+        cluster.cut(b.endpoint(), cluster.registry().endpoint());
+        Backup old = b.backUp();
+        b.loseLinkTo(a);
+        c.loseLinkTo(a);
+        assertThat(cluster.await(b.door().append(stream, stream.prepare(1, "on b and c"), true)))
+                .isInstanceOf(Response.Appended.class);
+        c.crash();
+        b.restore(old);
+        cluster.network().heal();
+        b.start();
+
+        assertThat(cluster.await(reply)).isInstanceOf(RegistryReply.Done.class);
+
+        requireWaiting();
+        cluster.healAndVerify();
+        assertThat(stream.readAll()).startsWith("first", "on b and c");
+    }
+
+    @Test
+    void itCoversAProcessThatIsStillWaitingForItsBoot() {
+        replicate();
+        cutThePower();
+        cluster.runFor(ofMillis(500));
+        assertThat(cluster.nodes()).noneMatch(SimNode::isServing);
+
+        cluster.vouching().vouch();
+
+        cluster.statuses().requireServingWithout(c, ofSeconds(5));
+    }
+
+    private void replicate() {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        stream.appendAndAwaitAck("first");
+        cluster.runFor(ofSeconds(3));
+    }
+
+    private void cutThePower() {
+        cluster.nodes().forEach(SimNode::crash);
+        List.of(a, b, cluster.node("d")).forEach(SimNode::start);
+    }
+
+    private void requireWaiting() {
+        cluster.runFor(ofSeconds(20));
+        assertThat(cluster.await(stream.append("too soon"))).isNotEqualTo(SimClient.Outcome.STORED);
+        assertThat(VouchAdvice.of(cluster.registry().status())).contains("streamlift cluster vouch");
+    }
+
+    private void vouchAndRequireServing() {
+        assertThat(cluster.vouching().vouch()).isInstanceOf(RegistryReply.Done.class);
+        cluster.statuses().requireServingWithout(c, ofSeconds(2));
+        cluster.runFor(ofSeconds(3));
+        assertThat(cluster.registry().status().waiting()).isZero();
+    }
+}

@@ -1,0 +1,144 @@
+/*
+ * How the only copy of a stream is verified when its node starts: one owner, its panel of witnesses, and the registry.
+ * The owner may start on an old copy of its disk, and later on the true one again. The rules are those of DiskVerification.
+ *
+ * A witness may testify at any time after the closing, or never. That covers one that is down, and every length of the boot's wait.
+ */
+#ifndef PANEL
+#define PANEL 2
+#endif
+#ifndef BOOTS
+#define BOOTS 3
+#endif
+#ifndef WRITES             /* the journal's highest position */
+#define WRITES 1
+#endif
+#ifndef HARMED             /* how many of the witnesses may lose their files, or be retired */
+#define HARMED 1
+#endif
+
+#define SERVES_UNVERIFIED 1
+#define RETIRED_WITNESS_AGREES 2
+#define LOST_FILE_AGREES 3
+#define MACHINE_STANDS_IN 4
+#define COMPARES_GROWN_JOURNAL 5
+#define FAREWELL_ENDS_DOUBT 6
+#define ATTESTS_UNVERIFIED 7
+#define VOUCH_OUTLIVES_BOOT 8
+#define SUPERSEDED_COPY_STARTS 9
+#define HEARTBEAT_EXCUSES_LOST_FILE 10
+#ifndef BREAK
+#define BREAK 0
+#endif
+
+typedef Disk { byte boot; byte position; byte events; bit restored }
+typedef Mark { byte boot; byte position }
+
+/* The owner. Its machine's memory is left out: a snapshot may put that back too, so that it agrees with any disk. */
+Disk disk, shelf;
+hidden Disk spare;
+bit running, asking, copied, swapped;
+byte answered, acknowledged;
+
+Mark file[PANEL];
+byte retired;
+
+/* The registry. `forgot` has the witnesses that have lost their files since the owner last reported. */
+byte boot, vouchedBoot, supersededBoot, testified, forgot;
+bit closed, farewell, askerVouched;
+Mark reported;
+
+/* UnverifiedDisk. `testimony` is one above the testified position, or 0. */
+bit unverified;
+byte witnessedBoot, testimony;
+Mark found;
+
+#define NEEDED ((PANEL + 1) / 2)
+#define EVERY ((1 << PANEL) - 1)
+#define has(set, w) (((set) >> (w)) & 1)
+#define size(set) (has(set, 0) + has(set, 1) + has(set, 2))
+#define max(a, b) ((a) > (b) -> (a) : (b))
+
+#define silent (EVERY & ~testified & ~(BREAK == RETIRED_WITNESS_AGREES -> retired : 0))
+#define isVerified(b) (vouchedBoot == (b) || size(silent) < NEEDED)
+#define lacksTestified(d) (testimony > 0 && (d.boot < witnessedBoot || d.position < testimony - 1))
+#define isLonger \
+  ((disk.boot <= witnessedBoot || BREAK == COMPARES_GROWN_JOURNAL) && (disk.boot > found.boot || disk.position > found.position))
+#define isSuperseded (disk.boot > reported.boot && disk.boot <= supersededBoot && BREAK != SUPERSEDED_COPY_STARTS)
+#define isOld \
+  (disk.boot < reported.boot || disk.position < reported.position \
+   || isSuperseded || (unverified && (isLonger -> lacksTestified(disk) : lacksTestified(found))))
+#define serves (running && (!unverified || BREAK == SERVES_UNVERIFIED))
+#define needsTestimony (!farewell || (unverified && BREAK != FAREWELL_ENDS_DOUBT))
+
+inline copy(to, from) { to.boot = from.boot; to.position = from.position; to.events = from.events; to.restored = from.restored }
+
+inline admit() {
+  unverified = false; closed = false; testified = 0; forgot = 0;
+  witnessedBoot = 0; testimony = 0;  found.boot = 0; found.position = 0
+}
+
+inline stop() { running = false; asking = false; answered = 0; askerVouched = askerVouched && BREAK == VOUCH_OUTLIVES_BOOT }
+
+inline heartbeat() {
+  reported.boot = boot; reported.position = max(reported.position, disk.position);
+  if
+  :: !unverified || isVerified(boot) -> admit()
+  :: else -> forgot = (BREAK == HEARTBEAT_EXCUSES_LOST_FILE -> 0 : forgot)
+  fi
+}
+
+inline issueBoot() {
+  vouchedBoot = (askerVouched -> boot + 1 : 0); askerVouched = false;
+  if :: unverified && isLonger -> reported.boot = disk.boot; supersededBoot = boot :: else fi;
+  if
+  :: !needsTestimony || isVerified(boot + 1) || BREAK == MACHINE_STANDS_IN -> admit()
+  :: else ->
+     if :: !unverified || isLonger -> found.boot = disk.boot; found.position = disk.position :: else fi;
+     witnessedBoot = (unverified -> witnessedBoot : boot); unverified = true; reported.boot = max(reported.boot, disk.boot)
+  fi;
+  reported.position = max(reported.position, disk.position); boot++; farewell = false; asking = false
+}
+
+/* A retired witness may run on, and answer an owner that has not heard of that. So a retirement matters only once the panel is closed. */
+#define witness(w) \
+  :: d_step { running && (!unverified || BREAK == ATTESTS_UNVERIFIED) && !has(answered, w) -> \
+       file[w].boot = boot; file[w].position = disk.position; answered = answered | 1 << w; printf("> %d witnesses\n", w) } \
+  :: d_step { closed && !has(testified | retired, w) -> \
+       testified = testified | (!has(forgot, w) || BREAK == LOST_FILE_AGREES) << w; \
+       if \
+       :: unverified && file[w].boot == witnessedBoot -> testimony = max(testimony, file[w].position + 1) \
+       :: !unverified && file[w].boot == boot -> reported.boot = boot; reported.position = max(reported.position, file[w].position) \
+       :: else \
+       fi; printf("> %d testifies\n", w) } \
+  :: d_step { w < HARMED && file[w].boot > 0 -> file[w].boot = 0; file[w].position = 0; forgot = forgot | 1 << w; printf("> %d loses its file\n", w) } \
+  :: d_step { w < HARMED && !has(retired, w) && closed -> retired = retired | 1 << w; printf("> %d is retired\n", w) }
+
+init {
+  d_step { boot = 1; disk.boot = 1; running = true }
+  do
+  witness(0) witness(1)
+#if PANEL > 2
+  witness(2)
+#endif
+  /* P5, and its converse: no sound disk is called old. */
+  :: d_step { serves -> assert(disk.events >= acknowledged) }
+  :: d_step { !swapped -> assert(!isOld) }
+
+  :: d_step { serves && disk.position < WRITES -> disk.position++; disk.events++; answered = 0; printf("> an event is flushed\n") }
+  :: d_step { running && disk.position < WRITES -> disk.position++; answered = 0; printf("> another stream grows\n") }
+  :: d_step { serves && size(answered) >= NEEDED -> acknowledged = max(acknowledged, disk.events); printf("> it is acknowledged\n") }
+  :: d_step { running && !(unverified && lacksTestified(found)) -> heartbeat(); printf("> a heartbeat\n") }
+  :: d_step { running && !(unverified && lacksTestified(found)) -> heartbeat(); farewell = true; stop(); printf("> a farewell\n") }
+  :: d_step { running || asking -> stop(); printf("> the process dies\n") }
+
+  :: d_step { !copied -> copy(shelf, disk); shelf.restored = true; copied = true; printf("> the disk is copied\n") }
+  :: d_step { copied && !running && !asking ->
+       copy(spare, disk); copy(disk, shelf); copy(shelf, spare); shelf.restored = true; swapped = true; printf("> the disks are swapped\n") }
+
+  :: d_step { !running && !asking && !isOld && boot < BOOTS -> asking = true; closed = closed || needsTestimony; printf("> it asks to start\n") }
+  :: d_step { asking && !isOld -> issueBoot(); disk.boot = boot; running = true; printf("> boot %d\n", boot) }
+  :: d_step { asking && !isOld -> issueBoot(); printf("> boot %d is issued, and never begins\n", boot) }
+  :: d_step { !disk.restored -> vouchedBoot = boot; askerVouched = asking; printf("> the operator vouches\n") }
+  od
+}
