@@ -211,9 +211,9 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A copy that had left mended a later owner with a forgotten event](later-owner-takes-a-forgotten-mend.md)
 - [The only node of a cluster answered reads after a copy of its disk had taken its place](displaced-lone-node-reads.md)
 - [One change of limits took effect twice, and undid a later one](limits-set-twice.md)
-- [A set of gRPC metadata stayed half made (partly open)](metadata-half-set.md)
-- [A retry of a set of gRPC metadata sets its limits again (partly open)](metadata-retry-sets-limits-again.md)
-- [Metadata outlives a stream that is deleted for good by another API (open)](metadata-outlives-its-stream.md)
+- [A set of gRPC metadata stayed half made](metadata-half-set.md)
+- [A retry of a set of gRPC metadata set its limits again](metadata-retry-sets-limits-again.md)
+- [Metadata outlived a stream that was deleted for good by another API](metadata-outlives-its-stream.md)
 - [Replaced metadata put its limits in force after its successor was confirmed](replaced-metadata-stays-in-force.md)
 - [A deletion was told "done" though its condition had failed](deletion-takes-credit-for-another.md)
 - [A gRPC read showed a stream that was being created anew as there and empty](recreated-stream-reads-as-empty.md)
@@ -244,7 +244,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A clean stop without the registry was worse than a kill](unheard-farewell-loses-the-proof.md)
 - [A node that had been paused let in a token that was revoked meanwhile](paused-node-honours-a-revoked-token.md)
 - [The registry stops if a suspended member returns while another is down (open)](suspended-member-returns-as-another-dies.md)
-- [A caller that cannot reach a stream's leader is not served by the other members (open)](caller-cut-off-from-the-leader-alone.md)
+- [A caller that cannot reach a stream's leader is not served by the other members](caller-cut-off-from-the-leader-alone.md)
 - [A start that was killed before it heard of its boot made the next one count as a reboot](killed-start-counts-as-a-reboot.md)
 - [Two builds with different messages both called their protocol version 6](messages-changed-under-one-version.md)
 - [`streamlift append` exited with 0 and stored nothing, if an event began with "-h"](event-taken-for-a-plea-for-help.md)
@@ -278,9 +278,10 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Accepting the loss after a retirement by force reported success and changed nothing](late-acceptance-of-loss-does-nothing.md)
 - [A wave said that it waited for repair, but not that repair had too few nodes](wave-waits-for-a-repair-that-cannot-run.md)
 - [A node with a left copy could not be retired or replaced while a crashed peer waited for it](retirement-waits-for-a-report-that-cannot-come.md)
-- [A dead node cannot be retired while a peer gets no answers from the registry (open)](retirement-waits-for-an-unanswered-peer.md)
-- [A tail whose only node falls silent ends after 20 s, and not 10 (open)](silent-owner-doubles-a-tails-wait.md)
+- [A dead node cannot be retired while a peer gets no answers from the registry](retirement-waits-for-an-unanswered-peer.md)
+- [A tail whose only node falls silent ends after 20 s, and not 10](silent-owner-doubles-a-tails-wait.md)
 - [The streams of a node that starts late are not listed as waiting (open)](late-starter-is-not-listed.md)
 - [A node rewrote the directory of an older version, and then refused it](refused-start-rewrites-an-old-directory.md)
 - [A browser's tail closed for good, and one behind nginx was silent](tails-behind-browsers-and-proxies.md)
 - [gRPC answers lacked positions that stock clients need](grpc-answers-lack-positions.md)
+- [A waiting tail stayed away from a home that had just returned](tail-outruns-its-homes-return.md)

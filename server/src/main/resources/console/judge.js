@@ -1,6 +1,6 @@
 // Answers "is the upgrade safe, and when will it end?" in words. Nothing here touches the page.
 
-import { clock, count, duration, millis, plural, some, sum } from "./format.js";
+import { clock, count, countOf, duration, millis, plural, some, sum } from "./format.js";
 import { isActive, p99Before, p99Now, paceOf } from "./pace.js";
 
 /** Moves avoid a disk from 90%, so this leaves time to act. */
@@ -75,10 +75,18 @@ function* ofStreams({ streams, nodes, grace_seconds, vouch_advice }) {
       link: "#/streams/lost",
     };
   }
-  if (streams.waiting > 0) {
+  if (streams.unreachable > 0) {
     yield {
       level: "bad",
-      title: `${are(streams.waiting)} unavailable`,
+      title: `${are(streams.unreachable)} unreachable`,
+      advice: `The registry is out of touch with ${down || "their nodes"}. The streams are unavailable, except perhaps on the far side of a partition. Retire a node only if its disk is gone for good: streams that have no majority without it are then lost.`,
+      link: "#/streams/unreachable",
+    };
+  }
+  if (countOf(streams, "waiting") > 0) {
+    yield {
+      level: "bad",
+      title: `${are(countOf(streams, "waiting"))} unavailable`,
       advice:
         vouch_advice ??
         `They wait for ${down || "nodes that cannot reach each other"}, and serve again when that is back. Retire a node only if its disk is gone for good: streams that have no majority without it are then lost.`,
@@ -89,7 +97,7 @@ function* ofStreams({ streams, nodes, grace_seconds, vouch_advice }) {
     yield {
       level: "warn",
       title: `${are(streams.degraded)} short of a copy`,
-      advice: `They still serve. Repair starts by itself once a node has been down for ${duration(grace_seconds)}. Restart no other node until then.`,
+      advice: `They still serve. Repair starts by itself once a node has been down or cut off for ${duration(grace_seconds)}. Restart no other node until then.`,
       link: "#/streams/degraded",
     };
   }

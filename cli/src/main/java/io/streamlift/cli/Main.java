@@ -2,6 +2,9 @@ package io.streamlift.cli;
 
 import io.streamlift.cli.access.CertsCommand;
 import io.streamlift.cli.access.TokenCommand;
+import io.streamlift.cli.backup.BackupCommand;
+import io.streamlift.cli.backup.ExportCommand;
+import io.streamlift.cli.backup.ImportCommand;
 import io.streamlift.cli.cluster.ClusterCommand;
 import io.streamlift.cli.cluster.NodeCommand;
 import io.streamlift.cli.cluster.RegistryCommand;
@@ -21,6 +24,7 @@ import io.streamlift.cli.wave.RebalanceCommand;
 import io.streamlift.cli.wave.WaveCommand;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.net.Addresses;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -54,6 +58,9 @@ public final class Main {
             TailCommand.class,
             StreamCommand.class,
             WaveCommand.class,
+            BackupCommand.class,
+            ExportCommand.class,
+            ImportCommand.class,
             NodeCommand.class,
             RebalanceCommand.class,
             RegistryCommand.class,
@@ -78,6 +85,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
+        Addresses.shortenJvmCache();
         // Building every command's parser takes a third of a second, which a server's start would wait for.
         List<Class<?>> named = COMMANDS.stream()
                 .filter(command -> args.length > 0

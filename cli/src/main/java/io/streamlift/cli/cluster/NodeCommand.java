@@ -9,6 +9,7 @@ import io.streamlift.cli.session.Target;
 import io.streamlift.cli.wave.Cap;
 import io.streamlift.cli.wave.Watch;
 import io.streamlift.client.BlockingClient;
+import io.streamlift.client.ClusterReport;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.AdminRequest;
@@ -44,6 +45,7 @@ public final class NodeCommand {
             long degraded,
             long waiting,
             long unknown,
+            long unreachable,
             long lost,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
@@ -107,10 +109,13 @@ public final class NodeCommand {
                     "A node that is up may not be ready to stand in for a peer: it is unproven (after a restart),"
                             + " unreachable for some peer, full, catching up, backlogged, or on a wrong clock."
                             + " The cluster is healthy if every process is up and"
-                            + " ready, and no stream is degraded, waiting or lost. Retired nodes are shown while any stream lists them.")
+                            + " ready, and no stream is degraded, waiting, unreachable or lost. Retired nodes are shown while any stream lists them.")
     void list(@Mixin Target target, @Mixin Output output) {
-        ClusterStatus status = target.ask(new AdminRequest.Status(), RegistryReply.Cluster.class)
-                .status();
+        ClusterReport report;
+        try (Session session = target.connect()) {
+            report = BlockingClient.await(session.client().admin().report());
+        }
+        ClusterStatus status = report.status();
         List<Entry> nodes = status.nodes().stream()
                 .filter(node -> node.info().state() != NodeInfo.State.RETIRED || node.replicas() > 0)
                 .map(Entry::of)
@@ -136,25 +141,25 @@ public final class NodeCommand {
                         status.degraded(),
                         status.waiting(),
                         status.unknown(),
+                        report.unreachable(),
                         status.lost(),
                         advice),
                 String.format(
-                                Locale.ROOT,
-                                "%s%n%nThe cluster is %s.%n%,d streams%s; %,d moving, %,d degraded, %,d waiting, %,d lost%s",
-                                Output.table(
-                                        "ID,NAME,ZONE,STATE,ADDRESS,REPLICAS,LEADS,USED,FREE", nodes, Entry::cells),
-                                status.isHealthy() ? "healthy" : "not healthy",
-                                status.streams(),
-                                factors,
-                                status.syncing(),
-                                status.degraded(),
-                                status.waiting(),
-                                status.lost(),
-                                status.unknown() == 0
-                                        ? ""
-                                        : "; unknown for " + status.unknown()
-                                                + ", whose nodes run but cannot reach the registry")
-                        + (advice == null ? "" : "\n\n" + advice));
+                        Locale.ROOT,
+                        "%s%n%nThe cluster is %s.%n%,d streams%s; %,d moving, %,d degraded, %,d waiting, %,d lost%s%s",
+                        Output.table("ID,NAME,ZONE,STATE,ADDRESS,REPLICAS,LEADS,USED,FREE", nodes, Entry::cells),
+                        status.isHealthy() ? "healthy" : "not healthy",
+                        status.streams(),
+                        factors,
+                        status.syncing(),
+                        status.degraded(),
+                        report.waiting(),
+                        status.lost(),
+                        report.unreachable() == 0
+                                ? ""
+                                : String.format(
+                                        Locale.ROOT, "; %,d unreachable, whose nodes are silent", report.unreachable()),
+                        advice == null ? "" : "\n\n" + advice));
     }
 
     @Command(

@@ -5,12 +5,16 @@ import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.registry.AdminRequest.AddMember;
 import io.streamlift.protocol.registry.AdminRequest.CancelWave;
 import io.streamlift.protocol.registry.AdminRequest.CheckRestart;
+import io.streamlift.protocol.registry.AdminRequest.CountUnreachable;
+import io.streamlift.protocol.registry.AdminRequest.CreateStreams;
 import io.streamlift.protocol.registry.AdminRequest.CreateToken;
 import io.streamlift.protocol.registry.AdminRequest.Describe;
 import io.streamlift.protocol.registry.AdminRequest.Drain;
 import io.streamlift.protocol.registry.AdminRequest.DryRun;
 import io.streamlift.protocol.registry.AdminRequest.Explain;
+import io.streamlift.protocol.registry.AdminRequest.FindMetadata;
 import io.streamlift.protocol.registry.AdminRequest.GetActivity;
+import io.streamlift.protocol.registry.AdminRequest.GetMetadata;
 import io.streamlift.protocol.registry.AdminRequest.GetWave;
 import io.streamlift.protocol.registry.AdminRequest.ListByPrefix;
 import io.streamlift.protocol.registry.AdminRequest.ListPending;
@@ -82,6 +86,7 @@ final class AdminRequestCodec {
 
     private static void addCluster(Union<RegistryRequest> codec) {
         codec.add(32, Status.class, in -> new Status(), (status, out) -> {});
+        codec.add(141, CountUnreachable.class, in -> new CountUnreachable(), (count, out) -> {});
         codec.add(90, GetActivity.class, in -> new GetActivity(in.fixed32()), (get, out) -> out.fixed32(get.seconds()));
         codec.add(
                 33,
@@ -163,6 +168,14 @@ final class AdminRequestCodec {
                 in -> new Describe(StreamName.read(in)),
                 (describe, out) -> describe.stream().write(out));
         codec.add(
+                150,
+                GetMetadata.class,
+                in -> new GetMetadata(StreamName.read(in), in.bool() ? in.uuid() : null),
+                (get, out) -> {
+                    get.stream().write(out);
+                    Optionals.write(get.id(), out, (id, to) -> to.uuid(id));
+                });
+        codec.add(
                 65,
                 ListStreams.class,
                 in -> new ListStreams(in.oneOf(StreamCondition.values()), Optionals.readName(in), in.fixed32()),
@@ -205,6 +218,16 @@ final class AdminRequestCodec {
                     out.fixed32(list.limit());
                     out.bool(list.withHidden());
                 });
+        codec.add(
+                182,
+                CreateStreams.class,
+                in -> new CreateStreams(in.list(NewStream::read)),
+                (create, out) -> out.list(create.streams(), NewStream::write));
+        codec.add(
+                183,
+                FindMetadata.class,
+                in -> new FindMetadata(in.list(StreamName::read)),
+                (find, out) -> out.list(find.streams(), StreamName::write));
     }
 
     private static void addTokens(Union<RegistryRequest> codec) {

@@ -65,6 +65,10 @@ public final class StreamReports {
             return "it waits for `streamlift stream recover`, since it may have events that are only on the disks of these retired nodes: "
                     + names(quorum.filter(id -> nodes.get(id).isRetired()));
         }
+        NodeList cutOff = quorum.filter(id -> nodes.isUp(id) && !nodes.isUsableIn(quorum, id));
+        if (targets.worker(quorum) == NodeList.NOBODY && !cutOff.isEmpty()) {
+            return "it cannot be moved, since these are cut off from their peers: " + names(cutOff);
+        }
         if (nodes.awaitsTestimony(quorum) && quorum.all(nodes::isUp)) {
             return "it waits for the witnesses of " + names(quorum)
                     + " to show that its disk is not old, or for `streamlift cluster vouch`";
@@ -96,6 +100,9 @@ public final class StreamReports {
         }
         if (down(quorum).isEmpty() && new Zones(nodes, waves).isCrowded(shape)) {
             reasons.add("it spans fewer zones than it could");
+        }
+        if (!cutOff.isEmpty()) {
+            reasons.add("these are cut off from its other nodes: " + names(cutOff));
         }
         if (targets.needsRepair(shape)) {
             reasons.add(prospect("repair", quorum, targets.forRepair(stream, shape)));

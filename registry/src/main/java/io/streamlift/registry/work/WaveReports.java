@@ -122,7 +122,10 @@ public final class WaveReports {
         }
         long waiting = waves.remaining(wave, waits) - unverified;
         if (waiting > 0) {
-            obstacles.add(waiting + " streams wait for nodes that are down: " + names(nodes, node -> !node.isUp()));
+            String cutOff = names(nodes, node -> node.isUp() && !nodes.isUsable(node.id()));
+            obstacles.add(waiting + " streams wait for nodes that are down"
+                    + (cutOff.isEmpty() ? ": " : " or cut off from their peers: ")
+                    + names(nodes, node -> !nodes.isUsable(node.id())));
         }
         long unplaced = waves.remaining(
                 wave,
