@@ -69,6 +69,10 @@ public final class StreamReports {
         if (targets.worker(quorum) == NodeList.NOBODY && !cutOff.isEmpty()) {
             return "it cannot be moved, since these are cut off from their peers: " + names(cutOff);
         }
+        if (nodes.awaitsTestimony(quorum) && quorum.all(nodes::isUp)) {
+            return "it waits for the witnesses of " + names(quorum)
+                    + " to show that its disk is not old, or for `streamlift cluster vouch`";
+        }
         if (targets.worker(quorum) == NodeList.NOBODY) {
             return "it waits for nodes that are down: " + names(down(quorum));
         }
