@@ -16,7 +16,7 @@ inline resign(n) {
        if :: !mayPromote(k) -> ballot[k].reliedOn = 0 :: else fi;
        ballot[k].synced = ballot[k].mark && !isJoint(k) && maySync(k) && (!has(ROLLBACK, n) || disk[n].epoch >= planOf(k));
        ballot[k].live = false; ballot[k].won = false; ballot[k].commit = 0;
-       ballot[k].votes = 0; ballot[k].best = 0; ballot[k].source = 0;
+       ballot[k].votes = 0; ballot[k].best = 0; ballot[k].source = 0; forgetExpiryAcks(k);
        for (j : 0 .. N - 1) { ballot[k].match[j] = 0; ballot[k].needs[j] = 0 }
     :: else
     fi
@@ -34,6 +34,7 @@ inline learn(n, e) {
      if
      :: !has(quorum[e], n) && leftOut > disk[n].promise / 16 && !(has(next(e), n) && broken(SYNC_NODE_KEEPS_COPY)) ->
         resign(n); cut(disk[n].log, 0); disk[n].commit = 0; disk[n].waitsFor = 0; boot[n].prover = 0; boot[n].due = 0;
+        disk[n].expired = false; boot[n].dueExpiry = false;
         if :: broken(NO_TOMBSTONE) -> disk[n].promise = 0; disk[n].epoch = 0 :: else -> disk[n].promise = rankOf(leftOut, 0, 0) fi
      :: else
      fi
@@ -110,7 +111,7 @@ inline acknowledge(b, n) {
 
 inline prove(n) {
   printf("> %c is proven\n", name(n));
-  disk[n].waitsFor = 0; boot[n].toCompare = 0; boot[n].prover = 0; boot[n].due = 0
+  disk[n].waitsFor = 0; boot[n].toCompare = 0; boot[n].prover = 0; boot[n].due = 0; boot[n].dueExpiry = false
 }
 
 /* The leader's own flush is this step too. */
@@ -124,7 +125,10 @@ inline follow(b, n) {
      if :: top > disk[n].commit -> disk[n].commit = top :: else fi
   :: else
   fi;
-  if :: boot[n].prover == b && shared >= boot[n].due -> prove(n) :: else fi;
+#if EXPIRY
+  disk[n].expired = disk[n].expired || (ballot[b].expires && shared > ballot[b].sentWithout);
+#endif
+  if :: boot[n].prover == b && shared >= boot[n].due -> disk[n].expired = disk[n].expired || boot[n].dueExpiry; prove(n) :: else fi;
   if
   :: ballot[b].live && (shared >= ballot[b].mark || broken(COMMITS_INHERITED)) && !shuns(ballot[b].owner, bit(n)) -> acknowledge(b, n)
   :: else
@@ -148,6 +152,9 @@ inline writeMark(b, n) {
   printf("> %c writes the mark of ballot %d\n", name(n), b);
   copyLog(ballot[b].log, disk[n].log);
   write(b, n, 0);
+#if EXPIRY
+  ballot[b].expires = disk[n].expired;
+#endif
   ballot[b].mark = ballot[b].log.length; ballot[b].best = 0; ballot[b].source = 0;
   if :: !SLOW_FLUSH && hears(n, b) -> shared = ballot[b].mark; acknowledge(b, n) :: else fi
 }
@@ -175,6 +182,7 @@ inline vote(b, n) {
   if
   :: collecting(b) && hears(n, b) && !shuns(ballot[b].owner, bit(n)) ->
      ballot[b].votes = ballot[b].votes | bit(n); ballot[b].needs[n] = needsOf(n);
+     disk[ballot[b].owner].expired = disk[ballot[b].owner].expired || (disk[n].expired && !broken(VOTES_LACK_EXPIRY));
      if :: isBestSoFar(b, n) -> ballot[b].best = last(disk[n].log); ballot[b].source = n :: else fi;
      set = ballot[b].votes;
      for (i : 0 .. N - 1) { needed[i] = ballot[b].needs[i] };

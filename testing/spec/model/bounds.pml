@@ -62,6 +62,10 @@
 #define CLOSING 0
 #endif
 
+#ifndef EXPIRY            /* a leader may find an event expired, and hide it */
+#define EXPIRY 0
+#endif
+
 #ifndef SLOW_FLUSH        /* a leader's own flush is a step of its own, so a crash loses entries that it has sent */
 #define SLOW_FLUSH 0
 #endif

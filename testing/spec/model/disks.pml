@@ -1,11 +1,11 @@
 /* Restarts, old disks, and the two ways to be proven again. */
 
 inline copyDisk(to, from) {
-  to.promise = from.promise; to.epoch = from.epoch; to.waitsFor = from.waitsFor; to.commit = from.commit;
+  to.promise = from.promise; to.epoch = from.epoch; to.waitsFor = from.waitsFor; to.commit = from.commit; to.expired = from.expired;
   copyLog(to.log, from.log)
 }
 
-inline forgetReport() { report.pending = false; report.unsure = false; report.to = 0; report.from = 0; report.epoch = 0; report.promise = 0; report.point = 0 }
+inline forgetReport() { report.pending = false; report.unsure = false; report.expired = false; report.to = 0; report.from = 0; report.epoch = 0; report.promise = 0; report.point = 0 }
 
 /* A clean stop reports the disk's position. A boot only checks it, so a backup may be from an earlier boot. */
 #define mayRestart(n) (restarts < RESTARTS && has(RESTARTING, n))
@@ -21,7 +21,7 @@ inline restart(n) {
   if :: isProposer(n) && !deletion.landed && !broken(DELETION_OUTLIVES_BOOT) -> forgetDeletion() :: else fi;
   if :: broken(DOUBT_IN_MEMORY) -> disk[n].waitsFor = 0 :: else fi;
   boot[n].foundPlan = (isMoving(disk[n].epoch) && (quorum[disk[n].epoch] == bit(n) || (next(disk[n].epoch) == bit(n) && epoch > disk[n].epoch)) -> disk[n].epoch : 0);
-  boot[n].prover = 0; boot[n].due = 0; boot[n].toCompare = 0;
+  boot[n].prover = 0; boot[n].due = 0; boot[n].dueExpiry = false; boot[n].toCompare = 0;
   boot[n].excused = (n == OLD -> shunned : 0)
 }
 
@@ -63,7 +63,7 @@ inline forgiveQuorumOfOne() {
 
 inline restoreBackup() {
   copyDisk(disk[OLD], saved); backup = RESTORED; attested = false; printf("> %c is rolled back\n", name(OLD));
-  saved.promise = 0; saved.epoch = 0; saved.waitsFor = 0; saved.commit = 0; cut(saved.log, 0);
+  saved.promise = 0; saved.epoch = 0; saved.waitsFor = 0; saved.commit = 0; saved.expired = false; cut(saved.log, 0);
   crash(OLD);
   forgiveQuorumOfOne()
 }
@@ -108,7 +108,7 @@ inline ask(n, peer) {
   if
   :: has(boot[n].toCompare, peer) ->
      report.pending = true; report.unsure = isUnsure(peer, n); report.to = n; report.from = peer;
-     report.epoch = disk[peer].epoch; report.promise = disk[peer].promise; report.point = last(disk[peer].log);
+     report.epoch = disk[peer].epoch; report.promise = disk[peer].promise; report.point = last(disk[peer].log); report.expired = disk[peer].expired;
      for (i : 1 .. BALLOTS) {
        if :: leads(peer, i) && ballot[i].mark && !broken(REPORTS_FLUSHED_ONLY) -> report.point = last(ballot[i].log) :: else fi
      };
@@ -124,6 +124,7 @@ inline beginProof(b, n) {
   countAmong(ALL);
   if
   :: carried && has((broken(PROOF_BY_MAJORITY) -> set : counted), n) ->
+     boot[n].dueExpiry = disk[ballot[b].owner].expired;
      boot[n].prover = b; boot[n].due = (broken(PROOF_TO_COMMIT_POINT) -> ballot[b].commit : ballot[b].log.length)
   :: else
   fi

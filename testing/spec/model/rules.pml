@@ -2,6 +2,7 @@
 mtype = {
   NOTHING,
   ENTRY_WITHOUT_POSITION, ADOPTS_FROM_EMPTY, SOURCE_CHECKS_PROMISE_ONLY, IGNORES_SYNC_LOGS,
+  HIDES_UNCOMMITTED, VOTES_LACK_EXPIRY, COMPARES_NO_EXPIRY, EXPIRY_UNATTESTED,
   ASKS_BEFORE_PROMISING, COMMITS_INHERITED, READS_PAST_COMMIT,
   SYNC_NODE_KEEPS_COPY, ABORTS_UNASKED, RESUMES_OLD_PLAN, PLAN_UNWITNESSED,
   NO_JOINT, PROMOTES_EARLY, JOINT_SKIPS_OLD, JOINT_SKIPS_NEW, JOINT_READS_LOCALLY, NO_TOMBSTONE,
@@ -158,5 +159,6 @@ inline carries(b, trusting, skippingOld, skippingNew) {
 #define differs(n) \
   ((report.promise > disk[n].promise && !broken(COMPARES_POINTS_ONLY)) \
    || (report.point > last(disk[n].log) && !broken(COMPARES_PROMISES_ONLY)) \
+   || (report.expired && !disk[n].expired && !broken(COMPARES_NO_EXPIRY)) \
    || (report.unsure && !broken(AGREES_WITH_UNSURE_PEER)) \
    || (isJointRank(report.promise) && !broken(JOINT_COMPARES_EQUAL)))

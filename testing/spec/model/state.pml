@@ -31,18 +31,22 @@ typedef Ballot {
   byte told;                      /* the commit point that its messages carry */
   byte match[N], needs[N];        /* each node's best answer, and who must be in the same round for it to count */
   byte reliedOn;                  /* whose acks a promotion would witness */
+#if EXPIRY
+  bool expires; byte sentWithout; /* its messages carry the expiry, but for those that left while its log was no longer than this */
+  byte expiryAcks, expiryNeeds[N];
+#endif
   Log log                         /* the leader's memory, and every message that it sent */
 }
 Ballot ballot[BALLOTS + 1];
 
-typedef Disk { byte promise, epoch, waitsFor, commit; Log log }
+typedef Disk { byte promise, epoch, waitsFor, commit; bool expired; Log log }
 Disk disk[N];
 
 /* What a node keeps only until it restarts. It is proven on holding `due` entries of the ballot `prover`. */
-typedef Boot { byte toCompare, excused, foundPlan, prover, due }
+typedef Boot { byte toCompare, excused, foundPlan, prover, due; bool dueExpiry }
 Boot boot[N];
 
-typedef Report { bool pending, unsure; byte to, from, epoch, promise, point }
+typedef Report { bool pending, unsure, expired; byte to, from, epoch, promise, point }
 Report report;
 
 /* The registry, with its past records. Epochs 2 and 4 are the plans, if the run has them. */
@@ -67,6 +71,7 @@ byte secondBackup; Disk secondSaved;
 #endif
 
 Log committed;                    /* what clients may have been told */
+bool wasHidden;                   /* a reader may have been told that the event has expired */
 bool forgiven;                    /* a quorum of one forgot some of it */
 bool attested;                    /* the ROLLBACK node's witnesses know of something that its backup lacks */
 byte promotedAt;                  /* the joint mark that installed the current quorum */
@@ -82,6 +87,12 @@ hidden byte i, j, k, m, shared, set, members, counted, doubtful, carried, top, l
 inline copyLog(to, from) { for (j : 0 .. LOG - 1) { to.at[j] = from.at[j] }; to.length = from.length }
 inline cut(list, n) { do :: list.length > n -> list.length--; list.at[list.length] = 0 :: else -> break od; skip }
 inline add(list, entry) { list.at[list.length] = entry; list.length++ }
+
+#if EXPIRY
+inline forgetExpiryAcks(b) { ballot[b].expiryAcks = 0; for (j : 0 .. N - 1) { ballot[b].expiryNeeds[j] = 0 }; skip }
+#else
+#define forgetExpiryAcks(b) skip
+#endif
 
 /* Sets `shared` to the length of the common prefix. */
 inline agree(x, y) {

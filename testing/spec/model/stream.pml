@@ -8,13 +8,25 @@
 #include "rules.pml"
 #include "ballots.pml"
 #include "closing.pml"
+#if EXPIRY
+#include "expiry.pml"
+#endif
 #include "moves.pml"
 #include "disks.pml"
 #include "promises.pml"
 
 #define me _pid
 
+#if EXPIRY
+#define EXPIRING(b) \
+  :: d_step { leads(me, b) && ballot[b].commit && !ballot[b].expires && !wasHidden -> expire(b, me) } \
+  :: d_step { mayFollow(b, me) && ballot[b].expires -> takeExpiry(b, me) }
+#else
+#define EXPIRING(b)
+#endif
+
 #define UNDER(b) \
+  EXPIRING(b) \
   :: d_step { mayVote(b, me) -> vote(b, me) } \
   :: d_step { leads(me, b) && ballot[b].won && !ballot[b].mark -> adopt(b, me) } \
   :: d_step { mayAppend(me, b) -> append(b, me) } \
@@ -87,5 +99,8 @@ end:
   :: d_step { shunned && !retired && heartbeatsCommit(OLD) -> shunned = 0 }
   :: d_step { mayRetire -> retire() }
   :: d_step { committed.length -> audit() }
+#if EXPIRY
+  :: d_step { expiredStaysHidden() }
+#endif
   od
 }

@@ -237,11 +237,12 @@ public final class StreamliftClient implements AutoCloseable {
             byte[] rank,
             long copyStart,
             long firstPosition,
-            EventBlock events) {
+            EventBlock events,
+            byte[] notes) {
         return viewThat(view -> view.node(node) != null)
                 .thenCompose(view -> call(
-                        (core, timeout, to) ->
-                                core.restore(node, stream, epoch, rank, copyStart, firstPosition, events, timeout, to),
+                        (core, timeout, to) -> core.restore(
+                                node, stream, epoch, rank, copyStart, firstPosition, events, notes, timeout, to),
                         answer -> Answers.expect(Response.Inspected.class, answer)));
     }
 

@@ -31,27 +31,13 @@ class NoStreamTest {
     @Test
     void isToldOfAConflictOnlyIfItCannotHaveBeenStored() {
         assertThat(append(6, CONFLICT, CONFLICT)).isEqualTo(new Outcome(false, 6));
+        assertThat(append(6, CONFLICT, FREED)).isEqualTo(new Outcome(false, 6));
         assertThatThrownBy(() -> append(6, FREED, CONFLICT)).hasMessageContaining("nobody can tell");
     }
 
     private static Outcome append(long end, AppendResult atZero, AppendResult atFive) {
         Kept kept = new Kept(5, end, Retention.EVERYTHING.from(5));
         return new NoStreamAppend("s", at -> completedFuture(at == 0 ? atZero : atFive), () -> completedFuture(kept))
-                .run()
-                .join();
-    }
-
-    @Test
-    void isRecognisedWhereAnEarlierDeletionLeftTheStream() {
-        assertThat(appendStoredAt(2, 5)).isEqualTo(new Outcome(true, 3));
-        assertThatThrownBy(() -> appendStoredAt(2, 1_000)).hasMessageContaining("nobody can tell");
-    }
-
-    private static Outcome appendStoredAt(long position, long first) {
-        Kept kept = new Kept(first, first + 1, Retention.EVERYTHING.from(first));
-        AppendResult stored = new AppendResult.Appended(position, position + 1);
-        return new NoStreamAppend(
-                        "s", at -> completedFuture(at == position ? stored : CONFLICT), () -> completedFuture(kept))
                 .run()
                 .join();
     }

@@ -33,6 +33,7 @@ final class OldDirectory implements AutoCloseable {
                 files.states()::load, files.states()::loadOlder, files::readHistory, files::nextChunkBoundary);
         try {
             requireCluster(cluster, warnings);
+            salvage.identify(files::identity);
             files.replay(salvage::replay, damage -> {
                 salvage.journalIsBroken();
                 warnings.accept("The journal in " + path + " has damage: " + damage + ".");

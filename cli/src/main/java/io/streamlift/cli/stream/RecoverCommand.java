@@ -466,8 +466,16 @@ final class RecoverCommand implements Callable<Integer> {
     private static int restore(Session session, StreamEntry stream, RecoveryPlan<Holder> plan, NodeInfo heir) {
         AtomicInteger boot = new AtomicInteger();
         int epoch = stream.record().epoch();
-        plan.read((first, events) -> boot.set(BlockingClient.await(session.client()
-                        .restore(heir.id(), stream.stream(), epoch, plan.rank(), plan.start(), first, events))
+        plan.read((first, events, notes) -> boot.set(BlockingClient.await(session.client()
+                        .restore(
+                                heir.id(),
+                                stream.stream(),
+                                epoch,
+                                plan.rank(),
+                                plan.start(),
+                                first,
+                                events,
+                                notes.encode()))
                 .boot()));
         return boot.get();
     }

@@ -128,7 +128,7 @@ public final class ClientCore {
     /** Answers that node's {@code CopyPart}, or {@code Failure}. */
     public void readCopy(int node, StreamName stream, long from, long timeoutMillis, Consumer<Response> to) {
         dispatcher.dispatch(
-                new NodeCall(node, id -> new Request.ReadCopy(id, stream, from), deadline(timeoutMillis), to));
+                new NodeCall(node, id -> new Request.ReadCopy(id, stream, from, true), deadline(timeoutMillis), to));
     }
 
     /** Answers that node's {@code Inspected}, or {@code Failure}. See {@link Request.Restore}. */
@@ -140,11 +140,12 @@ public final class ClientCore {
             long copyStart,
             long firstPosition,
             EventBlock events,
+            byte[] notes,
             long timeoutMillis,
             Consumer<Response> to) {
         dispatcher.dispatch(new NodeCall(
                 node,
-                id -> new Request.Restore(id, stream, epoch, rank, copyStart, firstPosition, events),
+                id -> new Request.Restore(id, stream, epoch, rank, copyStart, firstPosition, events, notes),
                 deadline(timeoutMillis),
                 to));
     }

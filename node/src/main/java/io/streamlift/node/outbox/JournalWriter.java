@@ -62,8 +62,8 @@ public final class JournalWriter {
 
     /** Applies the change to the state and adds it to the open batch. Returns the bytes that it takes there. */
     public int record(ReplicaState state, Change change) {
-        // A mark that outlived a crash without its write would date the events which that was to replace.
-        if (buffer.size() > MAX_BATCH_BYTES && !endsWithMark) {
+        // A crash must not part a write from the mark before it, nor from the creation after it.
+        if (buffer.size() > MAX_BATCH_BYTES && !endsWithMark && !(change instanceof Change.Create)) {
             submit();
         }
         endsWithMark = change instanceof Change.Date;

@@ -39,6 +39,9 @@ public final class CopyReader {
             int epoch = state.copyEpoch();
             byte[] last = log.last().rank();
             byte[] committed = state.certainlyCommitted().rank();
+            byte[] notes = request.withNotes()
+                    ? CopyNotes.of(shard.self(), CopyNotes.NO_TOKEN, state).encode()
+                    : new byte[0];
             read(
                     replica,
                     request.from(),
@@ -54,7 +57,8 @@ public final class CopyReader {
                                 last,
                                 committed,
                                 run.end().rank(),
-                                run.events()));
+                                run.events(),
+                                notes));
                     }));
         });
     }

@@ -62,4 +62,9 @@ public final class LiveCopy implements RecoveryPlan.Source {
         Point reached = Point.ofRank(part.reached());
         return new Run(reached.ballot(), reached.position() - part.events().count(), part.events());
     }
+
+    @Override
+    public CopyNotes notes() {
+        return CopyNotes.decode(first.notes());
+    }
 }

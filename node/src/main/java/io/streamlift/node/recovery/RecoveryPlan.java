@@ -35,6 +35,10 @@ public final class RecoveryPlan<T> {
          */
         Run read(long from);
 
+        default CopyNotes notes() {
+            return CopyNotes.NONE;
+        }
+
         /** Whether the copy itself shows that it was no member's, and had not been seen to catch up. */
         default boolean isUnfinished() {
             return false;
@@ -122,6 +126,11 @@ public final class RecoveryPlan<T> {
         @Override
         public Run read(long from) {
             return whole.read(from);
+        }
+
+        @Override
+        public CopyNotes notes() {
+            return whole.notes();
         }
     }
 
@@ -348,11 +357,11 @@ public final class RecoveryPlan<T> {
                 if (run.events().count() == 0) {
                     throw new IllegalStateException("a copy changed while it was read; run the command again");
                 }
-                reader.take(position, run.between(position, end));
+                reader.take(position, run.between(position, end), share.copy.source.notes());
                 position = run.endPosition();
             }
         }
-        reader.take(endPoint().position(), EventBlock.EMPTY);
+        reader.take(endPoint().position(), EventBlock.EMPTY, CopyNotes.NONE);
     }
 
     /** The registry's part of a recovery onto the {@link #survivor}, which has that name. */

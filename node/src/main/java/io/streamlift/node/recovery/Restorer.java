@@ -2,8 +2,10 @@ package io.streamlift.node.recovery;
 
 import io.streamlift.node.call.Caller;
 import io.streamlift.node.log.Ballot;
+import io.streamlift.node.log.Births;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.log.Run;
+import io.streamlift.node.log.SliceNotes;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.Limits;
@@ -11,10 +13,13 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.MalformedException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,10 +54,13 @@ public final class Restorer {
         Consumer<String> refuse = reason -> caller.send(new Response.Failure(request.id(), ErrorCode.REFUSED, reason));
         int bytes = OVERHEAD_BYTES + request.events().sizeBytes();
         Copy copy;
+        CopyNotes notes;
         try {
+            notes = CopyNotes.decode(request.notes());
             copy = new Copy(request.epoch(), request.copyStart(), Point.ofRank(request.rank()));
         } catch (MalformedException e) {
-            caller.send(new Response.Failure(request.id(), ErrorCode.INVALID, "that is not the rank of a copy"));
+            caller.send(new Response.Failure(
+                    request.id(), ErrorCode.INVALID, "that is not the rank of a copy, or not its notes"));
             return;
         }
         Run part = new Run(copy.end.ballot(), request.firstPosition(), request.events());
@@ -68,9 +76,11 @@ public final class Restorer {
             return;
         }
         heldBytes += bytes;
-        shard.registryClient.lookUpFresh(
+        lookUp(
                 request.stream(),
-                record -> shard.cache.with(request.stream(), replica -> {
+                notes,
+                part,
+                (record, partNotes) -> shard.cache.with(request.stream(), replica -> {
                     heldBytes -= bytes;
                     if (record == null) {
                         refuse.accept("the registry is not answering");
@@ -86,7 +96,7 @@ public final class Restorer {
                     } else if (shard.sealer.isBehindOn(replica)) {
                         refuse.accept("the node is overloaded");
                     } else {
-                        store(copy, part, replica);
+                        store(copy, part, partNotes, notes.expiredBelow(record.retention()), replica);
                         shard.replicas.afterDurable(
                                 replica, shard.witnessClient.onceWitnessed(() -> stored.accept(replica)));
                     }
@@ -100,7 +110,22 @@ public final class Restorer {
         }
     }
 
-    private void store(Copy copy, Run part, Replica replica) {
+    /** Asks the registry for the clock that timed the part, and then for the record, which is null if it does not answer. */
+    private void lookUp(
+            StreamName stream, CopyNotes notes, Run part, BiConsumer<@Nullable StreamRecord, SliceNotes> done) {
+        shard.host.ask(new NodeRequest.GetClock(notes.node(), notes.token()), reply -> {
+            if (!(reply instanceof RegistryReply.LastClock(var clock))) {
+                done.accept(null, SliceNotes.NONE);
+                return;
+            }
+            SliceNotes partNotes = clock == null
+                    ? SliceNotes.of(Births.NONE, notes.creations())
+                    : notes.forPart(part, clock, shard.host.wallMillis());
+            shard.registryClient.lookUpFresh(stream, record -> done.accept(record, partNotes));
+        });
+    }
+
+    private void store(Copy copy, Run part, SliceNotes notes, long expiredBelow, Replica replica) {
         StreamName stream = replica.stream();
         if (finished.containsKey(stream)) {
             return;
@@ -108,7 +133,8 @@ public final class Restorer {
         if (!copy.equals(unfinished.put(stream, copy))) {
             shard.replicas.beginRestore(replica);
         }
-        shard.replicas.restore(replica, part);
+        shard.replicas.restore(replica, part, notes);
+        shard.replicas.expire(replica, Math.min(expiredBelow, part.endPosition()));
         if (part.events().count() == 0) {
             unfinished.remove(stream);
             finished.put(stream, copy);

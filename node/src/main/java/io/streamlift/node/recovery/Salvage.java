@@ -17,12 +17,16 @@ import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.DamagedException;
+import io.streamlift.storage.Identity;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +46,7 @@ public final class Salvage {
 
     /** Is given consecutive parts of a stream. */
     public interface Reader {
-        void take(long firstPosition, EventBlock events);
+        void take(long firstPosition, EventBlock events, CopyNotes notes);
     }
 
     /**
@@ -53,15 +57,11 @@ public final class Salvage {
      */
     private record Remnant(int epoch, StreamLog log, boolean hasHistory, boolean isCertain) {}
 
-    private record Unfinished(RecoveryPlan.Source source) implements RecoveryPlan.Source {
+    private record OnDisk(LongFunction<Run> events, CopyNotes notes, boolean isUnfinished)
+            implements RecoveryPlan.Source {
         @Override
         public Run read(long from) {
-            return source.read(from);
-        }
-
-        @Override
-        public boolean isUnfinished() {
-            return true;
+            return events.apply(from);
         }
     }
 
@@ -71,6 +71,7 @@ public final class Salvage {
     private final ToLongBiFunction<StreamName, Long> nextBoundary;
     private final Map<StreamName, Trail> replayed = new HashMap<>();
     private int journalBreaks;
+    private UUID token = CopyNotes.NO_TOKEN;
 
     /**
      * @param sealed gives a stream's sealed state, and may throw {@link DamagedException}
@@ -86,6 +87,16 @@ public final class Salvage {
         this.older = older;
         this.history = history;
         this.nextBoundary = nextBoundary;
+    }
+
+    /** Reads whose directory it is, which says by whose clock its events were timed. */
+    public void identify(Supplier<@Nullable Identity> read) {
+        try {
+            Identity identity = read.get();
+            token = identity == null ? CopyNotes.NO_TOKEN : identity.token();
+        } catch (DamagedException e) {
+            token = CopyNotes.NO_TOKEN;
+        }
     }
 
     /** Takes the journal's next batch. */
@@ -114,7 +125,10 @@ public final class Salvage {
             StreamLog log = remnant.log;
             Hidden hidden = i == remnants.size() - 1 ? trail.hidden() : Hidden.NOTHING;
             if (hidden != Hidden.NOTHING || !log.last().equals(Point.START)) {
-                RecoveryPlan.Source source = from -> read(stream, remnant, from, partBytes);
+                CopyNotes notes =
+                        trail.state == null ? CopyNotes.NONE : CopyNotes.of(NodeList.NOBODY, token, trail.state);
+                RecoveryPlan.Source source =
+                        new OnDisk(from -> read(stream, remnant, from, partBytes), notes, trail.isUnfinished());
                 copies.add(new Copy<>(
                         holder,
                         remnant.epoch,
@@ -123,7 +137,7 @@ public final class Salvage {
                         remnant.isCertain ? log.committed() : Point.START,
                         source.stretches(log.floor(), log.last()),
                         hidden,
-                        trail.isUnfinished() ? new Unfinished(source) : source));
+                        source));
             }
         }
         return copies;

@@ -261,7 +261,7 @@ class RecoveryPlanTest {
     void aRunningNodesCopyThatIsCutShortCannotGoOnAsItIs() {
         byte[] rank = END.rank();
         Copy<String> live = LiveCopy.examine(
-                "live", 2, _ -> new Response.CopyPart(0, 1, 0, 3, 0, rank, rank, rank, EventBlock.EMPTY));
+                "live", 2, _ -> new Response.CopyPart(0, 1, 0, 3, 0, rank, rank, rank, EventBlock.EMPTY, new byte[0]));
         Copy<String> longer = new Copy<>(
                 "longer", 3, 0, END, END, List.of(new Stretch(0, END)), RecoveryPlan.Hidden.NOTHING, live.source());
 

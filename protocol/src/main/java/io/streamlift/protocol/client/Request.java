@@ -148,8 +148,12 @@ public sealed interface Request {
     /** Asks what this very node holds of the stream. */
     record Inspect(long id, StreamName stream) implements ForStream {}
 
-    /** Reads this very node's copy from a position on, committed or not, for a recovery. Answered by {@code CopyPart}. */
-    record ReadCopy(long id, StreamName stream, long from) implements ForStream {}
+    /**
+     * Reads this very node's copy from a position on, committed or not, for a recovery. Answered by {@code CopyPart}.
+     *
+     * @param withNotes false from a client of the first release, which cannot read them
+     */
+    record ReadCopy(long id, StreamName stream, long from, boolean withNotes) implements ForStream {}
 
     /**
      * Gives this very node part of a lost stream, with the events' own times, ahead of a recovery onto that node. The
@@ -160,9 +164,17 @@ public sealed interface Request {
      * @param rank that of the whole copy, as in {@link Response.Inspected}
      * @param copyStart the position of the copy's first event. With the rank, it says exactly which events those are
      * @param events empty, at the copy's end, to finish it. The node then takes no other in this epoch and this boot
+     * @param notes those of the copy that the events are from, as in {@link Response.CopyPart}. With none, the events count as new
      */
     record Restore(
-            long id, StreamName stream, int epoch, byte[] rank, long copyStart, long firstPosition, EventBlock events)
+            long id,
+            StreamName stream,
+            int epoch,
+            byte[] rank,
+            long copyStart,
+            long firstPosition,
+            EventBlock events,
+            byte[] notes)
             implements ForStream {}
 
     /**

@@ -27,6 +27,8 @@ final class RequestCodec {
     private static final int RETAIN = 11;
     private static final int READ_COPY = 12;
     private static final int DEADLINE = 13;
+    private static final int RESTORE_WITH_NOTES = 20;
+    private static final int READ_COPY_WITH_NOTES = 21;
 
     private static final int INSIST = 1;
     private static final int HAS_POSITION = 2;
@@ -87,14 +89,17 @@ final class RequestCodec {
             out.varint(retain.ifEpoch());
             retain.wanted().write(out);
         } else if (request instanceof Request.Restore restore) {
-            writeHead(RESTORE, request, out);
+            writeHead(restore.notes().length == 0 ? RESTORE : RESTORE_WITH_NOTES, request, out);
             out.varint(restore.epoch());
             out.bytes(restore.rank());
             out.varint(restore.copyStart());
             out.varint(restore.firstPosition());
             restore.events().write(out);
+            if (restore.notes().length > 0) {
+                out.bytes(restore.notes());
+            }
         } else if (request instanceof Request.ReadCopy read) {
-            writeHead(READ_COPY, request, out);
+            writeHead(read.withNotes() ? READ_COPY_WITH_NOTES : READ_COPY, request, out);
             out.varint(read.from());
         } else if (request instanceof Request.Credit credit) {
             writeHead(CREDIT, credit, out);
@@ -124,11 +129,11 @@ final class RequestCodec {
             }
             case UNSUBSCRIBE -> new Request.Unsubscribe(id, name(id, in.bytes()));
             case INSPECT -> new Request.Inspect(id, name(id, in.bytes()));
-            case RESTORE -> readRestore(id, in);
-            case READ_COPY -> {
+            case RESTORE, RESTORE_WITH_NOTES -> readRestore(kind, id, in);
+            case READ_COPY, READ_COPY_WITH_NOTES -> {
                 byte[] name = in.bytes();
                 long from = in.varlong();
-                yield new Request.ReadCopy(id, name(id, name), from);
+                yield new Request.ReadCopy(id, name(id, name), from, kind == READ_COPY_WITH_NOTES);
             }
             case PING -> new Request.Ping(id);
             case DEADLINE -> new Request.Deadline(in.varlong());
@@ -147,14 +152,15 @@ final class RequestCodec {
         return new Request.Administer(id, request);
     }
 
-    private static Request readRestore(long id, WireReader in) {
+    private static Request readRestore(int kind, long id, WireReader in) {
         byte[] name = in.bytes();
         int epoch = in.varint();
         byte[] rank = in.bytes();
         long copyStart = in.varlong();
         long firstPosition = in.varlong();
         EventBlock events = EventBlock.read(in);
-        return new Request.Restore(id, name(id, name), epoch, rank, copyStart, firstPosition, events);
+        byte[] notes = kind == RESTORE ? new byte[0] : in.bytes();
+        return new Request.Restore(id, name(id, name), epoch, rank, copyStart, firstPosition, events, notes);
     }
 
     private static void writeHead(int kind, Request request, WireWriter out) {

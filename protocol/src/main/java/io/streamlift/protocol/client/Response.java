@@ -118,6 +118,7 @@ public sealed interface Response {
      * @param epoch that of the record which the copy is stored with
      * @param floor it has let go of the events below this
      * @param reached where the events end. If there are none, since they are damaged or gone, where to ask next
+     * @param notes the copy's ages and expiry position, which only nodes decode; empty unless they were asked for
      */
     record CopyPart(
             long id,
@@ -128,7 +129,8 @@ public sealed interface Response {
             byte[] last,
             byte[] committed,
             byte[] reached,
-            EventBlock events)
+            EventBlock events,
+            byte[] notes)
             implements Response {}
 
     /**

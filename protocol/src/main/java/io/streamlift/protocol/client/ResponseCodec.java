@@ -27,6 +27,7 @@ final class ResponseCodec {
     private static final int DEFERRED = 14;
     private static final int COPY_PART = 15;
     private static final int CLOCK = 16;
+    private static final int COPY_PART_WITH_NOTES = 20;
 
     private static final ErrorCode[] CODES = ErrorCode.values();
 
@@ -86,7 +87,7 @@ final class ResponseCodec {
             out.bool(inspected.lacksWitnesses());
             out.bool(inspected.takesAppends());
         } else if (response instanceof Response.CopyPart part) {
-            writeHead(COPY_PART, response, out);
+            writeHead(part.notes().length == 0 ? COPY_PART : COPY_PART_WITH_NOTES, response, out);
             out.varint(part.boot());
             out.varint(part.viewVersion());
             out.varint(part.epoch());
@@ -95,6 +96,9 @@ final class ResponseCodec {
             out.bytes(part.committed());
             out.bytes(part.reached());
             part.events().write(out);
+            if (part.notes().length > 0) {
+                out.bytes(part.notes());
+            }
         } else if (response instanceof Response.Retained retained) {
             writeHead(RETAINED, response, out);
             retained.record().write(out);
@@ -158,7 +162,7 @@ final class ResponseCodec {
                         in.bool(),
                         in.bool(),
                         in.bool());
-            case COPY_PART ->
+            case COPY_PART, COPY_PART_WITH_NOTES ->
                 new Response.CopyPart(
                         id,
                         in.varint(),
@@ -168,7 +172,8 @@ final class ResponseCodec {
                         in.bytes(),
                         in.bytes(),
                         in.bytes(),
-                        EventBlock.read(in));
+                        EventBlock.read(in),
+                        kind == COPY_PART ? new byte[0] : in.bytes());
             case RETAINED -> new Response.Retained(id, StreamRecord.read(in), in.varlong(), in.varlong(), in.bool());
             case WINDOW -> new Response.Window(in.varint(), in.varint(), in.bool());
             case DEFERRED -> new Response.Deferred(id, in.bool());

@@ -6,6 +6,8 @@ import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -134,6 +136,33 @@ public final class EventBlock {
 
     public long idLow(int offset) {
         return Bytes.getLong(bytes, offset + Long.BYTES);
+    }
+
+    /** Whether the event at the offset has the same type, metadata and data as one in another block. */
+    public boolean hasSameContent(int offset, EventBlock other, int otherOffset) {
+        int lengthsAndJson = CONTINUED_FLAG - 1;
+        return ((Bytes.getInt(bytes, offset + SHAPE) ^ Bytes.getInt(other.bytes, otherOffset + SHAPE)) & lengthsAndJson)
+                        == 0
+                && Arrays.equals(
+                        bytes,
+                        offset + HEADER_BYTES,
+                        after(offset),
+                        other.bytes,
+                        otherOffset + HEADER_BYTES,
+                        other.after(otherOffset));
+    }
+
+    /** A hash of the first event's id and data, which replicas store. Metadata is left out, since tracing changes it with each attempt. */
+    public long digestOfFirst() {
+        try {
+            MessageDigest digest = MessageDigest.getInstance("SHA-256");
+            int dataBytes = Bytes.getInt(bytes, DATA_LENGTH);
+            digest.update(bytes, 0, TIME);
+            digest.update(bytes, after(0) - dataBytes, dataBytes);
+            return Bytes.getLong(digest.digest(), 0);
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every Java platform has SHA-256", e);
+        }
     }
 
     public long timeMillis(int offset) {

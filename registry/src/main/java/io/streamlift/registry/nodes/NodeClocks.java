@@ -3,6 +3,7 @@ package io.streamlift.registry.nodes;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.registry.ClockReport;
 import io.streamlift.protocol.registry.NodeRequest.CompareClocks;
+import io.streamlift.protocol.registry.NodeRequest.GetClock;
 import io.streamlift.protocol.registry.NodeRequest.ReportClock;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.registry.table.Globals;
@@ -41,6 +42,11 @@ public final class NodeClocks {
             skewsMillis.put(request.node(), request.skewMillis());
         }
         return new RegistryReply.Time(globals.nowMillis, globals.wallMillis);
+    }
+
+    public RegistryReply.LastClock get(GetClock request) {
+        NodeEntry node = nodes.exists(request.node()) ? nodes.get(request.node()) : nodes.withToken(request.token());
+        return new RegistryReply.LastClock(node == null ? null : lastOf(node));
     }
 
     /** A clock starts at the last time that the first release agreed on, so that the stamps of its events are readings. */

@@ -1,6 +1,7 @@
 package io.streamlift.kurrent;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,22 +9,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.Kept;
 import io.streamlift.client.core.RetentionChange;
+import io.streamlift.kurrent.Streams.Outcome;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.sim.check.Append;
+import io.streamlift.sim.cluster.Hardware;
+import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The gRPC append that expects no stream, against a simulated node. */
 class NoStreamRetryTest {
-    final SimulatedCluster cluster = SimulatedCluster.of(1, "a");
-    final SimStream stream = cluster.createStreamOn("a");
+    private final SimulatedCluster cluster = SimulatedCluster.of(1, "a");
+    private final SimStream stream = cluster.createStreamOn("a");
 
     @Test
     void aLateRetryIsNotToldOfAConflictOnceItsEventIsTruncated() {
@@ -47,10 +54,66 @@ class NoStreamRetryTest {
                 .isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLateRetryBringsBackNoDeletedEventOfAnyLife(boolean moved) {
+        List<Append> lives = List.of(createAndDelete(0), createAndDelete(1), createAndDelete(2));
+        cluster.runFor(ofMinutes(6));
+        if (moved) {
+            cluster.addNode("b", Hardware.ordinary("zone", 1));
+            cluster.startAll();
+            stream.moveAndAwaitSettled("b");
+        }
+        owner().crash();
+        owner().start();
+        cluster.runUntil(owner()::isServing);
+        assertThat(stream.readAll()).isEmpty();
+
+        for (Append life : lives) {
+            assertThat(expectingNoStream(life)).as("a retry ends unknown").isCompletedExceptionally();
+        }
+
+        assertThat(stream.inspectOn(owner().name()).end()).isEqualTo(3);
+        assertThat(expectingNoStream(stream.prepare(3, "new"))).isCompletedWithValue(new Outcome(true, 4));
+    }
+
+    @Test
+    void aRetryIsRecognisedWhereAnEarlierDeletionLeftTheStream() {
+        var _ = createAndDelete(0);
+        Append second = createAndDelete(1);
+        stream.appendAndAwaitAck("third");
+
+        assertThat(expectingNoStream(second)).isCompletedWithValue(new Outcome(true, 2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 6})
+    void aRivalIsToldOfAConflictThoughTheStreamWasTruncated(int minutesAgo) {
+        stream.appendAndAwaitAck(Collections.nCopies(100, "old").toArray(String[]::new));
+        stream.retainAndAwait(new RetentionChange(50, null, false));
+        cluster.runFor(ofMinutes(minutesAgo));
+
+        assertThat(expectingNoStream(stream.prepare(0, "rival"))).isCompletedWithValue(new Outcome(false, 100));
+    }
+
+    private Append createAndDelete(long position) {
+        Append append = stream.prepare(position, "deleted");
+        cluster.await(stream.send(append));
+        stream.retainAndAwait(new RetentionChange(Request.END, null, false));
+        return append;
+    }
+
+    private SimNode owner() {
+        return cluster.node(stream.quorum().getFirst());
+    }
+
+    private CompletableFuture<Outcome> expectingNoStream(Append append) {
+        return new NoStreamAppend("s", expected -> send(append, expected), this::kept).run();
+    }
+
     /** Whether a retry is accepted, or ends unknown. */
-    boolean mayBeStored(Append append) {
-        return new NoStreamAppend("s", expected -> send(append, expected), this::kept)
-                .run()
+    private boolean mayBeStored(Append append) {
+        return expectingNoStream(append)
                 .handle((outcome, unknown) -> unknown != null || outcome.accepted())
                 .join();
     }
@@ -58,7 +121,7 @@ class NoStreamRetryTest {
     private CompletableFuture<AppendResult> send(Append append, long expected) {
         List<Response> answers = new ArrayList<>();
         var request = new Request.Append(1, stream.name(), 0, true, expected, EventBlock.of(append.events()));
-        cluster.node("a").door().connect(answers::add).accept(List.of(request));
+        owner().door().connect(answers::add).accept(List.of(request));
         cluster.runUntil(() -> !answers.isEmpty());
         return completedFuture(
                 switch (answers.getFirst()) {

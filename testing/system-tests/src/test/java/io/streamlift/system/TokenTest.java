@@ -139,8 +139,8 @@ class TokenTest {
             assertThat(secured.status("GET /v1/waves/" + own, token)).isEqualTo(200);
             StreamName inPrefix = StreamName.of("chat/1");
             assertDenied(() -> BlockingClient.await(client.readCopy(1, inPrefix, 0)));
-            assertDenied(
-                    () -> BlockingClient.await(client.restore(1, inPrefix, 1, new byte[25], 0, 0, EventBlock.EMPTY)));
+            assertDenied(() -> BlockingClient.await(
+                    client.restore(1, inPrefix, 1, new byte[25], 0, 0, EventBlock.EMPTY, new byte[0])));
             for (AdminRequest request : List.of(
                     new AdminRequest.StartWave(UUID.randomUUID(), wave("chat")),
                     new AdminRequest.DryRun(wave(""), null),

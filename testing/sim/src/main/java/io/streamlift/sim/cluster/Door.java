@@ -114,7 +114,7 @@ public final class Door {
 
     CompletableFuture<Response> readCopy(StreamName stream, long from) {
         CompletableFuture<Response> answer = new CompletableFuture<>();
-        ask(new Request.ReadCopy(ID, stream, from), answer::complete);
+        ask(new Request.ReadCopy(ID, stream, from, true), answer::complete);
         return answer;
     }
 
@@ -128,7 +128,8 @@ public final class Door {
                         rank,
                         part.copyStart(),
                         part.firstPosition(),
-                        part.events()),
+                        part.events(),
+                        part.notes().encode()),
                 answer::complete);
         return answer;
     }

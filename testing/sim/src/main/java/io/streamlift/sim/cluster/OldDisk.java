@@ -2,6 +2,7 @@ package io.streamlift.sim.cluster;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.streamlift.node.log.Run;
+import io.streamlift.node.recovery.CopyNotes;
 import io.streamlift.node.recovery.RecoveryPlan;
 import io.streamlift.node.recovery.Salvage;
 import io.streamlift.protocol.client.ErrorCode;
@@ -34,7 +35,7 @@ public final class OldDisk {
     }
 
     /** What goes in one request. */
-    public record Part(long copyStart, long firstPosition, EventBlock events) {}
+    public record Part(long copyStart, long firstPosition, EventBlock events, CopyNotes notes) {}
 
     private final MemoryDisk disk;
     private final Hardware hardware;
@@ -88,6 +89,7 @@ public final class OldDisk {
                     disk.copy().folder(), hardware.engine().geometry());
             Salvage salvage = new Salvage(
                     files.states()::load, files.states()::loadOlder, files::readHistory, files::nextChunkBoundary);
+            salvage.identify(files::identity);
             files.replay(salvage::replay, _ -> salvage.journalIsBroken());
             List<RecoveryPlan.Copy<OldDisk>> remnants = salvage.copiesOf(stream.name(), this, partBytes);
             if (remnants.isEmpty()) {
@@ -97,7 +99,7 @@ public final class OldDisk {
             List<Part> parts = new ArrayList<>();
             for (long at = last.floor(); at < last.intact().position(); ) {
                 Run run = last.source().read(at);
-                parts.add(new Part(last.floor(), at, run.events()));
+                parts.add(new Part(last.floor(), at, run.events(), last.source().notes()));
                 at = run.endPosition();
             }
             return new Copy(remnants, parts);

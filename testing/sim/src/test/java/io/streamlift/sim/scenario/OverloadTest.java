@@ -78,7 +78,7 @@ class OverloadTest {
                 stream.prepare(Request.ANY_POSITION, "x".repeat(1_000_000)).events());
         byte[] rank = stream.inspectOn("a").rank();
 
-        flood(12, id -> List.of(new Request.Restore(id, unknown, 1, rank, 0, 0, part)));
+        flood(12, id -> List.of(new Request.Restore(id, unknown, 1, rank, 0, 0, part, new byte[0])));
 
         assertThat(flooded)
                 .filteredOn(answer -> ((Response.Failure) answer).code() == ErrorCode.REFUSED)

@@ -1,0 +1,94 @@
+package io.streamlift.node.log;
+
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * The appends that created a stream, at position 0 or after all its events had been deleted. They outlast their events,
+ * since a late retry of an append that expects "no stream" would otherwise create a deleted stream anew.
+ *
+ * <p>That at position 0 is noted only when its event is freed, so a stream that keeps everything has none.
+ *
+ * @param all the last few, in the order of their positions
+ */
+public record Creations(List<Creation> all) {
+    public static final Creations NONE = new Creations(List.of());
+    public static final long ABSENT = -1;
+
+    static final int MAX_KEPT = 16;
+
+    /** {@code digest} is the {@link EventBlock#digestOfFirst} of the append. */
+    public record Creation(long position, long digest) {}
+
+    public static Creations of(long position, EventBlock append) {
+        return new Creations(List.of(new Creation(position, append.digestOfFirst())));
+    }
+
+    public static Creations read(WireReader in) {
+        return of(in.list(each -> new Creation(each.varlong(), each.fixed64())));
+    }
+
+    public void write(WireWriter out) {
+        out.list(all, (creation, each) -> {
+            each.varint(creation.position);
+            each.fixed64(creation.digest);
+        });
+    }
+
+    public boolean isEmpty() {
+        return all.isEmpty();
+    }
+
+    /** Whether the very first is among them, and with it all that followed. */
+    public boolean isComplete() {
+        return !all.isEmpty() && all.getFirst().position == 0;
+    }
+
+    /** Where this append created the stream, or {@link #ABSENT}. */
+    public long positionOf(EventBlock append) {
+        long digest = all.isEmpty() ? 0 : append.digestOfFirst();
+        for (Creation creation : all) {
+            if (creation.digest == digest) {
+                return creation.position;
+            }
+        }
+        return ABSENT;
+    }
+
+    public Creations between(long from, long toExclusive) {
+        if (all.isEmpty() || all.getLast().position < from) {
+            return NONE;
+        }
+        if (all.getFirst().position >= from && all.getLast().position < toExclusive) {
+            return this;
+        }
+        return of(all.stream()
+                .filter(creation -> creation.position >= from && creation.position < toExclusive)
+                .toList());
+    }
+
+    /** Those that a replica needs which takes the piece. One that skips a gap frees all that it held. */
+    public Creations in(LogSlice slice) {
+        return all.isEmpty()
+                ? NONE
+                : between(
+                        slice.gap() > 0 ? 0 : slice.after().position(),
+                        slice.end().position());
+    }
+
+    Creations with(Creations others) {
+        TreeMap<Long, Creation> merged = new TreeMap<>();
+        all.forEach(creation -> merged.put(creation.position, creation));
+        others.all.forEach(creation -> merged.put(creation.position, creation));
+        return of(merged.values().stream()
+                .skip(Math.max(0, merged.size() - MAX_KEPT))
+                .toList());
+    }
+
+    private static Creations of(List<Creation> all) {
+        return all.isEmpty() ? NONE : new Creations(List.copyOf(all));
+    }
+}

@@ -1,0 +1,111 @@
+package io.streamlift.node.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class BirthsTest {
+    private static final long DAY = 1_800_000_000_000L;
+
+    private record Stored(long stampMillis, long birthMillis) {}
+
+    private final List<Stored> log = new ArrayList<>();
+    private final Random random = new Random(1);
+    private Births births = Births.NONE;
+    private long floor;
+
+    @Test
+    void oneMarkServesWhileTheClocksKeepPaceEvenAcrossBoots() {
+        for (int i = 0; i < 1_000; i++) {
+            store(DAY + 1_000L * i, 1_000L * i + random.nextInt(50), 1 + i / 100);
+        }
+
+        assertThat(births.marks()).hasSize(1);
+        requireLateByAtMost(150);
+    }
+
+    @Test
+    void wrongStampsChangeNoBirth() {
+        for (int i = 0; i < Births.MAX_MARKS; i++) {
+            store(random.nextLong(2 * DAY), 1_000L * i, 1);
+        }
+
+        requireLateByAtMost(500);
+    }
+
+    @Test
+    void stampsThatStandStillForHalfAMinuteFitTheMarks() {
+        for (int i = 0; i < 3_000; i++) {
+            store(DAY, 10L * i, 1);
+        }
+
+        requireLateByAtMost(500);
+    }
+
+    @Test
+    void mergedMarksMakeEventsOnlyYounger() {
+        for (int i = 0; i < 2_000; i++) {
+            store(random.nextLong(2 * DAY), 1_000L * i, 1);
+        }
+
+        assertThat(births.marks()).hasSize(Births.MAX_MARKS);
+        requireLateByAtMost(2 * 2_000_000 / Births.MAX_MARKS);
+    }
+
+    @Test
+    void anEventThatReplacesOthersGetsItsOwnBirth() {
+        store(DAY, 0, 1);
+        store(1, 1_000, 1);
+        store(2 * DAY, 2_000, 1);
+        log.subList(1, 3).clear();
+
+        store(1, 60_000, 1);
+        store(2, 60_001, 1);
+
+        requireLateByAtMost(100);
+    }
+
+    @Test
+    void freedEventsLoseTheirMarks() {
+        for (int i = 0; i < 10; i++) {
+            floor = Math.max(0, i - 2);
+            store(random.nextLong(2 * DAY), 1_000L * i, 1);
+        }
+
+        assertThat(births.marks()).extracting(Births.Mark::position).containsExactly(7L, 8L, 9L);
+    }
+
+    @Test
+    void aLongCopyKeepsOneMarkThatSaysWhenItEnded() {
+        for (int i = 0; i < 1_000; i++) {
+            long now = 1_000_000 + 100L * i;
+            take(births.markForCopy(i, DAY + i, now - i, 1, now), DAY + i, i);
+            assertThat(births.markAt(i).copiedByMillis()).isGreaterThanOrEqualTo(now);
+        }
+
+        assertThat(births.marks()).hasSize(1);
+        requireLateByAtMost(5);
+    }
+
+    private void store(long stampMillis, long nowMillis, int boot) {
+        take(births.markForNew(log.size(), stampMillis, boot, nowMillis), stampMillis, nowMillis);
+    }
+
+    private void take(Births.@Nullable Mark mark, long stampMillis, long birthMillis) {
+        births = mark == null ? births : births.with(mark, floor, 0);
+        log.add(new Stored(stampMillis, birthMillis));
+    }
+
+    private void requireLateByAtMost(long millis) {
+        for (int position = 0; position < log.size(); position++) {
+            Stored event = log.get(position);
+            assertThat(births.of(position, event.stampMillis) - event.birthMillis)
+                    .as("event %d", position)
+                    .isBetween(0L, millis);
+        }
+    }
+}
