@@ -8,6 +8,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Remembering event ids](recent-ids.md)
 - [Wrong clocks](clocks.md)
 - [One machine with any clock](one-wrong-machine.md)
+- [Ages without a time of day](ages.md)
 - [How a replica converges when nobody asks for it](unsettled-replicas.md)
 - [Statuses that an operator can act on](statuses.md)
 - [Pacing a wave](waves-under-load.md), and [the design that replaced it](pacing-by-grants.md)
@@ -50,6 +51,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Remembering where moved streams are](route-cache.md)
 - [The process around the core](node-process.md)
 - [TLS and tokens](security.md)
+- [A lease on the tokens](token-lease.md)
 - [Tails that may not create their stream](waiting-tails.md)
 - [Serving stock KurrentDB clients](grpc.md)
 - [Sharing a port's connections and memory among callers](port-budgets.md)

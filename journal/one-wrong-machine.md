@@ -1,5 +1,7 @@
 # One machine with any clock
 
+[Ages without a time of day](ages.md) has replaced this design.
+
 **Problem.** Several fixes to the agreed time each caused a new bug, since none said what it had to survive. This entry does.
 
 ## The fault model

@@ -261,7 +261,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A peer that had had no agreement of the clocks passed any time](peer-with-no-agreement-passes-any-time.md)
 - [A machine that woke from a suspension showed expired events again, or refused reads](woken-machine-shows-hidden-events.md)
 - [A registry whose machine had been paused took every node's time back](paused-registry-takes-the-time-back.md)
-- [After a step forward of all clocks, a failover refuses reads of streams with an age limit (open)](failover-after-a-step-refuses-reads.md)
+- [After a step forward of all clocks, a failover refuses reads of streams with an age limit](failover-after-a-step-refuses-reads.md)
 - [A leader gave up its streams because its followers paused in turn](followers-pauses-depose-their-leader.md)
 - [A node whose timer ran far too fast stored a retry twice](fast-timer-forgets-ids.md)
 - [A change of retention ended "unknown" though its leader knew that it had made it](made-change-ends-unknown.md)
@@ -280,5 +280,6 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A node with a left copy could not be retired or replaced while a crashed peer waited for it](retirement-waits-for-a-report-that-cannot-come.md)
 - [A dead node cannot be retired while a peer gets no answers from the registry (open)](retirement-waits-for-an-unanswered-peer.md)
 - [A tail whose only node falls silent ends after 20 s, and not 10 (open)](silent-owner-doubles-a-tails-wait.md)
-- [The streams of a node that starts late are not listed as waiting (open)](late-starter-is-not-listed.md)
+- [The streams of a node that starts late are not listed as waiting](late-starter-is-not-listed.md)
+- [An append with new data under a recent id was acknowledged and dropped](reused-id-is-dropped.md)
 - [A node rewrote the directory of an older version, and then refused it](refused-start-rewrites-an-old-directory.md)

@@ -1,13 +1,17 @@
 # A late retry of a gRPC "no stream" append brings its deleted event back
 
-This one is open.
-
 **Found by.** A tester who attacked the clients and connectors.
 
 **How it shows.** An append that expects no stream is stored, and the stream is deleted. Over four minutes later the same append is sent again. It is stored anew, since a deleted stream meets "no stream".
 
-**Why no rule can fix it.** By then the event has been freed, and its id with it. The node holds the same, and is sent the same, as if another writer with a new id were creating the stream anew, which KurrentDB's clients rely on.
+**Why it was first thought impossible.** By then the event has been freed, and its id with it. The node holds the same, and is sent the same, as if another writer with a new id were creating the stream anew, which KurrentDB's clients rely on.
 Answering "unknown" to both would stop every such writer for good, and [keeping every id](promises-that-limits-took-back.md#a-retry-of-a-freed-event) would free no space.
 A retry within two minutes is recognised, and so is one that names a revision.
 
-**Test.** `NoStreamIssues`, which is expected to fail.
+**Fix.** Not every id is needed. Such an append can only have begun a life of the stream, so each replica keeps the position and a 64-bit digest of the last 16 that did (`Creations`).
+The first is noted only when its event is freed, so a stream that keeps everything pays nothing. The digest covers the data too, since an application that derives ids from its entity may create the stream again under the same id.
+The retry ends "unknown" and not "stored", because the same bytes may be meant as a new append. The list also lets a rival be told of a conflict, which replaced a search of up to 32 deleted positions.
+
+**Not covered.** A retry from more than 16 lives ago is still stored anew. So is one from a life that began under the first release, unless that was at position 0 and had not been freed by the upgrade.
+
+**Test.** `NoStreamRetryTest`.

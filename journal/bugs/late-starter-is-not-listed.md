@@ -7,3 +7,5 @@
 **Cause.** Not established. Such a node [waits before it believes the agreed time](paused-registry-takes-the-time-back.md), and presumably counts as up meanwhile. No fix was tried.
 
 **Test.** `testing/known-issues/late-starter-is-not-listed`.
+
+**Later.** [Ages without a time of day](../ages.md) removed the cause, and what was still open here. `ManyWrongClocksTest` and `AgreedTimeTest` have the cases.

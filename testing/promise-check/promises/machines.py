@@ -290,6 +290,30 @@ async def leader_is_a_second_fast(o):
 
 
 @episode
+async def ages_survive_clocks_and_downtime(o):
+    """Every clock steps, the owner is down for a while, and the stream moves. All of that time can be measured."""
+    stream = await o.own_stream(1, recorded=False)
+    [owner] = await o.quorum(stream)
+    await set_limits(o, stream, max_age_seconds=45)
+    sent = now()
+    await o.post(stream, "timed")
+    stored = now()
+    await sleep(2)
+    await owner.stop()
+    for server in o.c.servers:
+        server.set(clock_seconds=86400)
+    await sleep(3)
+    await o.restart(owner)
+    heir = next(node for node in o.c.nodes if node is not owner)
+    await o.c.ask("POST", "/v1/waves", {"prefix": stream, "factor": 1, "onto": [heir.name]})
+    await sleep(max(0, sent + 44 - now()))
+    early = await o.get(stream)
+    o.finding(51, "timed" in early or now() - sent > 45, f"an event of {stream} was hidden before it was 45 s old")
+    await sleep(max(0, stored + 46 - now()))
+    o.finding(51, await o.get(stream) == [], f"an event of {stream} was shown over a second after it had expired")
+
+
+@episode
 async def age_limits_in_a_storm(o):
     """With right clocks. Limits come and go, and the first position that is kept must never go back, or pass a young event."""
     streams, going = [await o.own_stream(factor, recorded=False) for factor in (1, 3, 3)], True

@@ -126,7 +126,7 @@ function* ofNodes(cluster) {
     [
       (node) => node.state === "up" && node.readiness === "wrong_clock",
       "running on a wrong clock",
-      "Its clock is over 30 s from the cluster's time, or from the registry's if no majority agrees. Check NTP.",
+      "Its clock is over 30 s from the others, so its events get wrong times. Check NTP.",
     ],
     [
       (node) => node.state === "up" && (isNearlyFull(node) || node.readiness === "full"),

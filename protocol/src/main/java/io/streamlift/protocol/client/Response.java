@@ -1,10 +1,12 @@
 package io.streamlift.protocol.client;
 
+import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.EventBlock;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A node's answer to the request with the same id. */
@@ -94,7 +96,7 @@ public sealed interface Response {
      * @param boot the number of the node's present boot
      * @param holdsAppends whether the node, as the leader, refuses every append since the stream has just been recovered
      * @param lacksWitnesses whether this is the only copy, and neither the registry nor enough witnesses answer its node
-     * @param takesAppends whether the node has room, and has heard a second machine's clock
+     * @param takesAppends whether the node has room for them
      */
     record Inspected(
             long id,
@@ -170,6 +172,15 @@ public sealed interface Response {
             return 0;
         }
     }
+
+    /**
+     * A node's token table, and how recently it is known to have been current.
+     *
+     * @param tokens empty unless {@code version} is above the asker's
+     * @param ages for the registry and then for each node by its id, how long ago it had no newer table, in unsigned quarters of a
+     *     second; 255 means longer, or never
+     */
+    record TokensSynced(long id, long version, List<TokenInfo> tokens, byte[] ages) implements Response {}
 
     record Pong(long id, long viewVersion) implements Response {}
 

@@ -73,11 +73,6 @@ public final class StreamReports {
                     + names(quorum.filter(
                             id -> nodes.isUp(id) && nodes.get(id).health.full()));
         }
-        if (!quorum.majority(id -> nodes.isUp(id) && nodes.get(id).health.takesAppends())) {
-            return "it waits for a second node to start, since these have heard only one machine's clock: "
-                    + names(quorum.filter(
-                            id -> nodes.isUp(id) && nodes.get(id).health.lacksTime()));
-        }
         if (quorum.size() == 1 && nodes.get(quorum.get(0)).lacksWitnesses()) {
             return "it waits for " + names(quorum) + " to hear from the registry or from its witnesses";
         }

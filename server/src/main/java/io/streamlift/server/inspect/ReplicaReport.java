@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param setback why the node gave up the stream's last move, or empty
  * @param holdsAppends whether it would refuse every append as the leader, since the stream has just been recovered
  * @param lacksWitnesses whether it is the only copy, and neither the registry nor enough witnesses answer its node
- * @param takesAppends whether its node has room and the time of day. What the registry knows of one that it has missed may be stale
+ * @param takesAppends whether its node has room. What the registry knows of one that it has missed may be stale
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record ReplicaReport(

@@ -20,6 +20,7 @@ import io.streamlift.faults.history.Entry;
 import io.streamlift.faults.history.Outcome;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -184,7 +185,7 @@ class DoctoredDeletionsTest {
     }
 
     @Test
-    void aWrongClockExcusesOnlyTheLateExpiryOfWhatItStamped() {
+    void aWrongClockExcusesNothing() {
         Entry wrong = new Entry.WrongClock(20 * SECOND, 25 * SECOND, 3600 * SECOND);
         Supplier<Story> young = () -> story().add(wrong).change(limit(UNLIMITED, 100), OK);
         breaks(TAKEN, young.get().pass(21 * SECOND).read(0));
@@ -199,10 +200,19 @@ class DoctoredDeletionsTest {
         breaks(SHOWN, expired.get().pass(19 * SECOND).read(0, 0, 1, 2));
 
         Supplier<Story> stamped = () -> expired.get().pass(14 * SECOND).acknowledged(3, 1, ANY, 3);
-        passes(ended(from(stamped.get().pass(60 * SECOND), 0, 3), 4));
-        breaks(
-                SHOWN,
-                from(stamped.get().pass(9 * SECOND).acknowledged(4, 1, ANY, 4).pass(60 * SECOND), 0, 3, 4));
+        breaks(SHOWN, from(stamped.get().pass(7 * SECOND), 0, 3));
+    }
+
+    @Test
+    void anEventMayBeLateOnlyByTheTimeInWhichNodesWereHarmed() {
+        Function<String, Story> after = episode -> story().add(new Entry.Note(2 * SECOND, "episode", episode))
+                .add(new Entry.Note(12 * SECOND, "episode", "CALM"))
+                .change(limit(UNLIMITED, 5), OK);
+
+        passes(ended(after.apply("PAUSE_NODE").pass(15 * SECOND).read(0, 0, 1, 2), 3));
+        breaks(SHOWN, after.apply("PAUSE_NODE").pass(17 * SECOND).read(0, 0, 1, 2));
+        breaks(SHOWN, after.apply("KILL_REGISTRY").pass(7 * SECOND).read(0, 0, 1, 2));
+        breaks(TAKEN, after.apply("PAUSE_NODE").pass(49 * SECOND / 10).read(0));
     }
 
     @Test
