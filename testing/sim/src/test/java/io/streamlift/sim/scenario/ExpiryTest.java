@@ -157,9 +157,17 @@ class ExpiryTest {
         assertThat(stream.readAll()).isEmpty();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aLeaderWhoseCopyIsYoungerHidesWhatTheLastOneHid(boolean afterAnOldDisk) {
+    @Test
+    void aLeaderWhoseCopyIsYoungerHidesWhatTheLastOneHid() {
+        hideAndFailOver(false);
+    }
+
+    @Test
+    void anOldDiskThatForgotThatIsDoubted() {
+        hideAndFailOver(true);
+    }
+
+    private void hideAndFailOver(boolean afterAnOldDisk) {
         stream.moveAndAwaitSettled("a", "b", "c");
         for (SimNode follower : List.of(b, c)) {
             follower.pause();
@@ -183,6 +191,9 @@ class ExpiryTest {
         startAfter(Duration.ZERO, b);
 
         a.crash();
+        // Only the votes can tell c.
+        cluster.runFor(ofSeconds(1));
+        c.door().readOne(stream, 0, false, true);
 
         // An old disk is doubted, and waits for a.
         assertThat(stream.tryReadAll()).isEqualTo(afterAnOldDisk ? Optional.empty() : Optional.of(List.of()));
