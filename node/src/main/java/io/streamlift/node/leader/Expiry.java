@@ -187,6 +187,21 @@ final class Expiry {
         return !searching && askers.isEmpty() && !replica.isFlushingExpiry();
     }
 
+    private void search() {
+        Retention retention = replica.record().retention();
+        long asOf = shard.clock.judged();
+        long horizon =
+                retention.maxAgeMillis() == Retention.UNLIMITED ? Long.MIN_VALUE : asOf - retention.maxAgeMillis();
+        TimeSearch.run(shard, replica, firstKept(), horizon, found -> {
+            searching = false;
+            if (retention.equals(searchedUnder)) {
+                searchedMillis = asOf;
+                unexpired = found.position() >= unexpired.position() ? found : unexpired;
+            }
+            progressed.run();
+        });
+    }
+
     /** Says whether all that has been found expired is committed, and otherwise sees to that. */
     private boolean commit(LeaderTerm term) {
         if (replica.isFlushingExpiry() || !term.hasConfirmed(carryingRound)) {
