@@ -283,3 +283,5 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [The streams of a node that starts late are not listed as waiting](late-starter-is-not-listed.md)
 - [An append with new data under a recent id was acknowledged and dropped](reused-id-is-dropped.md)
 - [A node rewrote the directory of an older version, and then refused it](refused-start-rewrites-an-old-directory.md)
+- [A browser's tail closed for good, and one behind nginx was silent](tails-behind-browsers-and-proxies.md)
+- [gRPC answers lacked positions that stock clients need](grpc-answers-lack-positions.md)

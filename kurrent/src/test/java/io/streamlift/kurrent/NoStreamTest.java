@@ -36,7 +36,7 @@ class NoStreamTest {
     }
 
     private static Outcome append(long end, AppendResult atZero, AppendResult atFive) {
-        Kept kept = new Kept(5, end, Retention.EVERYTHING.from(5));
+        Kept kept = new Kept(5, end, Retention.EVERYTHING.from(5), 2);
         return new NoStreamAppend("s", at -> completedFuture(at == 0 ? atZero : atFive), () -> completedFuture(kept))
                 .run()
                 .join();
