@@ -54,5 +54,5 @@ Eight scenarios failed on the first form, and none because of time. Taking the p
 | `ChangeInDoubtTest` | The same, for its second change. | 6, 0 |
 | `LeftCopiesTest`, two cases | Five random flips need not hit both events. | 8 and 13, 0 |
 | `BadTargetsTest` | The "slow" disk took 95 to 380 ms, and the limit is 300. | 15, 0 |
-| `StatusTest` | It sampled one moment, at which queued flushes had made peers miss the node. | 7, @ST@ |
+| `StatusTest` | It sampled one moment, at which queued flushes had made peers miss the node. | 7, 0 |
 | `SalvageTest` | The flip hit the first chunk, so the damaged copy went on in place, and refuses appends while ids that it cannot read are recent. That is the documented rule. | 6, unchanged |
