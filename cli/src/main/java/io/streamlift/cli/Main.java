@@ -2,6 +2,9 @@ package io.streamlift.cli;
 
 import io.streamlift.cli.access.CertsCommand;
 import io.streamlift.cli.access.TokenCommand;
+import io.streamlift.cli.backup.BackupCommand;
+import io.streamlift.cli.backup.ExportCommand;
+import io.streamlift.cli.backup.ImportCommand;
 import io.streamlift.cli.cluster.ClusterCommand;
 import io.streamlift.cli.cluster.NodeCommand;
 import io.streamlift.cli.cluster.RegistryCommand;
@@ -54,6 +57,9 @@ public final class Main {
             TailCommand.class,
             StreamCommand.class,
             WaveCommand.class,
+            BackupCommand.class,
+            ExportCommand.class,
+            ImportCommand.class,
             NodeCommand.class,
             RebalanceCommand.class,
             RegistryCommand.class,

@@ -91,16 +91,6 @@ public final class StreamliftClient implements AutoCloseable {
 
     /** Stores the events only if the first of them gets the expected position; 0 expects an empty stream. */
     public CompletableFuture<AppendResult> append(String stream, long expected, List<Event> events) {
-        return append(stream, expected, events, false);
-    }
-
-    /** The same, for a server that puts the metadata in these events in force itself. See {@link Request.Append}. */
-    public CompletableFuture<AppendResult> appendMetadata(String stream, long expected, List<Event> events) {
-        return append(stream, expected, events, true);
-    }
-
-    private CompletableFuture<AppendResult> append(
-            String stream, long expected, List<Event> events, boolean setsMetadata) {
         StreamName name;
         try {
             name = StreamName.of(stream);
@@ -113,7 +103,7 @@ public final class StreamliftClient implements AutoCloseable {
             }
         }
         try {
-            return append(name, expected, EventBlock.of(events), setsMetadata);
+            return append(name, expected, EventBlock.of(events));
         } catch (IllegalArgumentException e) {
             return invalidAppend(String.valueOf(e.getMessage()), true);
         }
@@ -121,11 +111,6 @@ public final class StreamliftClient implements AutoCloseable {
 
     /** The same, for a caller that keeps names and encodes events itself. */
     public CompletableFuture<AppendResult> append(StreamName stream, long expected, EventBlock events) {
-        return append(stream, expected, events, false);
-    }
-
-    private CompletableFuture<AppendResult> append(
-            StreamName stream, long expected, EventBlock events, boolean setsMetadata) {
         if (expected < ANY_POSITION) {
             return invalidAppend("an expected position cannot be " + expected, false);
         }
@@ -142,7 +127,7 @@ public final class StreamliftClient implements AutoCloseable {
                         timeoutMillis,
                         waitsForRoom,
                         consent,
-                        (core, timeout, to) -> core.append(stream, expected, events, setsMetadata, timeout, to),
+                        (core, timeout, to) -> core.append(stream, expected, events, timeout, to),
                         Answers::toAppendResult);
     }
 
@@ -171,28 +156,56 @@ public final class StreamliftClient implements AutoCloseable {
 
     /** The same, but with {@code create} false the subscription waits for the stream whatever the client's rights. */
     public Subscription subscribe(String stream, long from, boolean create, SubscriptionListener listener) {
-        return subscribe(stream, from, false, create, listener);
+        return subscribe(stream, from, false, 0, create, listener);
     }
 
     /** The same, for a caller that has had the events before {@code from}. It ends as lost if the stream is now shorter. */
     public Subscription resume(String stream, long from, boolean create, SubscriptionListener listener) {
-        return subscribe(stream, from, true, create, listener);
+        return resume(stream, from, 0, create, listener);
+    }
+
+    /**
+     * The same, with the last {@link SubscriptionListener#onRecoveryEpoch} before that position was stored, or 0. It ends as lost if a later
+     * recovery has cut the stream below {@code from}.
+     */
+    public Subscription resume(
+            String stream, long from, int recoveryEpoch, boolean create, SubscriptionListener listener) {
+        if (recoveryEpoch < 0 || recoveryEpoch == Request.Subscribe.UNCHECKED) {
+            throw new StreamliftException(ErrorCode.INVALID, "no recovery has the epoch " + recoveryEpoch);
+        }
+        return subscribe(stream, from, true, recoveryEpoch, create, listener);
     }
 
     private Subscription subscribe(
-            String stream, long from, boolean resumes, boolean create, SubscriptionListener listener) {
+            String stream,
+            long from,
+            boolean resumes,
+            int recoveryEpoch,
+            boolean create,
+            SubscriptionListener listener) {
         StreamName name = nameOf(stream);
         if (from < END) {
             throw new StreamliftException(ErrorCode.INVALID, "a subscription cannot start at " + from);
         }
         Subscription subscription = new Subscription(laneOf(name).loop, listener);
-        subscription.start(name, from, resumes, create, user, options.subscriptionWindowBytes(), timeoutMillis);
+        subscription.start(
+                name, from, resumes, recoveryEpoch, create, user, options.subscriptionWindowBytes(), timeoutMillis);
         return subscription;
     }
 
     /** Deleting the stream or its older events, and limits on their age and number. */
     public Keeper retention(String stream) {
         return new Keeper(this, stream);
+    }
+
+    /** The stream's metadata, as the gRPC API gets and sets it. */
+    public MetadataAccess metadata(String stream) {
+        return new MetadataAccess(this, stream);
+    }
+
+    /** Reading and writing encoded events with their own times, as a backup and a restore do. */
+    public Transfer transfer(StreamName stream) {
+        return new Transfer(this, stream);
     }
 
     /**
@@ -363,6 +376,15 @@ public final class StreamliftClient implements AutoCloseable {
         return lanes.get(0).call(0, timeoutMillis, waitsForRoom, consent, operation, meaning);
     }
 
+    Duration deadline() {
+        return options.deadline();
+    }
+
+    <T> CompletableFuture<T> call(
+            StreamName stream, int payloadBytes, Lane.Operation operation, Function<Response, T> meaning) {
+        return laneOf(stream).call(payloadBytes, timeoutMillis, waitsForRoom, consent, operation, meaning);
+    }
+
     <T> CompletableFuture<T> retain(
             String stream, long expected, RetentionChange change, Function<Response, T> result) {
         return withName(
@@ -439,7 +461,7 @@ public final class StreamliftClient implements AutoCloseable {
                 .findFirst();
     }
 
-    private static <T> CompletableFuture<T> withName(String stream, Function<StreamName, CompletableFuture<T>> action) {
+    static <T> CompletableFuture<T> withName(String stream, Function<StreamName, CompletableFuture<T>> action) {
         try {
             return action.apply(nameOf(stream));
         } catch (StreamliftException e) {

@@ -19,6 +19,7 @@ final class OldDirectory implements AutoCloseable {
     private final Path path;
     private final SetAsideDirectory files;
     private final Salvage salvage;
+    private final long journalEnd;
     private @Nullable UUID fingerprint;
 
     OldDirectory(Path path, UUID cluster, Consumer<String> warnings) {
@@ -34,7 +35,7 @@ final class OldDirectory implements AutoCloseable {
         try {
             requireCluster(cluster, warnings);
             salvage.identify(files::identity);
-            files.replay(salvage::replay, damage -> {
+            journalEnd = files.replay(salvage::replay, damage -> {
                 salvage.journalIsBroken();
                 warnings.accept("The journal in " + path + " has damage: " + damage + ".");
             });
@@ -46,6 +47,10 @@ final class OldDirectory implements AutoCloseable {
 
     Path path() {
         return path;
+    }
+
+    long journalEnd() {
+        return journalEnd;
     }
 
     /** Whether it is known to be that node's. It is not if its identity is damaged. */

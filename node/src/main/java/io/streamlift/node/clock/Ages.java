@@ -12,6 +12,24 @@ public final class Ages {
 
     private Ages() {}
 
+    /**
+     * The ages of imported events, by their stamps. Expiry takes a stream's events in order, so none counts as older than one before it.
+     *
+     * @param latestMillis the latest stamp in the stream so far
+     */
+    public static Births ofImport(long firstPosition, EventBlock events, long latestMillis, long wallMillis) {
+        Births ages = Births.NONE;
+        long latest = latestMillis;
+        long position = firstPosition;
+        for (int offset = 0; offset < events.sizeBytes(); offset = events.after(offset), position++) {
+            latest = Math.max(latest, events.timeMillis(offset));
+            Births.Mark mark =
+                    ages.markForCopy(position, events.timeMillis(offset), Math.max(0, wallMillis - latest), 0, 0);
+            ages = mark == null ? ages : ages.with(mark, 0, 0);
+        }
+        return ages;
+    }
+
     /** How old the events are at least, when the clock of their births has that reading. */
     public static Births of(List<Run> runs, Births births, ClockHistory history, long nowMillis) {
         Births ages = Births.NONE;

@@ -50,8 +50,7 @@ final class Conflicts {
             turnDown();
         } else {
             // A gRPC append that expects no stream goes on at the end when it is told that its place is gone.
-            boolean blind = shard.holds.isBlindToRetries(replica.record());
-            call.fail(ErrorCode.UNKNOWN, blind ? Appends.BLIND : Response.Failure.PLACE_IS_GONE);
+            call.fail(ErrorCode.UNKNOWN, Response.Failure.PLACE_IS_GONE);
         }
     }
 

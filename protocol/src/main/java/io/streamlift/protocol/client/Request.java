@@ -4,6 +4,7 @@ import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
 import org.jspecify.annotations.Nullable;
 
@@ -50,20 +51,18 @@ public sealed interface Request {
      * Stores the events atomically. {@code expected} is the position the first must get, {@link #ANY_POSITION} or
      * {@link #STREAM_EXISTS}.
      *
-     * @param setsMetadata the sender puts the limits in these events in force itself, as the gRPC API does. Only such
-     *     an append may go to a stream that {@linkplain StreamName#holdsMetadata holds metadata}
+     * @param importMillis 0, or for an import the sender's time of day. An import's events keep their own times, and their ages count
+     *     from those. It needs a position, by which alone its retry is recognised
      */
     record Append(
-            long id,
-            StreamName stream,
-            int epoch,
-            boolean insist,
-            long expected,
-            EventBlock events,
-            boolean setsMetadata)
+            long id, StreamName stream, int epoch, boolean insist, long expected, EventBlock events, long importMillis)
             implements Routed {
         public Append(long id, StreamName stream, int epoch, boolean insist, long expected, EventBlock events) {
-            this(id, stream, epoch, insist, expected, events, false);
+            this(id, stream, epoch, insist, expected, events, 0);
+        }
+
+        public boolean isImport() {
+            return importMillis != 0;
         }
     }
 
@@ -81,6 +80,8 @@ public sealed interface Request {
      * @param after the event that the subscriber was given just before {@code from}, if any. The tail fails as lost if
      *     the stream keeps another event there
      * @param user tells apart the callers for which a server subscribes, so that each has its own share; otherwise 0
+     * @param seenInEpoch an epoch of the stream in which the subscriber had reached {@code from}, {@link #BARE_POSITION} or {@link
+     *     #UNCHECKED}. The tail fails as lost if a later recovery may have changed an event before {@code from}
      */
     record Subscribe(
             long id,
@@ -92,8 +93,29 @@ public sealed interface Request {
             boolean create,
             boolean lazy,
             @Nullable LastEvent after,
-            long user)
+            long user,
+            int seenInEpoch)
             implements Routed {
+        /** The position may be from before any recovery that the operator has yet to confirm a reset for. */
+        public static final int BARE_POSITION = 0;
+
+        /** No recovery can have misled the subscriber, or its client judges that itself. */
+        public static final int UNCHECKED = Integer.MAX_VALUE;
+
+        public Subscribe(
+                long id,
+                StreamName stream,
+                int epoch,
+                boolean insist,
+                long from,
+                int creditBytes,
+                boolean create,
+                boolean lazy,
+                @Nullable LastEvent after,
+                long user) {
+            this(id, stream, epoch, insist, from, creditBytes, create, lazy, after, user, UNCHECKED);
+        }
+
         public Subscribe(
                 long id,
                 StreamName stream,
@@ -113,7 +135,8 @@ public sealed interface Request {
 
         /** As a token that is not the cluster's admin may ask it. That has one share, whatever users it names. */
         public Subscribe restricted(boolean mayCreate) {
-            return new Subscribe(id, stream, epoch, insist, from, creditBytes, create && mayCreate, lazy, after, 0);
+            return new Subscribe(
+                    id, stream, epoch, insist, from, creditBytes, create && mayCreate, lazy, after, 0, seenInEpoch);
         }
     }
 
@@ -127,6 +150,7 @@ public sealed interface Request {
      * @param wanted its first position must not be beyond the end; the leader raises it past whatever has gone already
      * @param exclusive whether the answer must say if this very request made the next epoch. That may also be one which only
      *     ends a move that stood in the change's way
+     * @param metadata if given, it replaces the stream's in the same step
      */
     record Retain(
             long id,
@@ -136,7 +160,8 @@ public sealed interface Request {
             int ifEpoch,
             long expected,
             Retention wanted,
-            boolean exclusive)
+            boolean exclusive,
+            @Nullable StreamMetadata metadata)
             implements Routed {
         /** As {@code ifEpoch}: change nothing, and create nothing. */
         public static final int ONLY_ASK = 0;
@@ -146,7 +171,11 @@ public sealed interface Request {
 
         public Retain(
                 long id, StreamName stream, int epoch, boolean insist, int ifEpoch, long expected, Retention wanted) {
-            this(id, stream, epoch, insist, ifEpoch, expected, wanted, false);
+            this(id, stream, epoch, insist, ifEpoch, expected, wanted, false, null);
+        }
+
+        public int metadataBytes() {
+            return metadata == null ? 0 : StreamMetadata.sizeOf(metadata.event());
         }
 
         public boolean onlyAsks() {

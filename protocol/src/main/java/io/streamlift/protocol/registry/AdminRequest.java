@@ -33,6 +33,9 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Answered {@code Records} with the stream's current record. */
     record Describe(StreamName stream) implements AdminRequest {}
 
+    /** Answered {@code Metadata}, which also says whether metadata with this event id has been set. */
+    record GetMetadata(StreamName stream, @Nullable UUID id) implements AdminRequest {}
+
     /** Answered {@code Cluster}. */
     record Status() implements AdminRequest {}
 
@@ -115,6 +118,14 @@ public sealed interface AdminRequest extends RegistryRequest {
         public static final int MAX_LIMIT = 1_000;
     }
 
+    /** Creates those of the streams that do not exist. Answered {@code Streams} with the others, which are left as they are. */
+    record CreateStreams(List<NewStream> streams) implements AdminRequest {
+        public static final int MAX_STREAMS = 500;
+    }
+
+    /** Answered {@code Streams}, with those of these whose metadata is in the registry. */
+    record FindMetadata(List<StreamName> streams) implements AdminRequest {}
+
     /** The streams with the node of this id in their quorum. Answered {@code Streams}, in name order. */
     record ListStreamsOn(int node, @Nullable StreamName after, int limit) implements AdminRequest {}
 
@@ -133,7 +144,8 @@ public sealed interface AdminRequest extends RegistryRequest {
      * @param nodeId the id that the node had when its copy was inspected
      * @param boot its boot then. The request is refused unless it is up in that boot; with 0, nothing is checked
      * @param end the rank of that copy
-     * @param losesIds whether that copy lacks deleted events that may be young enough to be retried
+     * @param losesIds whether that copy lacks deleted events that may be young enough to be retried. The request is then
+     *     rejected until no append from before the loss can be retried any more
      */
     record Recover(
             StreamName stream,
@@ -157,6 +169,21 @@ public sealed interface AdminRequest extends RegistryRequest {
             this(stream, epoch, node, source, firstPosition, 0, 0);
         }
     }
+
+    /** Answered {@code RecoveryWait}. */
+    record GetRecoveryWait(StreamName stream) implements AdminRequest {}
+
+    /** How far the journal of the node with this id is known to have come. Answered {@code WitnessedPosition}. */
+    record GetWitnessedPosition(int node) implements AdminRequest {}
+
+    /** The streams whose last recovery {@linkplain ForcedRecovery#awaitsReset awaits a reset}. Answered {@code Streams}, in name order. */
+    record ListAwaitingReset(@Nullable StreamName after, int limit) implements AdminRequest {}
+
+    /**
+     * Says that no subscriber keeps a position from before the stream's last recovery, which must be the one that made this epoch.
+     * Answered {@code Records} with the new record.
+     */
+    record ConfirmReset(StreamName stream, int recoveryEpoch) implements AdminRequest {}
 
     /**
      * Lets a registry member of a new name join when it is started. Answered {@code Done}. Replacing a member needs no
@@ -191,7 +218,9 @@ public sealed interface AdminRequest extends RegistryRequest {
         return this instanceof DryRun
                 || this instanceof ListStreams
                 || this instanceof ListByPrefix
+                || this instanceof FindMetadata
                 || this instanceof ListStreamsOn
+                || this instanceof ListAwaitingReset
                 || this instanceof ListPending;
     }
 }

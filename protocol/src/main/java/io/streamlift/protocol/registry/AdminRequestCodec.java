@@ -5,12 +5,15 @@ import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.registry.AdminRequest.AddMember;
 import io.streamlift.protocol.registry.AdminRequest.CancelWave;
 import io.streamlift.protocol.registry.AdminRequest.CheckRestart;
+import io.streamlift.protocol.registry.AdminRequest.CreateStreams;
 import io.streamlift.protocol.registry.AdminRequest.CreateToken;
 import io.streamlift.protocol.registry.AdminRequest.Describe;
 import io.streamlift.protocol.registry.AdminRequest.Drain;
 import io.streamlift.protocol.registry.AdminRequest.DryRun;
 import io.streamlift.protocol.registry.AdminRequest.Explain;
+import io.streamlift.protocol.registry.AdminRequest.FindMetadata;
 import io.streamlift.protocol.registry.AdminRequest.GetActivity;
+import io.streamlift.protocol.registry.AdminRequest.GetMetadata;
 import io.streamlift.protocol.registry.AdminRequest.GetWave;
 import io.streamlift.protocol.registry.AdminRequest.ListByPrefix;
 import io.streamlift.protocol.registry.AdminRequest.ListPending;
@@ -37,6 +40,7 @@ import io.streamlift.protocol.registry.AdminRequest.Undrain;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
 
 /** Requests from 32. Numbers travel at fixed width, so that a negative one is rejected with a sentence. */
 final class AdminRequestCodec {
@@ -156,6 +160,14 @@ final class AdminRequestCodec {
                 in -> new Describe(StreamName.read(in)),
                 (describe, out) -> describe.stream().write(out));
         codec.add(
+                150,
+                GetMetadata.class,
+                in -> new GetMetadata(StreamName.read(in), in.bool() ? in.uuid() : null),
+                (get, out) -> {
+                    get.stream().write(out);
+                    Optionals.write(get.id(), out, (id, to) -> to.uuid(id));
+                });
+        codec.add(
                 65,
                 ListStreams.class,
                 in -> new ListStreams(in.oneOf(StreamCondition.values()), Optionals.readName(in), in.fixed32()),
@@ -164,16 +176,7 @@ final class AdminRequestCodec {
                     Optionals.writeName(list.after(), out);
                     out.fixed32(list.limit());
                 });
-        codec.add(66, Recover.class, AdminRequestCodec::readRecover, (recover, out) -> {
-            recover.stream().write(out);
-            out.fixed32(recover.epoch() | HAS_BOOT);
-            out.string(recover.node());
-            out.fixed64(recover.source());
-            out.varint(recover.firstPosition());
-            out.varint(recover.nodeId());
-            out.varint(recover.boot() | HAS_END | (recover.losesIds() ? LOSES_IDS : 0));
-            recover.end().write(out);
-        });
+        codec.add(66, Recover.class, AdminRequestCodec::readRecover, AdminRequestCodec::writeRecover);
         codec.add(
                 81,
                 ListPending.class,
@@ -207,6 +210,16 @@ final class AdminRequestCodec {
                     out.fixed32(list.limit());
                     out.bool(list.withHidden());
                 });
+        codec.add(
+                182,
+                CreateStreams.class,
+                in -> new CreateStreams(in.list(NewStream::read)),
+                (create, out) -> out.list(create.streams(), NewStream::write));
+        codec.add(
+                183,
+                FindMetadata.class,
+                in -> new FindMetadata(in.list(StreamName::read)),
+                (find, out) -> out.list(find.streams(), StreamName::write));
     }
 
     private static void addTokens(Union<RegistryRequest> codec) {
@@ -241,7 +254,18 @@ final class AdminRequestCodec {
         return new ListTokens(knownVersion);
     }
 
-    private static Recover readRecover(WireReader in) {
+    static void writeRecover(Recover recover, WireWriter out) {
+        recover.stream().write(out);
+        out.fixed32(recover.epoch() | HAS_BOOT);
+        out.string(recover.node());
+        out.fixed64(recover.source());
+        out.varint(recover.firstPosition());
+        out.varint(recover.nodeId());
+        out.varint(recover.boot() | HAS_END | (recover.losesIds() ? LOSES_IDS : 0));
+        recover.end().write(out);
+    }
+
+    static Recover readRecover(WireReader in) {
         StreamName stream = StreamName.read(in);
         int epoch = in.fixed32();
         String node = in.string();

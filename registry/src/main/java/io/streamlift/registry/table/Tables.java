@@ -15,10 +15,10 @@ public final class Tables {
     public final NodeTable nodes;
     public final RecordTable records;
     public final DropTable drops;
-    public final HoldTable holds;
     public final TokenTable tokens;
     public final CertificateTable certificates;
     public final TicketTable tickets;
+    public final MetadataTable metadata;
 
     /** How many records there are of each shape. */
     public final RecordCounts census;
@@ -35,10 +35,10 @@ public final class Tables {
         records = new RecordTable(store, writes, meta, MovingRows.LIMIT);
         census.forEach((shape, _) -> records.noteQuorum(shape.quorum()));
         drops = new DropTable(store, writes, meta, nodes);
-        holds = new HoldTable(meta, globals, nodes);
         tokens = new TokenTable(meta);
         certificates = new CertificateTable(meta);
         tickets = new TicketTable(meta);
+        metadata = new MetadataTable(meta);
     }
 
     /** Ends a command: writes everything it changed. */

@@ -47,10 +47,13 @@ final class Targets {
     }
 
     boolean needsRepair(Shape shape) {
-        return hasOverdue(shape.quorum()) || zones.canSpread(shape, anywhere);
+        return shape.owedFactor() != 0 || hasOverdue(shape.quorum()) || zones.canSpread(shape, anywhere);
     }
 
     boolean canRepair(Shape shape) {
+        if (shape.owedFactor() != 0 && canRegrow(shape)) {
+            return true;
+        }
         return hasOverdue(shape.quorum())
                 ? canReplace(shape.quorum(), NodeList.NOBODY)
                 : zones.canSpread(shape, anywhere);
@@ -58,6 +61,9 @@ final class Targets {
 
     /** Empty if there is none for now. */
     NodeList forRepair(StreamName stream, Shape shape) {
+        if (shape.owedFactor() != 0 && canRegrow(shape)) {
+            return regrow(stream, shape);
+        }
         return hasOverdue(shape.quorum())
                 ? replace(stream, shape.quorum(), NodeList.NOBODY)
                 : zones.spread(shape, anywhere, nodes.slot(stream.slot()), stream.slot());
@@ -65,6 +71,17 @@ final class Targets {
 
     private boolean hasOverdue(NodeList quorum) {
         return quorum.count(nodes::isOverdue) > 0;
+    }
+
+    private boolean canRegrow(Shape shape) {
+        return shape.quorum().all(nodes::isUp) && anywhere.canExtend(shape.quorum(), shape.owedFactor());
+    }
+
+    /** One node may have been given every recovered stream, and every slot too, and must not lead them all. */
+    private NodeList regrow(StreamName stream, Shape shape) {
+        int slot = stream.slot();
+        return Placement.withSpreadLeader(
+                anywhere.extend(shape.quorum(), shape.owedFactor(), nodes.slot(slot), slot), slot);
     }
 
     boolean canAdvance(Wave wave, NodeList quorum) {

@@ -84,7 +84,7 @@ final class EventJson {
         }
     }
 
-    private static UUID id(String text) {
+    static UUID id(String text) {
         if (!ID.matcher(text).matches()) {
             throw ApiException.malformed("an event's id must be a UUID");
         }

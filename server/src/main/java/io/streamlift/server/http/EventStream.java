@@ -32,7 +32,7 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /**
- * A tail as server-sent events, each with its position as its id. A batch counts against the subscription's window
+ * A tail as server-sent events, each with its {@link EventId}. A batch counts against the subscription's window
  * until the socket has taken it, so a slow reader slows its own subscription. A tail that is evicted from the port's
  * memory is closed, and resumes from its last id.
  *
@@ -61,6 +61,9 @@ final class EventStream implements SubscriptionListener {
     private Runnable unwatch = () -> {};
     private boolean fromEnd;
     private boolean open;
+
+    /** Touched only where the listener is called. */
+    private int recoveryEpoch;
 
     /** Until the tail is open nothing has been sent, so {@code failedToOpen} can still answer with a status. */
     EventStream(
@@ -102,7 +105,7 @@ final class EventStream implements SubscriptionListener {
         try {
             StreamliftClient client = tail.client().onBehalfOf(tail.caller().identity(channel.remoteAddress()));
             Subscription subscription = tail.resumes()
-                    ? client.resume(tail.stream(), tail.from(), tail.create(), this)
+                    ? client.resume(tail.stream(), tail.from(), tail.recoveryEpoch(), tail.create(), this)
                     : client.subscribe(tail.stream(), tail.from(), tail.create(), this);
             Runnable forget =
                     tail.caller().onLostAccess(denial -> channel.eventLoop().execute(() -> denied(denial)));
@@ -122,13 +125,20 @@ final class EventStream implements SubscriptionListener {
     }
 
     @Override
+    public void onRecoveryEpoch(int epoch) {
+        recoveryEpoch = epoch;
+    }
+
+    @Override
     public void onOpen(long from) {
-        inTurn(() -> begin(from));
+        EventId before = new EventId(from - 1, recoveryEpoch);
+        inTurn(() -> begin(before));
     }
 
     @Override
     public void onEvents(EventBatch batch) {
         Runnable release = batch.hold();
+        int epoch = recoveryEpoch;
         int bytes = batch.block().sizeBytes();
         // Counted here and not on the worker, whose queue is where the batches would pile up.
         if (!backlog.hold(bytes)) {
@@ -138,7 +148,7 @@ final class EventStream implements SubscriptionListener {
             if (backlog.isClosed()) {
                 return;
             }
-            byte[] text = messages(batch);
+            byte[] text = messages(batch, epoch);
             int moreBytes = Math.max(0, text.length - bytes);
             if (backlog.hold(moreBytes)) {
                 channel.eventLoop().execute(() -> {
@@ -172,7 +182,7 @@ final class EventStream implements SubscriptionListener {
         worker.execute(() -> channel.eventLoop().execute(step));
     }
 
-    private void begin(long from) {
+    private void begin(EventId before) {
         open = true;
         HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
         head.headers()
@@ -188,7 +198,7 @@ final class EventStream implements SubscriptionListener {
         }
         var _ = channel.write(head);
         // Without an id, a reader cut off before its first event would come back at a later end, and miss some.
-        var _ = send(ascii(fromEnd ? "id: " + (from - 1) + "\n\n" : ": open\n\n"));
+        var _ = send(ascii(fromEnd ? "id: " + before + "\n\n" : ": open\n\n"));
         var keepAlive = channel.eventLoop()
                 .scheduleWithFixedDelay(this::keepAlive, KEEP_ALIVE_SECONDS, KEEP_ALIVE_SECONDS, TimeUnit.SECONDS);
         traffic.answered(HttpResponseStatus.OK.code());
@@ -220,10 +230,12 @@ final class EventStream implements SubscriptionListener {
         return channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(text)));
     }
 
-    private static byte[] messages(EventBatch batch) {
+    private static byte[] messages(EventBatch batch, int recoveryEpoch) {
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         for (StoredEvent event : batch.events()) {
-            text.writeBytes(message("id: " + event.position(), Json.object(out -> EventJson.write(event, out))));
+            text.writeBytes(message(
+                    "id: " + new EventId(event.position(), recoveryEpoch),
+                    Json.object(out -> EventJson.write(event, out))));
         }
         return text.toByteArray();
     }

@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** An application with the real client core inside. All that it is told goes into the streams' histories. */
@@ -179,10 +181,25 @@ public final class SimClient {
         return tail;
     }
 
+    /** Makes any call on the client core, and runs the cluster until it is answered. No checker sees it. */
+    public Response callUnchecked(BiConsumer<ClientCore, Consumer<Response>> call) {
+        CompletableFuture<Response> answer = new CompletableFuture<>();
+        execute(() -> call.accept(core, answer::complete));
+        return cluster.await(answer);
+    }
+
     /** Collects all that a subscription is told. No checker sees it, and it is neither closed nor opened again. */
     public List<Response> listen(SimStream stream, long from) {
         List<Response> heard = new ArrayList<>();
         execute(() -> openTail(stream, from, true, 1 << 20, heard::add));
+        return heard;
+    }
+
+    /** The same, for a subscriber that has stored a position with the epoch of the stream's last recovery. */
+    public List<Response> resume(SimStream stream, long from, int recoveryEpoch) {
+        List<Response> heard = new ArrayList<>();
+        execute(() ->
+                core.subscribe(stream.name(), from, true, recoveryEpoch, false, 0, 1 << 20, timeoutMillis, heard::add));
         return heard;
     }
 

@@ -1,0 +1,2 @@
+/** Commands that copy streams out of a cluster and into one. */
+package io.streamlift.cli.backup;
