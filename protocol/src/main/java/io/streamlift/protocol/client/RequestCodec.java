@@ -30,7 +30,6 @@ final class RequestCodec {
     private static final int DEADLINE = 13;
     private static final int RESTORE_WITH_NOTES = 20;
     private static final int READ_COPY_WITH_NOTES = 21;
-    private static final int SYNC_TOKENS = 32;
     private static final int RETAIN_EXCLUSIVE = 28;
     private static final int RETAIN_WITH_METADATA = 29;
     private static final int IMPORT = 34;
