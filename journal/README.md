@@ -57,6 +57,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Slow is not dead: windows, suspect links and fitness](overload.md)
 - [Remembering where moved streams are](route-cache.md)
 - [The process around the core](node-process.md)
+- [Host names, and when the next server may restart](host-names.md)
+- [Partial partitions: relaying, and repairing around a node](relaying.md)
 - [TLS and tokens](security.md)
 - [A lease on the tokens](token-lease.md)
 - [Certificates that change and expire](certificates.md)

@@ -11,12 +11,15 @@ import io.streamlift.node.host.ClientLink;
 import io.streamlift.node.host.Host;
 import io.streamlift.node.host.LocalWatermark;
 import io.streamlift.node.host.NodeSettings;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.net.Addresses;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.tls.Role;
 import io.streamlift.registry.link.MembersFile;
 import io.streamlift.registry.link.RegistryLink;
+import io.streamlift.registry.wire.RegistryTls;
 import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.access.CertificateWatch;
 import io.streamlift.server.access.GrpcDoorkeeper;
@@ -27,10 +30,10 @@ import io.streamlift.server.loop.Loop;
 import io.streamlift.server.loop.MachineLoad;
 import io.streamlift.server.metrics.NodeMetrics;
 import io.streamlift.server.metrics.Warnings;
-import io.streamlift.server.net.Addresses;
 import io.streamlift.server.net.Endpoint;
 import io.streamlift.server.net.NativePort;
 import io.streamlift.server.net.PeerLinks;
+import io.streamlift.server.net.Relays;
 import io.streamlift.storage.disk.DiskStorage;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -68,11 +71,14 @@ public final class NodeServer {
     private final NodeOptions options;
     private final DiskStorage storage;
     private final Loop acceptor = new Loop("acceptor");
+    private final Loop relayLoop = new Loop("relay");
     private final MachineLoad machine = new MachineLoad();
     private final List<Loop> loops;
     private final RegistryLink registry;
+    private final ReadinessLatch readiness;
     private final Authenticator gate;
     private final NativePort port;
+    private final Relays relays;
     private final KurrentApi kurrent;
     private final HttpApi http;
     private final Node node;
@@ -104,9 +110,16 @@ public final class NodeServer {
                 options.tls(),
                 new MembersFile(options.dataDir().resolve(DiskStorage.REGISTRY_MEMBERS)));
         gate = new Authenticator(options.tls(), registry::ask);
+        readiness = new ReadinessLatch(acceptor, registry::ask);
         port = new NativePort(Addresses.resolve(options.listen()), gate, acceptor, loops, heapBytes / 4);
 
         Optional<SslContext> peerTls = gate.peerTls();
+        relays = new Relays(
+                relayLoop,
+                new Relays.Destinations(this::isNodeAt, peerTls),
+                new Relays.Destinations(registry::isMemberAt, Optional.ofNullable(RegistryTls.calling(options.tls()))));
+        port.relayWith(relays);
+        registry.relayThrough(this::addressesOfPeers, peerTls.orElse(null));
         List<Host> hosts = new ArrayList<>();
         for (Loop loop : loops) {
             PeerLinks peers = new PeerLinks(loop, hosts.size(), serving, peerTls, heapBytes / 2 / loops.size());
@@ -215,9 +228,27 @@ public final class NodeServer {
         }
         http.close();
         acceptor.close();
+        relayLoop.close();
         loops.forEach(Loop::close);
         storage.close();
         LOG.info("Stopped");
+    }
+
+    private boolean isNodeAt(String address) {
+        return node.view().nodes().stream()
+                .anyMatch(peer ->
+                        peer.state() != NodeInfo.State.RETIRED && peer.address().equals(address));
+    }
+
+    private List<String> addressesOfPeers() {
+        if (!serving.isDone()) {
+            return List.of();
+        }
+        int self = serving.join().id();
+        return node.view().nodes().stream()
+                .filter(peer -> peer.id() != self && peer.state() == NodeInfo.State.UP)
+                .map(NodeInfo::address)
+                .toList();
     }
 
     private boolean isServing() {
@@ -248,6 +279,9 @@ public final class NodeServer {
                     options.tls().expiry().getEpochSecond());
         }
         stats.put("registry_connected", registry.leader().isPresent() ? 1L : 0L);
+        stats.put("registry_relayed", registry.isRelayed() ? 1L : 0L);
+        stats.put("relayed_connections", relays.connections());
+        stats.put("ready", readiness.isReady() ? 1L : 0L);
         stats.put("client_buffer_bytes", port.clientBytesHeld());
         stats.put("grpc_calls", (long) kurrent.openCalls());
         stats.put("grpc_held_bytes", kurrent.heldBytes());
@@ -263,6 +297,7 @@ public final class NodeServer {
             acceptor.repeat(
                     TOKEN_CHECK_MILLIS, gate.join(new ClientTokenPeers(id, node::view, NodeServer.this::ownClient)));
             port.serve(endpoint);
+            readiness.start(id);
             serving.complete(endpoint);
             Warnings warnings = new Warnings(LOG::warn, LOG::info);
             acceptor.repeat(Warnings.CHECK_MILLIS, () -> warnings.check(stats().values()));

@@ -9,7 +9,9 @@ import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.ClusterStatus.NodeStatus;
 import io.streamlift.protocol.registry.Readiness;
 import io.streamlift.protocol.registry.RegistryReply.Cluster;
+import io.streamlift.protocol.registry.RegistryReply.Done;
 import io.streamlift.protocol.registry.RegistryReply.Streams;
+import io.streamlift.protocol.registry.RegistryReply.Unreachable;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.StreamCondition;
 import io.streamlift.protocol.registry.StreamEntry;
@@ -90,6 +92,17 @@ final class ClusterReports {
                 count(StreamCondition.LOST, availability)));
     }
 
+    Unreachable countUnreachable() {
+        return new Unreachable(new Availability(nodes).countUnreachable(tables.census));
+    }
+
+    Done requireReady(int node) {
+        Rejection.require(nodes.exists(node) && nodes.isUp(node), "the node is not up");
+        Readiness readiness = new Availability(nodes).of(node);
+        Rejection.require(readiness == Readiness.READY, "the node is " + readiness);
+        return new Done("the node is ready");
+    }
+
     Streams list(ListStreams request) {
         Rejection.require(request.limit() >= 1, "the limit must be at least 1");
         List<StreamEntry> found = new ArrayList<>();
@@ -157,7 +170,9 @@ final class ClusterReports {
         return switch (condition) {
             case DEGRADED ->
                 quorum.majority(nodes::isUp)
-                        && (!quorum.all(nodes::isUp) || shape.owedFactor() != 0 || zones.isCrowded(shape))
+                        && ((quorum.size() > 1 && !quorum.all(id -> nodes.isUsableIn(quorum, id)))
+                                || shape.owedFactor() != 0
+                                || zones.isCrowded(shape))
                         && !nodes.needsRecovery(quorum);
             case WAITING -> availability.mayWait(shape);
             case LOST -> nodes.isLost(quorum);
