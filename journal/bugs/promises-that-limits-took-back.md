@@ -9,7 +9,7 @@ The documents were compared with what they promised at `90fe847`. These are open
 | A stream at factor 1 waits for a dead sync node. | The [fix for a lost move](owner-aborts-without-asking.md) caused it. It now needs a [reboot of its witnesses too](rebooted-owner-waits-for-a-dead-target.md). | `FrozenStreamIssues` |
 | Appends wait for the registry behind a conditional deletion. | Only the registry knows whether the deletion was made. An append that is taken meanwhile could be [deleted after it was acknowledged](deletion-takes-later-appends.md). The fact would have to move from the record into the stream's log. | `FrozenStreamIssues` |
 | A conditional retry ends "unknown" after its event was freed. | It [used to be told of a conflict](winner-is-told-conflict.md). See [below](#a-retry-of-a-freed-event). | `RetentionIssues` |
-| Expired events keep their space while a clock is slow and there is no agreement. | See [below](#space-under-a-slow-clock). | `RetentionIssues` |
+| Expired events keep their space while a clock is slow and there is no agreement. | See [below](#space-under-a-slow-clock). [Ages](../ages.md) have since fixed it. | `ManyWrongClocksTest` |
 | A peer that returns while the registry is down does not count. | The others stopped counting it so that they need not wait for it after a crash, and only the registry remembers that. | `FrozenStreamIssues` |
 | A node that is cut off honours a revoked token. | It [now asks its peers](cut-off-node-honours-a-revoked-token.md). If they are cut off too, it cannot tell that from an outage of the registry, which it must serve through. | `cut-off-node-honours-a-revoked-token` |
 

@@ -21,3 +21,5 @@ While no peer answers, though the registry has one for up, each append waits for
 
 **Not covered** (`ClockIssues`). Machines that wake and reach only each other, or only a registry that stood still with them, stamp early. All that they hear is what they would hear in an ordinary partition, through which a stream with a majority must serve.
 Nor can the stamp be mended afterwards in general: if they crash before they hear another machine, their logs are those of an event that was really appended before the suspension. Dating events anew when the node does live to learn of the gap was not tried.
+
+**Later.** [Ages without a time of day](../ages.md) removed the cause, and what was still open here. `ManyWrongClocksTest` and `AgreedTimeTest` have the cases.

@@ -68,6 +68,11 @@
 #ifndef PAST_EPOCHS       /* a node that knows of a later epoch may still follow a joint ballot, which the code never does */
 #define PAST_EPOCHS 1
 #endif
+
+#ifndef EXPIRY            /* a leader may find an event expired, and hide it */
+#define EXPIRY 0
+#endif
+
 #ifndef SLOW_FLUSH        /* a leader's own flush is a step of its own, so a crash loses entries that it has sent */
 #define SLOW_FLUSH 0
 #endif

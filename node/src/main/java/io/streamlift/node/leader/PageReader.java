@@ -22,11 +22,12 @@ final class PageReader {
 
     static void serve(
             ShardContext shard, Replica replica, Call call, Request.Read read, RetentionHandler retentionHandler) {
-        if (retentionHandler.refusesInDoubt(call)) {
+        Expiry expiry = retentionHandler.expiry();
+        if (expiry.refusesInDoubt(call)) {
             return;
         }
         shard.stats.count(Stat.READS);
-        long firstKept = retentionHandler.firstKept();
+        long firstKept = expiry.firstKept();
         long committed = replica.log().committed().position();
         if (committed == 0) {
             call.fail(ErrorCode.NO_SUCH_STREAM, "the stream " + read.stream() + " has no events");
@@ -41,7 +42,7 @@ final class PageReader {
         }
         fetch(shard, replica, call, low, high, read.backward(), events -> {
             long first = read.backward() ? high - events.count() : low;
-            if (retentionHandler.mayShow(call, first, events)) {
+            if (expiry.mayShow(call, first, events)) {
                 call.answer(new Response.Page(call.id(), first, events));
             } else {
                 retentionHandler.serveAgain(call);

@@ -282,15 +282,15 @@ public final class Move {
 
     /** A sync node is asked once it has the history. */
     private void askToVerify(LeaderTerm term) {
-        int retentionHandler = plan.next().get(0);
+        int holder = plan.next().get(0);
         if (needsVerifying
                 && shard.nowMillis() >= verifyAgainMillis
-                && (plan.quorum().contains(retentionHandler) || term.members().isSynced(retentionHandler))) {
+                && (plan.quorum().contains(holder) || term.members().isSynced(holder))) {
             verifyAgainMillis = shard.nowMillis() + VERIFY_AGAIN_MILLIS;
-            if (retentionHandler == shard.self()) {
-                shard.history.verify(replica, retentionHandler, intact -> verified(retentionHandler, intact));
+            if (holder == shard.self()) {
+                shard.history.verify(replica, holder, intact -> verified(holder, intact));
             } else {
-                shard.send(retentionHandler, replica, new StreamMessage.Verify());
+                shard.send(holder, replica, new StreamMessage.Verify());
             }
         }
     }

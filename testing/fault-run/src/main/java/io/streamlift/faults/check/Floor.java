@@ -22,8 +22,8 @@ import java.util.stream.Stream;
  * one is answered, but takes no more than its condition allowed, and nothing that was sent after it. Any other took nothing.
  */
 final class Floor {
-    /** Ages are judged by the nodes' clocks, which the run expects to agree with its own this well. */
-    private static final long SKEW_MICROS = 1_000_000;
+    /** How late an event may expire, besides the time that was not measured. None may expire early. */
+    private static final long LATE_MICROS = 1_000_000;
 
     /** A node begins a change up to 2 s after it came, and then needs a moment to notice that its caller has gone. */
     private static final long STALE_MICROS = 3_000_000;
@@ -33,7 +33,7 @@ final class Floor {
     private final NavigableMap<Long, Long> longest = new TreeMap<>();
     private final List<Trim> limits;
     private final List<Unsettled> unsettled;
-    private final WrongClocks clocks;
+    private final UnmeasuredTime unmeasured;
     private final Ratchet gone = new Ratchet();
 
     /** What may have gone by its age. */
@@ -45,8 +45,8 @@ final class Floor {
     /** A limit, and the time by which it had been set if it ever was. */
     private record Unsettled(Trim limit, long until) {}
 
-    Floor(List<Trim> trims, Sequence sequence, WrongClocks clocks) {
-        this.clocks = clocks;
+    Floor(List<Trim> trims, Sequence sequence, UnmeasuredTime unmeasured) {
+        this.unmeasured = unmeasured;
         this.sequence = sequence;
         List<Trim> possible = trims.stream().filter(Trim::mayHaveActed).toList();
         this.limits =
@@ -85,7 +85,9 @@ final class Floor {
             long until = Math.min(time, effect.heldUntil());
             if (trim.kind() == Kind.LIMIT && trim.outcome() == Outcome.OK && trim.end() < until) {
                 long position = cut(
-                        trim.change(), sequence.lengthBefore(until), age -> surelyOlderThan(until - age - SKEW_MICROS));
+                        trim.change(),
+                        sequence.lengthBefore(until),
+                        age -> sequence.lengthBefore(unmeasured.before(until, age + LATE_MICROS)));
                 if (highest == null || position > highest.value()) {
                     highest = new Ratchet.Mark(position, trim);
                 }
@@ -103,18 +105,6 @@ final class Floor {
                 .orElse(0);
     }
 
-    /** An event that a fast clock stamped is as old as the next one that a right clock did. */
-    private long surelyOlderThan(long time) {
-        long length = sequence.lengthBefore(time);
-        for (Entry.WrongClock wrong : clocks.all().reversed()) {
-            boolean overtaken = time > wrong.end() + WrongClocks.TOLERATED_MICROS && length > longestAt(wrong.end());
-            if (wrong.start() < time && !overtaken) {
-                length = sequence.lengthBefore(wrong.start());
-            }
-        }
-        return length;
-    }
-
     private long reach(Trim trim, long until) {
         Change change = trim.change();
         return switch (change.kind()) {
@@ -124,7 +114,7 @@ final class Floor {
                 change.hasCondition()
                         ? change.expected()
                         : trim.next() != Entry.NOWHERE ? trim.next() : longestAt(until);
-            case LIMIT -> cut(change, longestAt(until), age -> longestAt(until - age + SKEW_MICROS));
+            case LIMIT -> cut(change, longestAt(until), age -> longestAt(until - age));
         };
     }
 

@@ -1,0 +1,58 @@
+# Ages without a time of day
+
+This replaces the designs of [clocks.md](clocks.md) and [one-wrong-machine.md](one-wrong-machine.md).
+
+**Problem.** An event expired by its stamp, so a stamp had to be right before it was written. Every append waited for pings to up to five peers, and the registry counted the votes of all clocks for each node's report, which is quadratic.
+The node's clock had grown from 73 lines to 623 in 25 commits. It still expired events early if most clocks were wrong, or if machines were suspended together: it failed 26 of 40 seeds of `AnyClocksTest`.
+It also refused appends after a cold start, and reads after a step of the clocks.
+
+**Choice.** An age need not be right when the event is written. Each replica times its own copy, only ages travel, and expiry is a committed position. [retention.md](../docs/retention.md#time) has the rules.
+An age is a sum of disjoint intervals, each the lesser of two independent measurements, so it is too long only if both run fast.
+In the simulator, the first form of this took an append's p50 from 3.17 to 2.43 ms at factor 1, and from 2.57 to 1.83 ms at factor 3.
+
+| other option | why not |
+|---|---|
+| Patch the agreement again | A majority of wrong clocks is indistinguishable from time that has passed. |
+| Trust the time of day, as Kafka and KurrentDB do | One step forward deletes events for good. |
+| Confirm the time after the commit, and log "all before p existed by t" | It takes the pings off the append, but still needs an agreed t. It was not built. |
+
+**What it costs.** `ExpiryTest` holds each fault to the figure here.
+
+| fault | late by at most |
+|---|---|
+| None, an outage of the registry, or a paused process | 0.2 s |
+| Twelve moves, twenty restarts of other nodes, 50 s of downtime, or a recovery from a directory | 0.5 s |
+| A crash five minutes into an outage of the registry | 11 s |
+| The whole cluster is down for 60 s | 61 s |
+
+The last row is forced. A cluster that was off for a day looks like one that rebooted with every clock a day fast, which must hide nothing.
+
+A mark takes 19 to 26 bytes of a replica's state. A replica gains one with its first event and one with a move. It gains another whenever an append arrives over 0.1 s later or 0.4 s earlier than its stamp suggests: after a step of a clock, lost time, or a stalled follower.
+The limit of 128 is about 3 KB. No measurement says how many a stream collects in a year. If states grow, merging the marks of streams that have no age limit would trade that for a late expiry under a limit that is set later.
+
+## Wrong guesses
+
+- **Eight marks are enough.** The first form ran with the simulator's check of late expiry off. With a bound (`TimeFaults`), 18 seeds of the two tests of wrong clocks were late beyond the unmeasured time by 1 to 3 s.
+  Stamps stand still for up to 30 s after a clock steps back, which took a mark every 50 ms, and merging them made events younger. Now such stamps take a mark every 400 ms, freed events lose theirs, and 128 are kept.
+- **Each boot needs a new mark.** A reading shows by itself whether it is from after the last report. But an event that is *copied* to a node was born before it was stored there, perhaps in that node's downtime. So only a copy's mark depends on its boot.
+- **The list of downtimes may grow.** It travels in every report. It now holds 16, and forgets the shortest by giving that much time back. Merging two would have made all events between them younger by the whole distance.
+- **Every frame should carry a timer to the clock.** That took a lock across loops for each frame. Pongs, which come every 150 ms, are enough.
+- **A peer's first answer can anchor its timer.** It is anchored at the last confirmed reading, which is up to half a second stale, so each restart of a peer would lose that much. A second round 20 ms after the first removes it.
+
+## Decided against
+
+- **A reading in each journal batch**, for a restart during an outage of the registry. Batches are recycled and an idle node writes none. The identity file is saved instead, every 10 s and only during such an outage.
+- **The report inside the heartbeat.** Heartbeats are logged, so it would take a second kind of them for good, and a node with a stalled disk sends none. The report is a request of its own, twice a second, and costs the registry constant time.
+
+## Scenarios that failed with the change
+
+Eight scenarios failed on the first form, and none because of time. Taking the pings out had changed what their seeds mean, and each relied on luck to reach its case. Their assertions are as they were.
+
+| scenario | cause | failures in 30 seeds, before and after |
+|---|---|---|
+| `UnopposedTest`, two cases | Its one attempt at an append met a stale lookup, and was redirected. | 4, 0 |
+| `ChangeInDoubtTest` | The same, for its second change. | 6, 0 |
+| `LeftCopiesTest`, two cases | Five random flips need not hit both events. | 8 and 13, 0 |
+| `BadTargetsTest` | The "slow" disk took 95 to 380 ms, and the limit is 300. | 15, 0 |
+| `StatusTest` | It sampled one moment, at which queued flushes had made peers miss the node. | 7, 0 |
+| `SalvageTest` | The flip hit the first chunk, so the damaged copy went on in place, and refuses appends while ids that it cannot read are recent. That is the documented rule. | 6, unchanged |
