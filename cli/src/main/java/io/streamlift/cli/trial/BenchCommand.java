@@ -32,6 +32,8 @@ import picocli.CommandLine.Option;
             StressTrials.OfResubscribe.class,
             StressTrials.OfCatchUp.class,
             StressTrials.OfLeaderLoss.class,
+            StormTrials.OfStorm.class,
+            StormTrials.OfStampede.class,
             BenchRegistryCommand.class
         })
 public final class BenchCommand extends MeasuringCommand {

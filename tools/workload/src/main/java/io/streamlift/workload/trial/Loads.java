@@ -58,12 +58,22 @@ final class Loads {
         return new Plan(workload, new Scaling(1, depth, null), true, 0, true, SAMPLED_SHARE);
     }
 
+    /** Each phase ends on time, whether or not its waves have. */
+    static Plan punctual(Workload workload) {
+        return new Plan(workload, Scaling.DEFAULT, true, 0, false, SAMPLED_SHARE);
+    }
+
     static Phase appends(String name, double seconds, double rate, List<Phase.Hot> hot) {
         return new Phase(name, seconds, rate, 1, 0, 1, 0, 0, 1, 0, Distribution.constant(1), 0, 0, 0, hot);
     }
 
     /** Appends as skewed as Hearthline's, and tails spread evenly over the streams. */
     static Phase tailed(String name, double seconds, double rate, int tails, double reconnectShare) {
+        return tailed(name, seconds, rate, 0, tails, reconnectShare);
+    }
+
+    /** The same, with reads of the last page that are as skewed as the appends. */
+    static Phase tailed(String name, double seconds, double rate, double readRate, int tails, double reconnectShare) {
         return new Phase(
                 name,
                 seconds,
@@ -74,7 +84,7 @@ final class Loads {
                 0,
                 0,
                 1,
-                0,
+                readRate,
                 Distribution.constant(1),
                 0,
                 tails,

@@ -4,6 +4,9 @@ import io.streamlift.client.BlockingClient;
 import io.streamlift.client.ClientOptions;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.local.LocalCluster;
+import io.streamlift.local.LocalProcess;
+import io.streamlift.local.Probe;
+import io.streamlift.workload.usage.Gauges;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.workload.display.Display;
 import io.streamlift.workload.format.Share;
@@ -57,6 +60,15 @@ public final class Rig implements AutoCloseable {
                 .filter(status -> status.info().name().equals(node))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    double counterOf(LocalProcess node, String name) {
+        return Gauges.counter(node, Probe.with(cluster.operator()), name);
+    }
+
+    /** Fails the trial unless the condition holds. */
+    void require(boolean condition) {
+        passed &= condition;
     }
 
     void say(String sentence) {

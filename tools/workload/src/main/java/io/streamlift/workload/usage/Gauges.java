@@ -13,7 +13,7 @@ import java.time.Duration;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Reads a process's figures from the operating system or from its metrics. What cannot be had is NaN. */
-final class Gauges {
+public final class Gauges {
     private static final String COPIED = "copied_bytes_total";
     private static final int TIMEOUT_MILLIS = 800;
 
@@ -36,6 +36,11 @@ final class Gauges {
                 sum(metrics, "process_resident_memory_bytes"),
                 node.usedBytes(),
                 sum(metrics, COPIED));
+    }
+
+    /** One of a node's counters, named without its prefix and its {@code _total}. */
+    public static double counter(LocalProcess node, Probe probe, String name) {
+        return sum(metrics(probe, node.http()), name + "_total");
     }
 
     static Series.Reading ofRunner() {
