@@ -29,9 +29,6 @@ abstract class Call {
     /** Whether it has waited out an outage or a refusal, and so draws on the retry budget. */
     boolean hasWaited;
 
-    /** If it has waited, how many times a node had returned by then. That tells the calls of one outage from later ones. */
-    long backlog;
-
     /** When it last began to wait in a {@link RetryBudget}. */
     long rationedMillis;
 

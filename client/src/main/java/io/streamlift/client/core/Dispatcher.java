@@ -63,7 +63,6 @@ final class Dispatcher {
     private final Set<Integer> cutOffNodes = new LinkedHashSet<>();
 
     private long pauses;
-    private long returns;
     private long nextTickMillis = Long.MIN_VALUE;
     private long nextViewMillis = Long.MIN_VALUE;
     private long holdOffUntilMillis = Long.MIN_VALUE;
@@ -120,7 +119,7 @@ final class Dispatcher {
         int node = held ? NodeList.NOBODY : choose(call);
         if (node == NodeList.NOBODY) {
             if (links.view() != null && !holdingOff) {
-                markWaited(call);
+                call.hasWaited = true;
             }
             parked.add(call);
         } else {
@@ -177,7 +176,7 @@ final class Dispatcher {
     /** The call has not been sent to this node, which is slow. If no other can serve it, it comes back as a retry. */
     void divert(StreamCall call, int node) {
         counters.count(Counters.Of.DIVERTED_CALLS);
-        markWaited(call);
+        call.hasWaited = true;
 
         Router.passOver(call, node);
         retry(call, links.nameOf(node) + " is slow");
@@ -228,7 +227,6 @@ final class Dispatcher {
     /** A node is usable again, so calls need not sit out their pauses. Their rations still hold. */
     void nodeReturned() {
         removeAll(paused).forEach(this::resume);
-        returns++;
     }
 
     private static List<Pause> removeAll(Queue<Pause> queue) {
@@ -319,18 +317,10 @@ final class Dispatcher {
 
     private void resume(Pause pause) {
         if (pause.rationed() && pause.call() instanceof StreamCall call) {
-            markWaited(call);
+            call.hasWaited = true;
             rations.enqueue(call, router.groupOf(call), transport.nowMillis());
         } else {
             dispatch(pause.call());
-        }
-    }
-
-    /** A tail outlives many outages, and belongs to the latest. */
-    private void markWaited(Call call) {
-        if (!call.hasWaited || call instanceof Tail) {
-            call.hasWaited = true;
-            call.backlog = returns;
         }
     }
 

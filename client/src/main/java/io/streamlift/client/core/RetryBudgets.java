@@ -39,7 +39,7 @@ final class RetryBudgets {
     void enqueue(StreamCall call, Group group, long nowMillis) {
         call.rationedUnder = group;
         byGroup.computeIfAbsent(
-                        group, absent -> new RetryBudget(MOST_TURNS, TURNS_FOR_A_TICK, new Backlogs<>(), dispatch))
+                        group, absent -> new RetryBudget(MOST_TURNS, TURNS_FOR_A_TICK, new Backlog<>(), dispatch))
                 .enqueue(call, nowMillis);
     }
 

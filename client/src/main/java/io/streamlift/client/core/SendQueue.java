@@ -13,8 +13,10 @@ import java.util.function.Predicate;
  */
 final class SendQueue {
     enum Kind {
-        /** Calls that have not had to wait before. */
+        /** Calls that have not had to wait before, other than reads. */
         NEW(1_000),
+        /** New reads. They get an eighth of the window, which shrinks while the node is busy, so they yield to appends. */
+        READ(1_000),
         /** {@link Searches} bounds these, and once sent they only wait for the registry. */
         SEARCH(50),
         /** Calls that have waited out an outage or a refusal. A quarter of the window is their retry budget. */
@@ -34,12 +36,16 @@ final class SendQueue {
             if (call instanceof Tail) {
                 return searching ? TAIL_SEARCH : TAIL;
             }
-            return searching ? SEARCH : call.hasWaited ? RETRY : NEW;
+            if (searching || call.hasWaited) {
+                return searching ? SEARCH : RETRY;
+            }
+            return call instanceof ReadCall ? READ : NEW;
         }
 
         private int roomIn(Response.Window window) {
             return switch (this) {
                 case NEW, SEARCH -> window.requests();
+                case READ -> window.requests() / 8;
                 case RETRY -> window.requests() / 4;
                 case TAIL, TAIL_SEARCH -> window.subscriptions();
             };
@@ -50,7 +56,7 @@ final class SendQueue {
     private static final int CALLS_PER_SWEEP = 8_192;
 
     final Queue<Call> waiting;
-    private final Kind kind;
+    final Kind kind;
     private final int[] takenByTick;
     private int taken;
     private int refusedThisTick;
@@ -58,7 +64,7 @@ final class SendQueue {
 
     SendQueue(Kind kind) {
         this.kind = kind;
-        this.waiting = kind == Kind.RETRY ? new Backlogs<>() : new ArrayDeque<>();
+        this.waiting = kind == Kind.RETRY ? new Backlog<>() : new ArrayDeque<>();
         this.takenByTick = new int[kind.ticksOfRoom];
     }
 

@@ -4,12 +4,16 @@ import java.util.Queue;
 
 /**
  * Decides when the new calls for one node are refused unsent. A queue that forms in a burst or an outage drains by itself,
- * and is left alone. One that has both stood for a second and grown long is overload, as in CoDel. From then on a call that
+ * and is left alone. One that has both stood for a while and grown long is overload, as in CoDel. From then on a call that
  * would have to wait is refused as it arrives, which costs its caller no time.
  */
 final class Shedding {
     private static final long SHORT_MILLIS = 10;
     private static final long STANDING_MILLIS = 1_000;
+
+    /** Subscribers that reconnect all read at once, for some seconds. Those reads hold up no append, so they may wait. */
+    private static final long READS_STANDING_MILLIS = 10_000;
+
     private static final long LONG_MILLIS = 250;
 
     /** Under overload, the queue is kept to about this. */
@@ -18,12 +22,16 @@ final class Shedding {
     /** A queue that is short for a moment does not end an overload. It lasts until nothing has been refused for this long. */
     private static final long RELIEF_MILLIS = 2_000;
 
+    final SendQueue calls;
     private final Queue<Call> queue;
+    private final long standingMillis;
     private long shortMillis;
     private long overloadedUntilMillis = Long.MIN_VALUE;
 
-    Shedding(Queue<Call> queue) {
-        this.queue = queue;
+    Shedding(SendQueue calls) {
+        this.calls = calls;
+        this.queue = calls.waiting;
+        this.standingMillis = calls.kind == SendQueue.Kind.READ ? READS_STANDING_MILLIS : STANDING_MILLIS;
     }
 
     /** To be called whenever calls have left the queue, and before one joins it. */
@@ -40,7 +48,7 @@ final class Shedding {
      * @param recovering whether an outage, or trouble on another node, may explain a queue
      */
     void judge(long nowMillis, boolean slow, boolean recovering) {
-        boolean standing = nowMillis - shortMillis > STANDING_MILLIS && (slow || waitMillis(nowMillis) > LONG_MILLIS);
+        boolean standing = nowMillis - shortMillis > standingMillis && (slow || waitMillis(nowMillis) > LONG_MILLIS);
         if (recovering) {
             overloadedUntilMillis = Long.MIN_VALUE;
         } else if (isBackedUp(nowMillis) && (standing || isOverloaded(nowMillis))) {

@@ -197,6 +197,71 @@ class OverloadTest {
         assertThat(fresh).singleElement().isInstanceOf(Response.Appended.class);
     }
 
+    @Test
+    void aBurstOfReadsWaitsItsTurnAndDoesNotHoldUpAppends() {
+        cluster.node(1).grants(256, false);
+
+        List<Response> reads = offerReadsBesideAppends(2_000);
+        offer(0, 5_000);
+
+        assertThat(appended()).isEqualTo(2 * 2_000);
+        assertThat(slowestMillis).isLessThan(50);
+        assertThat(reads).hasSize(2 * SERVED_PER_MILLI * 2_000).hasOnlyElementsOfType(Response.Page.class);
+    }
+
+    @Test
+    void aLastingExcessOfReadsIsRefusedAndAppendsAreNot() {
+        cluster.node(1).grants(256, false);
+
+        offerReadsBesideAppends(11_000);
+        List<Response> reads = offerReadsBesideAppends(1_000);
+        offer(0, 250);
+
+        assertThat(appended()).isEqualTo(2 * 12_000);
+        assertThat(reads)
+                .hasSize(2 * SERVED_PER_MILLI * 1_000)
+                .hasAtLeastOneElementOfType(Response.Page.class)
+                .hasAtLeastOneElementOfType(Response.Failure.class);
+    }
+
+    /** Offers twice as many reads as the node can serve, and a light load of appends. Returns the reads' answers, as they come. */
+    private List<Response> offerReadsBesideAppends(int millis) {
+        List<Response> reads = new ArrayList<>();
+        for (int passed = 0; passed < millis; passed++) {
+            for (int i = 0; i < 2 * SERVED_PER_MILLI; i++) {
+                cluster.client.read(ScriptedCluster.STREAM, 0, 1, false, 1 << 20, 30_000, reads::add);
+            }
+            offer(2, 1);
+        }
+        return reads;
+    }
+
+    @Test
+    void aBacklogIsServedFromBothEndsAndEachStreamInOrder() {
+        IntStream.of(1, 2, 3).forEach(id -> cluster.node(id).kill());
+        offer(1, 1);
+        cluster.run(200);
+        List<Integer> served = new ArrayList<>();
+        for (int call = 0; call < 1_000; call++) {
+            int number = call;
+            cluster.client.append(ScriptedCluster.STREAM, Request.ANY_POSITION, EVENT, TIMEOUT_MILLIS, answer -> served.add(number));
+            offer(1, 1);
+        }
+        List<Response> newest = cluster.startAppend(StreamName.of("newest"), Request.ANY_POSITION);
+        cluster.node(1).grants(Response.Window.LEAST, false);
+        cluster.node(1).dead = false;
+
+        for (int millis = 0; millis < 3_000 && newest.isEmpty(); millis++) {
+            offer(0, 1);
+        }
+        assertThat(newest).singleElement().isInstanceOf(Response.Appended.class);
+        assertThat(appended()).isLessThan(50);
+
+        offer(0, 2_000);
+        assertThat(appended()).isEqualTo(1_001);
+        assertThat(served).hasSize(1_000).isSorted();
+    }
+
     private void loseTheOnlyCopyFor(int millis) {
         cluster.node(2).redirects(1, 1, 1);
         cluster.node(3).redirects(1, 1, 1);
@@ -337,10 +402,13 @@ class OverloadTest {
         for (int i = 0; i < SERVED_PER_MILLI && isFlushed(atNode.peek()); i++) {
             Arrival next = atNode.remove();
             long id = next.request().id();
+            Response served = next.request() instanceof Request.Read
+                    ? new Response.Page(id, 0, EVENT)
+                    : new Response.Appended(id, 0, 1);
             cluster.node(1)
                     .push(
                             cluster.nowMillis() - next.atMillis() < 1_500
-                                    ? new Response.Appended(id, 0, 1)
+                                    ? served
                                     : ScriptedCluster.redirect(id, 1, NodeList.NOBODY, 1, 2, 3));
         }
     }
