@@ -51,6 +51,7 @@ public final class AdmissionControl {
     private long heldBytes;
     private int subscriptions;
     private int openCalls;
+    private int openReads;
     private double latelyAdmitted;
     private int mostActiveCalls;
     private boolean refused;
@@ -78,6 +79,7 @@ public final class AdmissionControl {
                 };
         heldBytes += bytes;
         openCalls++;
+        openReads += request instanceof Request.Read ? 1 : 0;
         slowCalls.arrived();
         return request instanceof Request.Subscribe subscribe
                 ? new Subscription(caller, subscribe, turn.nowNanos(), bytes)
@@ -90,11 +92,23 @@ public final class AdmissionControl {
      * @param idleCalls how many of the open calls are in nobody's way, and so count only by their memory
      */
     public boolean admit(int idleCalls) {
-        boolean room = heldBytes <= limitBytes + Limits.MAX_APPEND_BYTES + CALL_OVERHEAD_BYTES
-                && openCalls - idleCalls <= Math.max(MIN_OPEN_CALLS, latelyAdmitted * WAIT_MILLIS / MEMORY_MILLIS);
+        boolean room = heldBytes <= mostBytes() && openCalls - idleCalls <= mostCalls();
         latelyAdmitted += room ? 1 : 0;
         mostActiveCalls = Math.max(mostActiveCalls, openCalls - idleCalls);
         return room;
+    }
+
+    /** Says whether the read that was just accepted leaves half of the room to other calls. It must be {@linkplain #admit admitted} too. */
+    public boolean admitRead() {
+        return openReads <= mostCalls() / 2 && (long) openReads * READ_BYTES <= mostBytes() / 2;
+    }
+
+    private long mostBytes() {
+        return limitBytes + Limits.MAX_APPEND_BYTES + CALL_OVERHEAD_BYTES;
+    }
+
+    private double mostCalls() {
+        return Math.max(MIN_OPEN_CALLS, latelyAdmitted * WAIT_MILLIS / MEMORY_MILLIS);
     }
 
     /** Notes that a request was turned away for want of room, which a smaller window would have prevented. */
@@ -134,7 +148,8 @@ public final class AdmissionControl {
         stats.set(Stat.SUBSCRIPTIONS, subscriptions);
     }
 
-    void release(int bytes, long arrivedNanos) {
+    void release(Request.Routed request, int bytes, long arrivedNanos) {
+        openReads -= request instanceof Request.Read ? 1 : 0;
         slowCalls.ended(arrivedNanos);
         heldBytes -= bytes;
         openCalls--;

@@ -16,7 +16,9 @@ import io.streamlift.sim.check.StreamHistory;
 import io.streamlift.sim.world.Violation;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Puts one request to one node, with no network and no client core in between. A good client soon leaves a stale or
@@ -26,9 +28,24 @@ public final class Door {
     private static final long ID = 1;
 
     private final SimNode machine;
+    private final Function<Life, Executor> reader;
 
     Door(SimNode machine) {
+        this(machine, life -> life.input);
+    }
+
+    private Door(SimNode machine, Function<Life, Executor> reader) {
         this.machine = machine;
+        this.reader = reader;
+    }
+
+    /**
+     * A door to the running process whose unread requests queue apart from the peers' frames, as they do in real sockets.
+     * A flood needs it, since the simulator otherwise reads all of a node's input from one queue.
+     */
+    public Door apartFromPeers() {
+        Executor thread = machine.process().newLoop();
+        return new Door(machine, _ -> thread);
     }
 
     /** Reads the last event. Any answer but a redirect or an error must be right. */
@@ -165,7 +182,7 @@ public final class Door {
         });
         return requests -> {
             long arrivedNanos = machine.clock.nanoTime();
-            life.input.execute(() -> session.receive(requests, arrivedNanos));
+            reader.apply(life).execute(() -> session.receive(requests, arrivedNanos));
         };
     }
 
@@ -178,12 +195,12 @@ public final class Door {
         Life life = machine.life();
         if (life != null && life.isServing()) {
             Visit visit = new Visit(life, request, answered);
-            life.input.execute(visit::begin);
+            reader.apply(life).execute(visit::begin);
         }
     }
 
     /** A connection for one request. */
-    private static final class Visit implements ClientLink {
+    private final class Visit implements ClientLink {
         private final Life life;
         private final Request.ForStream request;
         private final Consumer<Response> answered;
@@ -208,7 +225,7 @@ public final class Door {
             responses.stream().filter(Door::isAnswer).findFirst().ifPresent(answer -> {
                 narrate("-> ", answer);
                 answered.accept(answer);
-                life.input.execute(session::close);
+                reader.apply(life).execute(session::close);
             });
         }
 
