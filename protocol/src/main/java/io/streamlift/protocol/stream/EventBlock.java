@@ -149,14 +149,9 @@ public final class EventBlock {
         return latest;
     }
 
-    /** Whether an earlier event of the stream has a later time. One of the two was then stamped by a wrong clock. */
+    /** Whether the first release, which alone sets this flag, found that an earlier event of the stream has a far later time. */
     public boolean isOutOfOrder(int offset) {
         return (Bytes.getInt(bytes, offset + SHAPE) & OUT_OF_ORDER_FLAG) != 0;
-    }
-
-    /** Whether its leader could not rule out that its time was far in the future. That shows even once the time has come. */
-    public boolean mayBeAhead(int offset) {
-        return (Bytes.getInt(bytes, offset + SHAPE) & MAY_BE_AHEAD_FLAG) != 0;
     }
 
     /**
@@ -164,18 +159,15 @@ public final class EventBlock {
      * the leader, before anyone else holds the block.
      *
      * @param latestMillis the latest time in the stream so far. Ordinary clock skew does not make times fall below it, but
-     *     one that is far ahead is not followed, and the events are flagged as out of order instead.
-     * @param earliestMillis a time that has certainly come
+     *     one that is far ahead is not followed.
      */
-    public void stamp(long nowMillis, long latestMillis, long earliestMillis) {
+    public void stamp(long nowMillis, long latestMillis) {
         boolean outOfOrder = latestMillis - nowMillis > Limits.MAX_CLOCK_SKEW_MILLIS;
         long timeMillis = Math.max(nowMillis, outOfOrder ? 0 : latestMillis);
-        boolean mayBeAhead = timeMillis - earliestMillis > Limits.MAX_CLOCK_SKEW_MILLIS;
-        int timeFlags = (outOfOrder ? OUT_OF_ORDER_FLAG : 0) | (mayBeAhead ? MAY_BE_AHEAD_FLAG : 0);
         for (int offset = 0, next; offset < bytes.length; offset = next) {
             next = after(offset);
             int shape = Bytes.getInt(bytes, offset + SHAPE) & ~(CONTINUED_FLAG | OUT_OF_ORDER_FLAG | MAY_BE_AHEAD_FLAG);
-            int flags = (next < bytes.length ? CONTINUED_FLAG : 0) | timeFlags;
+            int flags = next < bytes.length ? CONTINUED_FLAG : 0;
             Bytes.putLong(bytes, offset + TIME, timeMillis);
             Bytes.putInt(bytes, offset + SHAPE, shape | flags);
         }

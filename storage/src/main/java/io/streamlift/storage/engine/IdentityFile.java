@@ -68,6 +68,9 @@ public final class IdentityFile {
         out.varint(identity.boot());
         out.varint(identity.registryPosition());
         out.bool(identity.nothingToTrim());
+        if (identity.clockMillis() > 0) {
+            out.varint(identity.clockMillis());
+        }
         out.fixed32(Checksums.of(out.array(), 0, out.size()));
         return out.toByteArray();
     }
@@ -87,7 +90,12 @@ public final class IdentityFile {
         try {
             // Earlier versions wrote no last field.
             return new Identity(
-                    in.uuid(), in.bool() ? in.uuid() : null, in.varint(), in.varlong(), in.hasMore() && in.bool());
+                    in.uuid(),
+                    in.bool() ? in.uuid() : null,
+                    in.varint(),
+                    in.varlong(),
+                    in.hasMore() && in.bool(),
+                    in.hasMore() ? in.varlong() : 0);
         } catch (MalformedException e) {
             throw new DamagedException("the identity file is malformed", e);
         }
