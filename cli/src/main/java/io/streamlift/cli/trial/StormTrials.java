@@ -35,7 +35,7 @@ final class StormTrials {
 
         // Makes the exit code a check of the latency targets. Off, because they hold only on a machine that runs nothing
         // else. Turn it on there. See journal/storms.md.
-        @Option(names = "--strict", description = "Fail if a latency target is missed.")
+        @Option(names = "--strict", description = "Fail if a target is missed.")
         boolean strict;
 
         @Override

@@ -76,7 +76,7 @@ class TrialTest {
                         figures.has(fault + "_first_append_p99_ms") && figures.has(fault + "_first_delivery_p99_ms"));
     }
 
-    private static JsonNode bench(String arguments) {
+    static JsonNode bench(String arguments) {
         StringWriter figures = new StringWriter();
         StringWriter progress = new StringWriter();
         int exit = Main.commandLine()

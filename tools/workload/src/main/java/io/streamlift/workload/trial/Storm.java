@@ -22,7 +22,7 @@ import java.util.List;
  *
  * @param readRate reads a second while the subscribers reconnect. At other times there is one read for four appends
  * @param seconds of the warm-up, and from one disturbance to the next. Each lasts a quarter of that
- * @param strict whether a missed latency target fails the trial
+ * @param strict whether a missed target fails the trial
  */
 public record Storm(int streams, int tails, int rate, int readRate, int seconds, boolean strict) implements Trial {
     /** With one node more than the factor, some replicated streams have no faulted node. */
@@ -55,7 +55,8 @@ public record Storm(int streams, int tails, int rate, int readRate, int seconds,
                 String prefix = phase.name() + "_unfaulted_";
                 rig.note(prefix + "append_p99_ms", unfaulted.appends().served().millisAt(0.99));
                 check(rig, prefix + "slowest_append_ms", unfaulted.appends().served().millisAt(1), SLOWEST_APPEND_MILLIS);
-                check(rig, prefix + "failed", (double) unfaulted.failed(), 0);
+                rig.count(prefix + "failed", unfaulted.failed());
+                judge(rig, prefix + "failed", unfaulted.failed() == 0);
             }
         }
         for (Recording.Happening fault : recording.happenings()) {
@@ -63,6 +64,7 @@ public record Storm(int streams, int tails, int rate, int readRate, int seconds,
                 Latencies waits = fault.failover().firstSecond();
                 boolean killed = fault.what().equals(Fault.Kind.KILL.label());
                 rig.count(fault.what() + "_first_append_streams", waits.count());
+                rig.count(fault.what() + "_first_append_failed", waits.failed());
                 check(
                         rig,
                         fault.what() + "_first_append_p99_ms",
@@ -79,8 +81,12 @@ public record Storm(int streams, int tails, int rate, int readRate, int seconds,
 
     private void check(Rig rig, String name, double figure, double target) {
         rig.note(name, figure);
-        if (figure > target) {
-            rig.say("Missed a target: " + name + " is over " + Math.round(target) + ".");
+        judge(rig, name, figure <= target);
+    }
+
+    private void judge(Rig rig, String name, boolean met) {
+        if (!met) {
+            rig.say("Missed the target for " + name + ".");
             rig.require(!strict);
         }
     }
