@@ -59,7 +59,8 @@ paths:
         Needs the read right. A read sees every append that was acknowledged before it began. It stops at about 4 MiB,
         and then says so. Any other answer with fewer events than the limit has reached an end of the stream, or events
         that were deleted while it was being read.
-        A tail creates the stream if there is none.
+        A tail creates the stream if there is none. One that cannot open just now is answered 200, not 503, so that an
+        EventSource reconnects: its only message is an "error" event whose data is an Error.
       parameters:
         - name: from
           in: query
@@ -107,10 +108,15 @@ paths:
       operationId: delete
       tags: [streams]
       summary: Delete all of a stream's events. Appends go on at the next position.
-      description: Needs the admin right on the stream.
+      description: >-
+        Needs the admin right on the stream. To empty a stream that is too busy to name its end, truncate it.
       parameters:
         - { name: for_good, in: query, description: And answer 410 for that name from now on., schema: { type: boolean } }
-        - { name: expected_position, in: query, schema: { $ref: "#/components/schemas/Count" } }
+        - name: expected_position
+          in: query
+          required: true
+          description: The stream's next_position. It keeps a request that is delayed from taking later events.
+          schema: { $ref: "#/components/schemas/Count" }
       responses:
         "200": { $ref: "#/components/responses/Kept" }
         default: { $ref: "#/components/responses/Error" }
@@ -156,7 +162,11 @@ paths:
           application/json:
             schema:
               type: object
+              required: [expected_epoch]
               properties:
+                expected_epoch:
+                  $ref: "#/components/schemas/Epoch"
+                  description: The stream's epoch. It keeps a request that is delayed from undoing a later change.
                 max_age_seconds: { type: integer, format: int64, minimum: 1 }
                 max_count: { type: integer, format: int64, minimum: 1 }
                 expected_position: { $ref: "#/components/schemas/Count" }
@@ -181,13 +191,16 @@ paths:
     get:
       operationId: listStreams
       tags: [operations]
-      summary: Streams in some condition, or that a wave has yet to move, in name order.
-      description: Give either condition or wave. Needs the admin right on the whole cluster.
+      summary: Streams with a prefix, in some condition, or that a wave has yet to move, in name order.
+      description: >-
+        Give at most one of prefix, condition and wave. A listing by prefix, which is the default, leaves out streams that the
+        caller may not read, and those that are deleted for good. The other two need the admin right on the whole cluster.
       parameters:
+        - { name: prefix, in: query, description: Empty for every stream., schema: { type: string } }
         - { name: condition, in: query, schema: { enum: [syncing, degraded, waiting, lost] } }
         - { name: wave, in: query, schema: { type: integer } }
         - { name: after, in: query, description: From the previous page., schema: { type: string } }
-        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 200, default: 20 } }
+        - { name: limit, in: query, description: "By prefix the default is 100. Otherwise it is 20, and the most is 200.", schema: { type: integer, minimum: 1, maximum: 1000 } }
       responses:
         "200":
           description: One page, which may be empty without being the last.
@@ -197,7 +210,17 @@ paths:
                 type: object
                 required: [streams]
                 properties:
-                  streams: { type: array, items: { $ref: "#/components/schemas/Diagnosis" } }
+                  streams:
+                    type: array
+                    items:
+                      anyOf:
+                        - $ref: "#/components/schemas/Diagnosis"
+                        - type: object
+                          description: In a listing by prefix.
+                          required: [stream, factor]
+                          properties:
+                            stream: { type: string }
+                            factor: { $ref: "#/components/schemas/Factor" }
                   after: { type: string, description: Absent on the last page. }
         default: { $ref: "#/components/responses/Error" }
 
@@ -355,14 +378,15 @@ components:
         application/json:
           schema:
             type: object
-            required: [first_position, next_position]
+            required: [first_position, next_position, epoch]
             properties:
+              epoch: { $ref: "#/components/schemas/Epoch" }
               first_position: { $ref: "#/components/schemas/Count", description: The next position if no event is kept. }
               next_position: { $ref: "#/components/schemas/Count" }
               max_age_seconds: { $ref: "#/components/schemas/Count", description: If there is such a limit. }
               max_count: { $ref: "#/components/schemas/Count", description: If there is such a limit. }
     Error:
-      description: A code for programs, and a message for people.
+      description: A code for programs, and a message for people. condition_required and wrong_epoch also say what the stream keeps.
       content:
         application/json:
           schema:
@@ -372,6 +396,7 @@ components:
               error:
                 enum:
                   - malformed # 400
+                  - condition_required # 400
                   - unauthenticated # 401
                   - forbidden # 403
                   - cross_site # 403
@@ -379,6 +404,7 @@ components:
                   - not_found # 404
                   - method_not_allowed # 405
                   - wrong_position # 409
+                  - wrong_epoch # 409
                   - lost # 410
                   - deleted # 410
                   - too_large # 413
@@ -386,11 +412,16 @@ components:
                   - refused # 503
                   - unknown # 504
               message: { type: string }
-              next_position: { $ref: "#/components/schemas/Count", description: With wrong_position. }
+              next_position: { $ref: "#/components/schemas/Count", description: With wrong_position too. }
+              first_position: { $ref: "#/components/schemas/Count" }
+              epoch: { $ref: "#/components/schemas/Epoch" }
+              max_age_seconds: { $ref: "#/components/schemas/Count" }
+              max_count: { $ref: "#/components/schemas/Count" }
               ids: { type: array, items: { $ref: "#/components/schemas/Id" }, description: Of an append whose outcome is unknown. }
 
   schemas:
     Count: { type: integer, format: int64, minimum: 0 }
+    Epoch: { type: integer, minimum: 1, description: 1 for a stream that is new or does not exist. Every change of retention and every move raises it. }
     Factor: { type: integer, minimum: 1, maximum: 5 }
     Id: { type: string, format: uuid }
     Time: { type: string, format: date-time }

@@ -12,6 +12,7 @@ import io.streamlift.protocol.registry.AdminRequest.DryRun;
 import io.streamlift.protocol.registry.AdminRequest.Explain;
 import io.streamlift.protocol.registry.AdminRequest.GetActivity;
 import io.streamlift.protocol.registry.AdminRequest.GetWave;
+import io.streamlift.protocol.registry.AdminRequest.ListByPrefix;
 import io.streamlift.protocol.registry.AdminRequest.ListPending;
 import io.streamlift.protocol.registry.AdminRequest.ListStreams;
 import io.streamlift.protocol.registry.AdminRequest.ListStreamsOn;
@@ -194,6 +195,16 @@ final class AdminRequestCodec {
                     Optionals.writeName(list.after(), out);
                     out.fixed32(list.limit());
                 });
+        codec.add(
+                181,
+                ListByPrefix.class,
+                in -> new ListByPrefix(in.string(), Optionals.readName(in), in.fixed32(), in.bool()),
+                (list, out) -> {
+                    out.string(list.prefix());
+                    Optionals.writeName(list.after(), out);
+                    out.fixed32(list.limit());
+                    out.bool(list.withHidden());
+                });
     }
 
     private static void addTokens(Union<RegistryRequest> codec) {
@@ -208,10 +219,17 @@ final class AdminRequestCodec {
                 });
         codec.add(
                 97, RevokeToken.class, in -> new RevokeToken(in.fixed64()), (revoke, out) -> out.fixed64(revoke.id()));
-        codec.add(98, ListTokens.class, in -> new ListTokens(in.fixed64(), in.bool()), (list, out) -> {
+        codec.add(98, ListTokens.class, AdminRequestCodec::readListTokens, (list, out) -> {
             out.fixed64(list.knownVersion());
-            out.bool(list.anyNewer());
+            out.bool(false);
         });
+    }
+
+    /** Its last byte is a flag that is no longer used. */
+    private static ListTokens readListTokens(WireReader in) {
+        long knownVersion = in.fixed64();
+        in.bool();
+        return new ListTokens(knownVersion);
     }
 
     private static Recover readRecover(WireReader in) {

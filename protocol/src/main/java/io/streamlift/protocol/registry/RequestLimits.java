@@ -90,6 +90,8 @@ public final class RequestLimits {
             checkLabel(member.name());
         } else if (request instanceof AdminRequest.RemoveMember member) {
             checkLabel(member.name());
+        } else if (request instanceof AdminRequest.ListByPrefix list) {
+            checkPrefix(list.prefix());
         } else if (request instanceof AdminRequest.Explain explain) {
             atMost(explain.streams().size(), MAX_EXPLAINED, "streams to explain at a time");
         } else if (request instanceof AdminRequest.CreateToken token) {

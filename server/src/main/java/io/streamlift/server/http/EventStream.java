@@ -8,6 +8,8 @@ import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
@@ -19,13 +21,15 @@ import io.streamlift.client.Subscription;
 import io.streamlift.client.SubscriptionListener;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.stream.StoredEvent;
-import io.streamlift.server.access.Caller;
+import io.streamlift.server.access.Denial;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /**
  * A tail as server-sent events, each with its position as its id. A batch counts against the subscription's window
@@ -40,7 +44,15 @@ final class EventStream implements SubscriptionListener {
     /** Keeps proxies from closing a quiet tail, and shows when the reader has gone. */
     private static final int KEEP_ALIVE_SECONDS = 15;
 
+    /** A refused reader comes back after a random time in this range, so that a crowd of them does not return at once. */
+    private static final int MIN_RETRY_MILLIS = 1_000;
+
+    private static final int MAX_RETRY_MILLIS = 3_000;
+
+    private static final Pattern EVENTS_URI = Pattern.compile("/v1/streams/[^/?]+/events(\\?.*)?");
+
     private final Channel channel;
+    private final HttpVersion version;
     private final Executor worker;
     private final Traffic traffic;
     private final Budget.Share slot;
@@ -49,14 +61,17 @@ final class EventStream implements SubscriptionListener {
     private Runnable unwatch = () -> {};
     private boolean fromEnd;
     private boolean open;
+
     /** Until the tail is open nothing has been sent, so {@code failedToOpen} can still answer with a status. */
     EventStream(
             Channel channel,
+            HttpVersion version,
             Budget.Share slot,
             Executor worker,
             Traffic traffic,
             Consumer<StreamliftException> failedToOpen) {
         this.channel = channel;
+        this.version = version;
         this.worker = worker;
         this.traffic = traffic;
         this.failedToOpen = failedToOpen;
@@ -67,6 +82,21 @@ final class EventStream implements SubscriptionListener {
                 .identifyAs(slot);
     }
 
+    static boolean isAskedFor(HttpRequest request) {
+        return request.method().equals(HttpMethod.GET)
+                && request.headers().get(HttpHeaderNames.ACCEPT, "").contains(CONTENT_TYPE)
+                && EVENTS_URI.matcher(request.uri()).matches();
+    }
+
+    /**
+     * A temporary refusal, as a tail that ends at once with that error. A standard EventSource reconnects when a tail ends,
+     * but gives up for good at any status other than 200.
+     */
+    static Reply.Whole endingAtOnce(Reply.Whole refusal) {
+        int retryMillis = ThreadLocalRandom.current().nextInt(MIN_RETRY_MILLIS, MAX_RETRY_MILLIS);
+        return Reply.ok(CONTENT_TYPE, message("retry: " + retryMillis + "\nevent: error", refusal.body()));
+    }
+
     void start(Reply.Tail tail) {
         fromEnd = tail.from() == StreamliftClient.END;
         try {
@@ -74,7 +104,8 @@ final class EventStream implements SubscriptionListener {
             Subscription subscription = tail.resumes()
                     ? client.resume(tail.stream(), tail.from(), tail.create(), this)
                     : client.subscribe(tail.stream(), tail.from(), tail.create(), this);
-            Runnable forget = tail.caller().onRevoked(() -> channel.eventLoop().execute(() -> revoked(tail.caller())));
+            Runnable forget =
+                    tail.caller().onLostAccess(denial -> channel.eventLoop().execute(() -> denied(denial)));
             ChannelFutureListener unsubscribe = _ -> {
                 subscription.close();
                 backlog.close();
@@ -147,7 +178,14 @@ final class EventStream implements SubscriptionListener {
         head.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, CONTENT_TYPE)
                 .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
-                .set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+                // Otherwise nginx holds events back until they fill a buffer.
+                .set("x-accel-buffering", "no");
+        if (version.equals(HttpVersion.HTTP_1_0)) {
+            // It has no chunks: the body ends when the connection does.
+            head.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+        } else {
+            head.headers().set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+        }
         var _ = channel.write(head);
         // Without an id, a reader cut off before its first event would come back at a later end, and miss some.
         var _ = send(ascii(fromEnd ? "id: " + (from - 1) + "\n\n" : ": open\n\n"));
@@ -161,12 +199,14 @@ final class EventStream implements SubscriptionListener {
         });
     }
 
-    /** Closes without waiting for the reason to be written, which a reader that has stopped could put off for ever. */
-    private void revoked(Caller caller) {
-        if (open) {
-            var _ = send(message(
-                    "event: error",
-                    ApiException.of(caller.revocation()).toReply().body()));
+    /**
+     * Closes without waiting for the reason to be written, which a reader that has stopped could put off for ever. A reader whose
+     * token may still be good is sent no error, so that it reconnects.
+     */
+    private void denied(Denial denial) {
+        if (open && denial.kind() != Denial.Kind.UNSURE) {
+            var _ = send(
+                    message("event: error", ApiException.of(denial).toReply().body()));
             var _ = channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
         }
         var _ = channel.close();
@@ -188,8 +228,8 @@ final class EventStream implements SubscriptionListener {
         return text.toByteArray();
     }
 
-    private static byte[] message(String firstLine, byte[] json) {
-        byte[] head = ascii(firstLine + "\ndata: ");
+    private static byte[] message(String fields, byte[] json) {
+        byte[] head = ascii(fields + "\ndata: ");
         return ByteBuffer.allocate(head.length + json.length + 2)
                 .put(head)
                 .put(json)
