@@ -47,6 +47,9 @@ public final class ElectionQueue {
     private final SequencedMap<StreamName, List<Call>> readers = new LinkedHashMap<>();
     private int waitingCalls;
 
+    /** Set while a stream has its turn. Its first call may be a read, though an append behind that has earned the turn. */
+    private boolean admitting;
+
     /** {@code route} takes a call afresh when its turn has come, since its stream may have found a leader meanwhile. */
     public ElectionQueue(ShardContext shard, Leaders leaders, Consumer<Call> route) {
         this.shard = shard;
@@ -57,7 +60,7 @@ public final class ElectionQueue {
 
     /** Stands for election on behalf of the call, now or in its turn. */
     public void volunteer(Replica replica, Call call) {
-        int most = isWriter(call) ? MAX_ELECTIONS : MAX_ELECTIONS_FOR_READERS;
+        int most = admitting || isWriter(call) ? MAX_ELECTIONS : MAX_ELECTIONS_FOR_READERS;
         if (waitingCalls == 0 && running.size() >= most) {
             forgetEnded();
         }
@@ -96,6 +99,13 @@ public final class ElectionQueue {
         admit();
     }
 
+    /** Forgets the waiting calls, so that a shard that has stopped begins no election. Their connections are closing. */
+    public void close() {
+        writers.clear();
+        readers.clear();
+        waitingCalls = 0;
+    }
+
     private void enqueue(Call call) {
         if (waitingCalls == MAX_WAITING_CALLS) {
             refuse(call);
@@ -119,14 +129,18 @@ public final class ElectionQueue {
     private void admit() {
         if (waitingCalls > 0) {
             forgetEnded();
+            admitting = true;
             admit(writers, MAX_ELECTIONS);
             admit(readers, MAX_ELECTIONS_FOR_READERS);
+            admitting = false;
         }
     }
 
     private void admit(SequencedMap<StreamName, List<Call>> queue, int most) {
         while (!queue.isEmpty() && running.size() < most) {
-            for (Call call : takeFirst(queue)) {
+            List<Call> calls = queue.pollFirstEntry().getValue();
+            waitingCalls -= calls.size();
+            for (Call call : calls) {
                 if (call instanceof Subscription tail && tail.isEnded()) {
                     tail.discard();
                 } else {
@@ -151,19 +165,6 @@ public final class ElectionQueue {
             refuse(call);
         }
         return overdue;
-    }
-
-    /** Forgets the waiting calls, so that a shard that has stopped begins no election. Their connections are closing. */
-    public void close() {
-        writers.clear();
-        readers.clear();
-        waitingCalls = 0;
-    }
-
-    private List<Call> takeFirst(SequencedMap<StreamName, List<Call>> queue) {
-        List<Call> calls = queue.pollFirstEntry().getValue();
-        waitingCalls -= calls.size();
-        return calls;
     }
 
     private void forgetEnded() {

@@ -75,6 +75,7 @@ class ElectionQueueTest {
                 .isZero();
     }
 
+    /** The stream's own read waits ahead of its appends, and must share their turn. */
     @Test
     void anAppendIsServedAheadOfTheElectionsThatReadsHaveAskedFor() {
         int dead = cluster.node("c").id();
@@ -84,10 +85,10 @@ class ElectionQueueTest {
                 .toList();
         cluster.runFor(ofSeconds(1));
         List<Request> requests = new ArrayList<>();
-        for (SimStream stream : orphans.subList(1, ORPHANS)) {
+        for (SimStream stream : orphans) {
             requests.add(new Request.Read(requests.size() + 1, stream.name(), 0, true, 0, 1, false));
         }
-        SimStream written = orphans.getFirst();
+        SimStream written = orphans.getLast();
         for (String text : List.of("second", "third")) {
             EventBlock event = EventBlock.of(written.prepare(Request.ANY_POSITION, text).events());
             requests.add(new Request.Append(requests.size() + 1, written.name(), 0, true, Request.ANY_POSITION, event));
@@ -101,8 +102,8 @@ class ElectionQueueTest {
 
         assertThat(electionsWon() - wonBefore).as("elections before the append's answer").isLessThan(ORPHANS / 2);
         cluster.runUntil(() -> answers.size() == requests.size());
-        assertThat(answers).filteredOn(Response.Page.class::isInstance).hasSize(ORPHANS - 1);
-        assertThat(answers).contains(new Response.Appended(ORPHANS, 1, 2), new Response.Appended(ORPHANS + 1, 2, 3));
+        assertThat(answers).filteredOn(Response.Page.class::isInstance).hasSize(ORPHANS);
+        assertThat(answers).contains(new Response.Appended(ORPHANS + 1, 1, 2), new Response.Appended(ORPHANS + 2, 2, 3));
     }
 
     private long electionsWon() {
