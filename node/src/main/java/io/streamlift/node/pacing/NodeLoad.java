@@ -23,9 +23,10 @@ public final class NodeLoad {
     public void tick(int shard, LoadMonitor.Sample sample) {
         shards.get(shard).tick(sample);
         fitness = shards.stream().map(LoadMonitor::fitness).reduce(Fitness.FIT, Fitness::worse);
+        int requests = shards.stream().mapToInt(LoadMonitor::window).min().orElseThrow();
         window = new Response.Window(
-                shards.stream().mapToInt(LoadMonitor::window).min().orElseThrow(),
-                subscriptionWindow(),
+                requests,
+                subscriptionWindow(requests),
                 shards.stream().anyMatch(LoadMonitor::isStruggling));
     }
 
@@ -50,12 +51,12 @@ public final class NodeLoad {
     /** Counts the connections that have subscriptions on this shard. A crowd arrives between two ticks, so it acts at once. */
     public void countSubscribers(int change) {
         subscribers += change;
-        window = new Response.Window(window.requests(), subscriptionWindow(), window.slow());
+        window = new Response.Window(window.requests(), subscriptionWindow(window.requests()), window.slow());
     }
 
-    /** A power of two, so that it seldom changes. */
-    private int subscriptionWindow() {
-        int share = OPENING_PER_SHARD * shards.size() / Math.max(1, subscribers);
+    /** A power of two, so that it seldom changes. It shrinks with the window of requests, so that tails yield to appends. */
+    private int subscriptionWindow(int requests) {
+        int share = Math.min(OPENING_PER_SHARD * shards.size() / Math.max(1, subscribers), requests / 8);
         return Math.max(Response.Window.LEAST_SUBSCRIPTIONS, Integer.highestOneBit(share));
     }
 
