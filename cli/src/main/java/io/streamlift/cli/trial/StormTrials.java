@@ -24,7 +24,10 @@ final class StormTrials {
         @Option(names = "--rate", paramLabel = "N", description = "Appends a second." + DEFAULT)
         int rate = 7_200;
 
-        @Option(names = "--reads", paramLabel = "N", description = "Reads a second while the tails reconnect." + DEFAULT)
+        @Option(
+                names = "--reads",
+                paramLabel = "N",
+                description = "Reads a second while the tails reconnect." + DEFAULT)
         int reads = 30_000;
 
         @Option(
@@ -33,7 +36,8 @@ final class StormTrials {
                 description = "From one fault to the next. Each lasts a quarter of it." + DEFAULT)
         int seconds = 24;
 
-        // Makes the exit code a check of the latency targets. Off, because they hold only on a machine that runs nothing
+        // Makes the exit code a check of the latency targets. Off, because they hold only on a machine that runs
+        // nothing
         // else. Turn it on there. See journal/storms.md.
         @Option(names = "--strict", description = "Fail if a target is missed.")
         boolean strict;
@@ -64,7 +68,9 @@ final class StormTrials {
         @Override
         Trial trial() {
             return new Stampede(
-                    positive("--streams", streams), positive("--slowdown", slowdown) - 1, positive("--seconds", seconds));
+                    positive("--streams", streams),
+                    positive("--slowdown", slowdown) - 1,
+                    positive("--seconds", seconds));
         }
     }
 }

@@ -244,7 +244,8 @@ class OverloadTest {
         List<Integer> served = new ArrayList<>();
         for (int call = 0; call < 1_000; call++) {
             int number = call;
-            cluster.client.append(ScriptedCluster.STREAM, Request.ANY_POSITION, EVENT, TIMEOUT_MILLIS, answer -> served.add(number));
+            cluster.client.append(
+                    ScriptedCluster.STREAM, Request.ANY_POSITION, EVENT, TIMEOUT_MILLIS, answer -> served.add(number));
             offer(1, 1);
         }
         List<Response> newest = cluster.startAppend(StreamName.of("newest"), Request.ANY_POSITION);

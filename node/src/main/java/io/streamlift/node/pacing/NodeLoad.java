@@ -25,9 +25,7 @@ public final class NodeLoad {
         fitness = shards.stream().map(LoadMonitor::fitness).reduce(Fitness.FIT, Fitness::worse);
         int requests = shards.stream().mapToInt(LoadMonitor::window).min().orElseThrow();
         window = new Response.Window(
-                requests,
-                subscriptionWindow(requests),
-                shards.stream().anyMatch(LoadMonitor::isStruggling));
+                requests, subscriptionWindow(requests), shards.stream().anyMatch(LoadMonitor::isStruggling));
     }
 
     public void judgeLinks(int shard, Connectivity verdict) {

@@ -20,7 +20,8 @@ class StormTest {
 
         assertThat(List.of("disconnected", "reconnect", "reconnected", "pause", "partition", "kill"))
                 .as(figures.toString())
-                .allMatch(phase -> figures.get(phase + "_unfaulted_append_p99_ms").asDouble() > 0)
+                .allMatch(
+                        phase -> figures.get(phase + "_unfaulted_append_p99_ms").asDouble() > 0)
                 .allMatch(phase -> figures.get(phase + "_unfaulted_failed").asLong() == 0);
         assertThat(List.of("pause", "partition", "kill"))
                 .as(figures.toString())

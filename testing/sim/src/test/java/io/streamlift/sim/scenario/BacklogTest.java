@@ -28,7 +28,9 @@ class BacklogTest {
         var cluster = SimulatedCluster.of(1, "a", "b", "c");
         cluster.client().keepToTheLeastWindow();
         SimNode a = cluster.node("a");
-        List<SimStream> busy = Stream.generate(() -> cluster.createStreamOn("a")).limit(busyStreams).toList();
+        List<SimStream> busy = Stream.generate(() -> cluster.createStreamOn("a"))
+                .limit(busyStreams)
+                .toList();
         SimStream quiet = cluster.createStreamOn("a");
         a.kill();
         List<CompletableFuture<SimClient.Outcome>> old = new ArrayList<>();
@@ -45,9 +47,14 @@ class BacklogTest {
         long began = cluster.world().nowNanos();
         assertThat(cluster.await(last)).isEqualTo(SimClient.Outcome.STORED);
         long waited = cluster.world().nowNanos() - began;
-        long stored = old.stream().map(cluster::await).filter(SimClient.Outcome.STORED::equals).count();
+        long stored = old.stream()
+                .map(cluster::await)
+                .filter(SimClient.Outcome.STORED::equals)
+                .count();
 
-        assertThat(waited).as("nanoseconds from the node's return").isLessThan(ofSeconds(2).toNanos());
+        assertThat(waited)
+                .as("nanoseconds from the node's return")
+                .isLessThan(ofSeconds(2).toNanos());
         assertThat(stored).as("older calls that were served").isEqualTo(old.size());
     }
 
@@ -61,7 +68,8 @@ class BacklogTest {
             requests.add(new Request.Read(requests.size() + 1, stream.name(), 0, false, 0, 1, false));
         }
         long id = requests.size() + 1L;
-        EventBlock event = EventBlock.of(stream.prepare(Request.ANY_POSITION, "x".repeat(10_000)).events());
+        EventBlock event = EventBlock.of(
+                stream.prepare(Request.ANY_POSITION, "x".repeat(10_000)).events());
         requests.add(new Request.Append(id, stream.name(), 0, false, Request.ANY_POSITION, event));
 
         List<Response> answers = new ArrayList<>();

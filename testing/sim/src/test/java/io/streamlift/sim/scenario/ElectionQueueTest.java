@@ -50,13 +50,14 @@ class ElectionQueueTest {
     @Test
     void everyStreamServesAgainThoughItsCallersDoNotBackOff() {
         List<SimStream> streams = killOneNodeOfThree();
-        List<Door> doors = List.of(cluster.node("a").door().apartFromPeers(), cluster.node("b").door().apartFromPeers());
+        List<Door> doors = List.of(
+                cluster.node("a").door().apartFromPeers(),
+                cluster.node("b").door().apartFromPeers());
         Set<SimStream> left = new LinkedHashSet<>(streams);
         for (int millis = 0; millis < PATIENCE_MILLIS && !left.isEmpty(); millis += RETRY_MILLIS) {
             for (SimStream stream : left) {
                 for (Door door : doors) {
-                    var _ = door
-                            .append(stream, stream.prepare(Request.ANY_POSITION, "next"), true)
+                    var _ = door.append(stream, stream.prepare(Request.ANY_POSITION, "next"), true)
                             .thenAccept(answer -> {
                                 if (answer instanceof Response.Appended) {
                                     left.remove(stream);
@@ -90,7 +91,8 @@ class ElectionQueueTest {
         }
         SimStream written = orphans.getLast();
         for (String text : List.of("second", "third")) {
-            EventBlock event = EventBlock.of(written.prepare(Request.ANY_POSITION, text).events());
+            EventBlock event =
+                    EventBlock.of(written.prepare(Request.ANY_POSITION, text).events());
             requests.add(new Request.Append(requests.size() + 1, written.name(), 0, true, Request.ANY_POSITION, event));
         }
         cluster.node("b").disk().slowTo(ofMillis(10));
@@ -100,10 +102,13 @@ class ElectionQueueTest {
         cluster.node("a").door().connect(answers::add).accept(requests);
         cluster.runUntil(() -> answers.stream().anyMatch(Response.Appended.class::isInstance));
 
-        assertThat(electionsWon() - wonBefore).as("elections before the append's answer").isLessThan(ORPHANS / 2);
+        assertThat(electionsWon() - wonBefore)
+                .as("elections before the append's answer")
+                .isLessThan(ORPHANS / 2);
         cluster.runUntil(() -> answers.size() == requests.size());
         assertThat(answers).filteredOn(Response.Page.class::isInstance).hasSize(ORPHANS);
-        assertThat(answers).contains(new Response.Appended(ORPHANS + 1, 1, 2), new Response.Appended(ORPHANS + 2, 2, 3));
+        assertThat(answers)
+                .contains(new Response.Appended(ORPHANS + 1, 1, 2), new Response.Appended(ORPHANS + 2, 2, 3));
     }
 
     private long electionsWon() {

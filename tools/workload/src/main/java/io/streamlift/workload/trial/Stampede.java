@@ -36,7 +36,8 @@ public record Stampede(int streams, int busyLoops, int seconds) implements Trial
         Plan plan = Loads.plan("stampede", streams, List.of(Loads.appends("warmup", 1, 1, List.of())));
         rig.preload(plan);
         Population population = new Population(plan.workload(), 1);
-        List<StreamName> names = IntStream.range(0, streams).mapToObj(population::name).toList();
+        List<StreamName> names =
+                IntStream.range(0, streams).mapToObj(population::name).toList();
         Map<StreamName, EventBlock> waiting = new ConcurrentHashMap<>();
         names.forEach(name -> waiting.put(name, EventBlock.of(List.of(Events.json("stampede", "{}")))));
 
@@ -56,7 +57,14 @@ public record Stampede(int streams, int busyLoops, int seconds) implements Trial
         }
         rig.count("streams_waiting", waiting.size());
         rig.require(waiting.isEmpty() && isStoredOnce(rig, names));
-        for (String counter : List.of("elections_won", "elections_failed", "leaders_deposed", "peers_lost", "requests_overloaded", "redirects", "appends_repeated")) {
+        for (String counter : List.of(
+                "elections_won",
+                "elections_failed",
+                "leaders_deposed",
+                "peers_lost",
+                "requests_overloaded",
+                "redirects",
+                "appends_repeated")) {
             rig.note(counter, rig.counterOf(nodes.get(0), counter) + rig.counterOf(nodes.get(1), counter));
         }
     }
@@ -64,6 +72,7 @@ public record Stampede(int streams, int busyLoops, int seconds) implements Trial
     /** Each stream of a sample must have its preloaded event, and one more however often that was sent. */
     private boolean isStoredOnce(Rig rig, List<StreamName> names) {
         return IntStream.iterate(0, index -> index < streams, index -> index + Math.ceilDiv(streams, STREAMS_READ_BACK))
-                .allMatch(index -> rig.client().read(names.get(index).toString(), 0, 3).size() == 2);
+                .allMatch(index ->
+                        rig.client().read(names.get(index).toString(), 0, 3).size() == 2);
     }
 }

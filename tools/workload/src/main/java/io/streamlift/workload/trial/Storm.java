@@ -54,7 +54,11 @@ public record Storm(int streams, int tails, int rate, int readRate, int seconds,
                 Operations unfaulted = phase.tally().unfaulted();
                 String prefix = phase.name() + "_unfaulted_";
                 rig.note(prefix + "append_p99_ms", unfaulted.appends().served().millisAt(0.99));
-                check(rig, prefix + "slowest_append_ms", unfaulted.appends().served().millisAt(1), SLOWEST_APPEND_MILLIS);
+                check(
+                        rig,
+                        prefix + "slowest_append_ms",
+                        unfaulted.appends().served().millisAt(1),
+                        SLOWEST_APPEND_MILLIS);
                 rig.count(prefix + "failed", unfaulted.failed());
                 judge(rig, prefix + "failed", unfaulted.failed() == 0);
             }
