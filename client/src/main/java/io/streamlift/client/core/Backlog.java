@@ -2,11 +2,13 @@ package io.streamlift.client.core;
 
 import java.util.AbstractQueue;
 import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Queue;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,39 +25,42 @@ final class Backlog<C extends Call> extends AbstractQueue<C> {
     private static final class Lane<C> {
         final Queue<C> calls = new ArrayDeque<>(1);
 
-        /** The turns of calls that were withdrawn. Above zero only within {@link #removeIf}. */
+        /** How many of its turns {@link #removeIf} has yet to drop, because their calls were withdrawn. */
         int spareTurns;
     }
 
+    private record Turn<C>(long deadlineMillis, long sequence, Lane<C> lane) {}
+
     private final Map<Object, Lane<C>> lanes = new LinkedHashMap<>();
 
-    /** Has each lane once for each of its calls, in the order of their arrival. */
-    private Deque<Lane<C>> turns = new ArrayDeque<>();
+    /** Ordered by deadline and not by arrival, since old calls keep arriving from the other queues that they have waited in. */
+    private final NavigableSet<Turn<C>> turns =
+            new TreeSet<>(Comparator.<Turn<C>>comparingLong(Turn::deadlineMillis).thenComparingLong(Turn::sequence));
 
+    private long arrivals;
     private boolean newestIsNext;
 
     @Override
     public boolean offer(C call) {
         Lane<C> lane = lanes.computeIfAbsent(keyOf(call), absent -> new Lane<>());
         lane.calls.add(call);
-        return turns.add(lane);
+        return turns.add(new Turn<>(call.deadlineMillis, arrivals++, lane));
     }
 
     @Override
     public @Nullable C peek() {
-        Lane<C> lane = newestIsNext ? turns.peekLast() : turns.peekFirst();
-        return lane == null ? null : lane.calls.element();
+        return turns.isEmpty() ? null : (newestIsNext ? turns.last() : turns.first()).lane().calls.element();
     }
 
     @Override
     public @Nullable C poll() {
-        Lane<C> lane = newestIsNext ? turns.pollLast() : turns.pollFirst();
-        if (lane == null) {
+        Turn<C> turn = newestIsNext ? turns.pollLast() : turns.pollFirst();
+        if (turn == null) {
             return null;
         }
         newestIsNext = !newestIsNext;
-        C call = lane.calls.remove();
-        if (lane.calls.isEmpty()) {
+        C call = turn.lane().calls.remove();
+        if (turn.lane().calls.isEmpty()) {
             lanes.remove(keyOf(call));
         }
         return call;
@@ -63,30 +68,17 @@ final class Backlog<C extends Call> extends AbstractQueue<C> {
 
     @Override
     public boolean removeIf(Predicate<? super C> test) {
-        int removed = 0;
+        boolean removed = false;
         for (Lane<C> lane : lanes.values()) {
             int before = lane.calls.size();
-            lane.calls.removeIf(test);
+            removed |= lane.calls.removeIf(test);
             lane.spareTurns = before - lane.calls.size();
-            removed += lane.spareTurns;
         }
-        if (removed > 0) {
+        if (removed) {
             lanes.values().removeIf(lane -> lane.calls.isEmpty());
-            dropSpareTurns();
+            turns.removeIf(turn -> turn.lane().spareTurns-- > 0);
         }
-        return removed > 0;
-    }
-
-    private void dropSpareTurns() {
-        Deque<Lane<C>> kept = new ArrayDeque<>(turns.size());
-        for (Lane<C> lane : turns) {
-            if (lane.spareTurns > 0) {
-                lane.spareTurns--;
-            } else {
-                kept.add(lane);
-            }
-        }
-        turns = kept;
+        return removed;
     }
 
     @Override
