@@ -29,13 +29,13 @@ final class Backlog<C extends Call> extends AbstractQueue<C> {
         int spareTurns;
     }
 
-    private record Turn<C>(long deadlineMillis, long sequence, Lane<C> lane) {}
+    private record Turn<C>(long sinceMillis, long sequence, Lane<C> lane) {}
 
     private final Map<Object, Lane<C>> lanes = new LinkedHashMap<>();
 
-    /** Ordered by deadline and not by arrival, since old calls keep arriving from the other queues that they have waited in. */
+    /** Ordered by when the wait began and not by arrival here, since old calls keep arriving from the other queues that they have waited in. */
     private final NavigableSet<Turn<C>> turns =
-            new TreeSet<>(Comparator.<Turn<C>>comparingLong(Turn::deadlineMillis).thenComparingLong(Turn::sequence));
+            new TreeSet<>(Comparator.<Turn<C>>comparingLong(Turn::sinceMillis).thenComparingLong(Turn::sequence));
 
     private long arrivals;
     private boolean newestIsNext;
@@ -44,7 +44,7 @@ final class Backlog<C extends Call> extends AbstractQueue<C> {
     public boolean offer(C call) {
         Lane<C> lane = lanes.computeIfAbsent(keyOf(call), absent -> new Lane<>());
         lane.calls.add(call);
-        return turns.add(new Turn<>(call.deadlineMillis, arrivals++, lane));
+        return turns.add(new Turn<>(call.waitingSinceMillis, arrivals++, lane));
     }
 
     @Override

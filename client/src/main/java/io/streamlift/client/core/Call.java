@@ -29,6 +29,9 @@ abstract class Call {
     /** Whether it has waited out an outage or a refusal, and so draws on the retry budget. */
     boolean hasWaited;
 
+    /** When its latest wait began. That is its place in a {@link Backlog}. */
+    long waitingSinceMillis;
+
     /** When it last began to wait in a {@link RetryBudget}. */
     long rationedMillis;
 

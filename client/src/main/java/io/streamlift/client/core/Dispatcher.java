@@ -119,7 +119,7 @@ final class Dispatcher {
         int node = held ? NodeList.NOBODY : choose(call);
         if (node == NodeList.NOBODY) {
             if (links.view() != null && !holdingOff) {
-                call.hasWaited = true;
+                markWaited(call);
             }
             parked.add(call);
         } else {
@@ -176,7 +176,7 @@ final class Dispatcher {
     /** The call has not been sent to this node, which is slow. If no other can serve it, it comes back as a retry. */
     void divert(StreamCall call, int node) {
         counters.count(Counters.Of.DIVERTED_CALLS);
-        call.hasWaited = true;
+        markWaited(call);
 
         Router.passOver(call, node);
         retry(call, links.nameOf(node) + " is slow");
@@ -317,11 +317,16 @@ final class Dispatcher {
 
     private void resume(Pause pause) {
         if (pause.rationed() && pause.call() instanceof StreamCall call) {
-            call.hasWaited = true;
+            markWaited(call);
             rations.enqueue(call, router.groupOf(call), transport.nowMillis());
         } else {
             dispatch(pause.call());
         }
+    }
+
+    private void markWaited(Call call) {
+        call.hasWaited = true;
+        call.waitingSinceMillis = transport.nowMillis();
     }
 
     private boolean needsTurnToSearch(StreamCall call) {
