@@ -38,11 +38,14 @@ In `BacklogTest`, 4,000 calls gather in 4 s, and the node then serves about 300 
 
 | the old calls go to | the last call waits, oldest first | from both ends | old calls that failed, oldest first | from both ends |
 |---|---|---|---|---|
-| 1 stream | 12.2 s | 0.20 s | 0 | 0 |
-| 40 streams | 12.3 s | 0.61 s | 0 | 0 |
-| 1,000 streams | 14.9 s | 0.35 s | 54 | 1 |
+| 1 stream | 12.2 s | 0.24 s | 0 | 0 |
+| 40 streams | 12.3 s | 0.52 s | 0 | 0 |
+| 1,000 streams | 14.9 s | 0.36 s | 54 | 0 |
 
-The whole backlog takes as long as before. Taking the streams in turn would have cured only the first two rows.
+Taking the streams in turn would have cured only the first two rows.
+
+**Which call is newest.** A call waits in the retry budget, and then for room in the window. Ordered by arrival in each queue, a new call left the first queue early and was buried in the second by the old calls that followed it.
+Ordered by deadline or by age, a call that had failed again kept its place, so the same few calls took every turn. The order is therefore that in which the calls' latest waits began.
 
 **Cost.** The oldest calls get half of the turns, so the calls from the middle of an outage now wait longest: half of the outage, plus the time to work off the backlog.
 After an outage of nearly a whole deadline, a node that is slow to catch up lets more of the oldest expire. No order helps a node that serves fewer calls than arrive.
