@@ -49,7 +49,9 @@ final class Backlog<C extends Call> extends AbstractQueue<C> {
 
     @Override
     public @Nullable C peek() {
-        return turns.isEmpty() ? null : (newestIsNext ? turns.last() : turns.first()).lane().calls.element();
+        return turns.isEmpty()
+                ? null
+                : (newestIsNext ? turns.last() : turns.first()).lane().calls.element();
     }
 
     @Override

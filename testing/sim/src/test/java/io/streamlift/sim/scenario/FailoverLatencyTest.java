@@ -45,8 +45,9 @@ class FailoverLatencyTest {
         for (SimStream stream : led) {
             long began = cluster.world().nowNanos();
             waits.add(stream.append("next")
-                    .thenApply(outcome ->
-                            outcome == SimClient.Outcome.STORED ? cluster.world().nowNanos() - began : Long.MAX_VALUE));
+                    .thenApply(outcome -> outcome == SimClient.Outcome.STORED
+                            ? cluster.world().nowNanos() - began
+                            : Long.MAX_VALUE));
             if (waits.size() % APPENDS_PER_MILLI == 0) {
                 cluster.runFor(ofMillis(1));
             }
