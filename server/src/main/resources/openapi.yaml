@@ -197,7 +197,7 @@ paths:
         caller may not read, and those that are deleted for good. The other two need the admin right on the whole cluster.
       parameters:
         - { name: prefix, in: query, description: Empty for every stream., schema: { type: string } }
-        - { name: condition, in: query, schema: { enum: [syncing, degraded, waiting, lost] } }
+        - { name: condition, in: query, schema: { enum: [syncing, degraded, waiting, unreachable, lost] }, description: "`waiting` includes the unreachable streams." }
         - { name: wave, in: query, schema: { type: integer } }
         - { name: after, in: query, description: From the previous page., schema: { type: string } }
         - { name: limit, in: query, description: "By prefix the default is 100. Otherwise it is 20, and the most is 200.", schema: { type: integer, minimum: 1, maximum: 1000 } }
@@ -318,6 +318,18 @@ paths:
           description: It does.
           content: { application/json: { schema: { type: object, properties: { status: { const: serving }, fitness: { enum: [fit, busy, slow] } } } } }
         "503": { $ref: "#/components/responses/Error", description: "It is starting or stopping, or is not fit though that was required." }
+
+  /readyz:
+    get:
+      operationId: readiness
+      tags: [operations]
+      summary: Whether this node has caught up since its start, so that the next may be restarted.
+      security: []
+      responses:
+        "200":
+          description: It has.
+          content: { application/json: { schema: { type: object, properties: { status: { const: ready } } } } }
+        "503": { $ref: "#/components/responses/Error", description: "It is starting, catching up or stopping." }
 
   /metrics:
     get:
@@ -458,6 +470,7 @@ components:
         stream: { type: string }
         epoch: { type: integer }
         factor: { $ref: "#/components/schemas/Factor" }
+        unreachable: { type: boolean, description: Too few of its nodes answer to tell whether it serves. }
         why: { type: string, description: What is being done for the stream or why nothing is. }
         replicas:
           type: array
@@ -510,7 +523,8 @@ components:
             by_factor: { type: object, additionalProperties: { $ref: "#/components/schemas/Count" } }
             syncing: { $ref: "#/components/schemas/Count", description: Being copied to further nodes. No cause for alarm. }
             degraded: { $ref: "#/components/schemas/Count", description: Serving with a member down. }
-            waiting: { $ref: "#/components/schemas/Count", description: Not serving until a node comes back. }
+            waiting: { $ref: "#/components/schemas/Count", description: "Not serving until a node comes back, or unreachable but not `unknown`." }
+            unreachable: { $ref: "#/components/schemas/Count", description: "Those of `waiting` and `unknown` whose nodes are silent. They may serve on the far side of a partition." }
             unknown: { $ref: "#/components/schemas/Count", description: "Their node runs but cannot reach the registry. They serve, unless they need it just now." }
             lost: { $ref: "#/components/schemas/Count", description: Their majority is retired. }
         nodes:

@@ -7,18 +7,23 @@ import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.RestartSafety;
 import io.streamlift.protocol.registry.RequestLimits;
+import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.registry.Timeline;
 import io.streamlift.protocol.registry.WaveEstimate;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
+import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * What an operator asks of the registry. A request that it turns down fails with {@link ErrorCode#INVALID} and a
@@ -39,6 +44,19 @@ public final class Admin {
 
     public CompletableFuture<ClusterStatus> status() {
         return send(new AdminRequest.Status(), RegistryReply.Cluster.class).thenApply(RegistryReply.Cluster::status);
+    }
+
+    /** The {@link #status}, and how many streams are unreachable. */
+    public CompletableFuture<ClusterReport> report() {
+        return status().thenCompose(status -> {
+            long most = status.waiting() + status.unknown();
+            // The count is from a moment later than the status, and must not contradict it.
+            return most == 0
+                    ? CompletableFuture.completedFuture(new ClusterReport(status, 0))
+                    : send(new AdminRequest.CountUnreachable(), RegistryReply.Unreachable.class)
+                            .thenApply(count -> new ClusterReport(
+                                    status, Math.min(most, Math.max(status.unknown(), count.streams()))));
+        });
     }
 
     /** Append latency and the progress of waves over that time, at most a day, and each node's load. */
@@ -117,6 +135,18 @@ public final class Admin {
         return result;
     }
 
+    /** Creates those of the streams that do not exist, and gives the names of the others. After a retry, those may include its own. */
+    public CompletableFuture<Set<StreamName>> createStreams(List<NewStream> streams) {
+        return send(new AdminRequest.CreateStreams(streams), RegistryReply.Streams.class)
+                .thenApply(Admin::namesIn);
+    }
+
+    /** Gives those of the streams whose metadata is in the registry. */
+    public CompletableFuture<Set<StreamName>> findMetadata(List<StreamName> streams) {
+        return send(new AdminRequest.FindMetadata(streams), RegistryReply.Streams.class)
+                .thenApply(Admin::namesIn);
+    }
+
     /** Makes a token. The cluster never learns its secret, so this is the only time that it can be had. */
     public CompletableFuture<Token> createToken(String name, List<Grant> grants) {
         Secret secret = Secret.random();
@@ -155,6 +185,10 @@ public final class Admin {
         return client.call(
                 (core, timeout, to) -> core.administer(request, timeout, to),
                 answer -> Answers.expect(replyType, Answers.toRegistryReply(answer)));
+    }
+
+    private static Set<StreamName> namesIn(RegistryReply.Streams reply) {
+        return reply.streams().stream().map(StreamEntry::stream).collect(Collectors.toSet());
     }
 
     private CompletableFuture<WaveStatus> sendForWave(AdminRequest request) {

@@ -91,16 +91,6 @@ public final class StreamliftClient implements AutoCloseable {
 
     /** Stores the events only if the first of them gets the expected position; 0 expects an empty stream. */
     public CompletableFuture<AppendResult> append(String stream, long expected, List<Event> events) {
-        return append(stream, expected, events, false);
-    }
-
-    /** The same, for a server that puts the metadata in these events in force itself. See {@link Request.Append}. */
-    public CompletableFuture<AppendResult> appendMetadata(String stream, long expected, List<Event> events) {
-        return append(stream, expected, events, true);
-    }
-
-    private CompletableFuture<AppendResult> append(
-            String stream, long expected, List<Event> events, boolean setsMetadata) {
         StreamName name;
         try {
             name = StreamName.of(stream);
@@ -113,7 +103,7 @@ public final class StreamliftClient implements AutoCloseable {
             }
         }
         try {
-            return append(name, expected, EventBlock.of(events), setsMetadata);
+            return append(name, expected, EventBlock.of(events));
         } catch (IllegalArgumentException e) {
             return invalidAppend(String.valueOf(e.getMessage()), true);
         }
@@ -121,11 +111,6 @@ public final class StreamliftClient implements AutoCloseable {
 
     /** The same, for a caller that keeps names and encodes events itself. */
     public CompletableFuture<AppendResult> append(StreamName stream, long expected, EventBlock events) {
-        return append(stream, expected, events, false);
-    }
-
-    private CompletableFuture<AppendResult> append(
-            StreamName stream, long expected, EventBlock events, boolean setsMetadata) {
         if (expected < ANY_POSITION) {
             return invalidAppend("an expected position cannot be " + expected, false);
         }
@@ -142,7 +127,7 @@ public final class StreamliftClient implements AutoCloseable {
                         timeoutMillis,
                         waitsForRoom,
                         consent,
-                        (core, timeout, to) -> core.append(stream, expected, events, setsMetadata, timeout, to),
+                        (core, timeout, to) -> core.append(stream, expected, events, timeout, to),
                         Answers::toAppendResult);
     }
 
@@ -211,6 +196,16 @@ public final class StreamliftClient implements AutoCloseable {
     /** Deleting the stream or its older events, and limits on their age and number. */
     public Keeper retention(String stream) {
         return new Keeper(this, stream);
+    }
+
+    /** The stream's metadata, as the gRPC API gets and sets it. */
+    public MetadataAccess metadata(String stream) {
+        return new MetadataAccess(this, stream);
+    }
+
+    /** Reading and writing encoded events with their own times, as a backup and a restore do. */
+    public Transfer transfer(StreamName stream) {
+        return new Transfer(this, stream);
     }
 
     /**
@@ -380,6 +375,15 @@ public final class StreamliftClient implements AutoCloseable {
         return lanes.get(0).call(0, timeoutMillis, waitsForRoom, consent, operation, meaning);
     }
 
+    Duration deadline() {
+        return options.deadline();
+    }
+
+    <T> CompletableFuture<T> call(
+            StreamName stream, int payloadBytes, Lane.Operation operation, Function<Response, T> meaning) {
+        return laneOf(stream).call(payloadBytes, timeoutMillis, waitsForRoom, consent, operation, meaning);
+    }
+
     <T> CompletableFuture<T> retain(
             String stream, long expected, RetentionChange change, Function<Response, T> result) {
         return withName(
@@ -456,7 +460,7 @@ public final class StreamliftClient implements AutoCloseable {
                 .findFirst();
     }
 
-    private static <T> CompletableFuture<T> withName(String stream, Function<StreamName, CompletableFuture<T>> action) {
+    static <T> CompletableFuture<T> withName(String stream, Function<StreamName, CompletableFuture<T>> action) {
         try {
             return action.apply(nameOf(stream));
         } catch (StreamliftException e) {

@@ -115,12 +115,19 @@ public final class Caller {
      */
     public void require(AdminRequest request) {
         switch (request.unwrapped()) {
-            case AdminRequest.Status _, AdminRequest.ListCertificates _ when !revoked -> {}
+            case AdminRequest.Status _, AdminRequest.CountUnreachable _, AdminRequest.ListCertificates _
+            when !revoked -> {}
             case AdminRequest.Describe(StreamName stream) -> {
                 if (!may(Right.APPEND, stream)) {
                     require(Right.READ, stream.toString());
                 }
             }
+            case AdminRequest.GetMetadata get ->
+                require(Right.READ, get.stream().toString());
+            case AdminRequest.CreateStreams(var streams) ->
+                streams.forEach(each -> require(Right.ADMIN, each.stream().toString()));
+            case AdminRequest.FindMetadata(var streams) ->
+                streams.forEach(stream -> require(Right.READ, stream.toString()));
             case AdminRequest.StartWave start ->
                 require(Right.ADMIN, start.spec().selection().prefix());
             case AdminRequest.DryRun run ->

@@ -165,6 +165,18 @@ public record ReplicaReport(
         return names(status, absent).stream().sorted().toList();
     }
 
+    /**
+     * The word for a stream that is not known to serve: "unreachable" if too few of its members have answered to tell, and otherwise
+     * "waiting".
+     */
+    public static String waitingOrUnreachable(ClusterStatus status, StreamRecord record, List<ReplicaReport> replicas) {
+        long answered = replicas.stream()
+                .limit(record.factor())
+                .filter(replica -> replica.epoch != null)
+                .count();
+        return 2 * answered > record.factor() || status.needsRecovery(record.quorum()) ? "waiting" : "unreachable";
+    }
+
     public static List<String> names(ClusterStatus status, NodeList nodes) {
         return nodes.stream().mapToObj(id -> infoOf(status, id).name()).toList();
     }

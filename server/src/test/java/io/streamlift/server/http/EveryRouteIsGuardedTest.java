@@ -35,7 +35,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Walks the table of routes, so that a new one fails here until it checks its caller or is listed as an exception. */
 class EveryRouteIsGuardedTest {
-    private static final Set<String> OPEN = Set.of("GET /", "GET /console/{file}", "GET /openapi.yaml", "GET /healthz");
+    private static final Set<String> OPEN =
+            Set.of("GET /", "GET /console/{file}", "GET /openapi.yaml", "GET /healthz", "GET /readyz");
 
     private static final Set<String> FOR_ANY_TOKEN =
             Set.of("GET /metrics", "GET /metrics/cluster", "GET /v1/cluster", "GET /v1/waves");
@@ -88,7 +89,8 @@ class EveryRouteIsGuardedTest {
         HttpRequest head = new DefaultHttpRequest(
                 HttpVersion.HTTP_1_1,
                 HttpMethod.valueOf(route.method()),
-                route.template().replaceAll("\\{\\w+}", "1"));
+                route.template().replaceAll("\\{\\w+}", "1")
+                        + (route.parameters().contains("prefix") ? "?prefix=1" : ""));
         head.headers().set("authorization", "Bearer " + token);
         byte[] wave = "{\"prefix\": \"\", \"factor\": 1}".getBytes(StandardCharsets.UTF_8);
         CompletableFuture<?> answer = routes.answer(new ApiRequest(

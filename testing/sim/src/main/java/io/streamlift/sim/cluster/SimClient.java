@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** An application with the real client core inside. All that it is told goes into the streams' histories. */
@@ -179,6 +181,13 @@ public final class SimClient {
         return tail;
     }
 
+    /** Makes any call on the client core, and runs the cluster until it is answered. No checker sees it. */
+    public Response callUnchecked(BiConsumer<ClientCore, Consumer<Response>> call) {
+        CompletableFuture<Response> answer = new CompletableFuture<>();
+        execute(() -> call.accept(core, answer::complete));
+        return cluster.await(answer);
+    }
+
     /** Collects all that a subscription is told. No checker sees it, and it is neither closed nor opened again. */
     public List<Response> listen(SimStream stream, long from) {
         List<Response> heard = new ArrayList<>();
@@ -283,7 +292,10 @@ public final class SimClient {
 
         @Override
         public Channel open(String address, Hello hello, Inbound inbound) {
-            return new Connection(SimClient.this, cluster.node(address), hello, inbound);
+            SimNode dialled = cluster.node(address);
+            return hello.isRelayed()
+                    ? new Connection(SimClient.this, cluster.node(hello.relayTo()), dialled, hello, inbound)
+                    : new Connection(SimClient.this, dialled, null, hello, inbound);
         }
     }
 }

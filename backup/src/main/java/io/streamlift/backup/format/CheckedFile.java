@@ -1,0 +1,88 @@
+package io.streamlift.backup.format;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.luben.zstd.Zstd;
+import io.streamlift.protocol.wire.Bytes;
+import io.streamlift.protocol.wire.UnsupportedFormatException;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+
+/** A small file that is replaced as a whole: a magic number, the format, a compressed payload, and a CRC-32C of those. */
+final class CheckedFile {
+    /** "SLBK" */
+    private static final int MAGIC = 0x534c424b;
+
+    private static final int FORMAT = 1;
+
+    record Content(WireReader payload, int checksum) {}
+
+    private CheckedFile() {}
+
+    /** Writes the file atomically and durably, and returns its checksum. */
+    static int write(Path file, Consumer<WireWriter> writer) {
+        WireWriter payload = new WireWriter();
+        writer.accept(payload);
+        WireWriter out = new WireWriter();
+        out.fixed32(MAGIC);
+        out.varint(FORMAT);
+        out.varint(payload.size());
+        out.bytes(Zstd.compress(payload.toByteArray()));
+        int checksum = checksum(out.array(), out.size());
+        out.fixed32(checksum);
+
+        Path draft = file.resolveSibling(file.getFileName() + ".draft");
+        try {
+            Files.write(draft, out.toByteArray());
+            flush(draft);
+            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+            flush(requireNonNull(file.getParent()));
+            return checksum;
+        } catch (IOException e) {
+            throw BackupException.of(file, e);
+        }
+    }
+
+    static Content read(Path file) {
+        byte[] bytes;
+        try {
+            bytes = Files.readAllBytes(file);
+        } catch (IOException e) {
+            throw BackupException.of(file, e);
+        }
+        int length = bytes.length - Integer.BYTES;
+        if (length <= Integer.BYTES
+                || Bytes.getInt(bytes, 0) != MAGIC
+                || Bytes.getInt(bytes, length) != checksum(bytes, length)) {
+            throw BackupException.damaged(file, "fails its checksum");
+        }
+        WireReader in = new WireReader(bytes, Integer.BYTES, length - Integer.BYTES);
+        int format = in.varint();
+        if (format != FORMAT) {
+            throw new UnsupportedFormatException(file + " has format " + format);
+        }
+        int size = in.varint();
+        return new Content(new WireReader(Zstd.decompress(in.bytes(), size)), Bytes.getInt(bytes, length));
+    }
+
+    static int checksum(byte[] bytes, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, 0, length);
+        return (int) crc.getValue();
+    }
+
+    /** Takes a file or a directory. */
+    static void flush(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+}
