@@ -44,7 +44,9 @@ final class Targets {
     /** The node that gets the stream's jobs, or nobody while too few are up and in touch to move it. */
     int worker(NodeList quorum) {
         IntPredicate usable = id -> nodes.isUsableIn(quorum, id);
-        return quorum.majority(usable) && !nodes.needsRecovery(quorum) ? quorum.first(usable) : NodeList.NOBODY;
+        return quorum.majority(usable) && !nodes.needsRecovery(quorum) && !nodes.awaitsTestimony(quorum)
+                ? quorum.first(usable)
+                : NodeList.NOBODY;
     }
 
     boolean needsRepair(Shape shape) {
