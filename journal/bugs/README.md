@@ -198,7 +198,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Two deletions that expected the stream to exist both succeeded](two-deletions-both-succeed.md)
 - [An event that expired while its age limit was being lifted showed again](lifted-age-brings-back.md)
 - [HTTP answered late on a node that had just started](http-deadline-starts-late.md)
-- [Callers that do not back off slow a mass failover](eager-callers-stall-a-failover.md)
+- [Callers that do not back off slow a mass failover (partly open)](eager-callers-stall-a-failover.md)
 - [At factor 1, a slightly old disk passed for a good one](old-disk-passes-for-good.md)
 - [A sound witness was given up without force, and an old disk then passed for a good one](retirement-throws-away-a-testimony.md)
 - [A process that a copy of its disk had displaced could still answer, or keep a tail silent](displaced-process-slips-past-its-fence.md)
