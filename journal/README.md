@@ -8,6 +8,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Remembering event ids](recent-ids.md)
 - [Wrong clocks](clocks.md)
 - [One machine with any clock](one-wrong-machine.md)
+- [Ages without a time of day](ages.md)
 - [How a replica converges when nobody asks for it](unsettled-replicas.md)
 - [Statuses that an operator can act on](statuses.md)
 - [Pacing a wave](waves-under-load.md), and [the design that replaced it](pacing-by-grants.md)
@@ -48,12 +49,16 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [What the registry stores, and how fast](registry-state.md)
 - [Few peers and even load](registry-placement.md)
 - [How a registry member restarts](registry-restarts.md)
+- [Spreading the witnesses](spreading-witnesses.md)
+- [Starting without the witnesses](starting-without-witnesses.md)
+- [The operator vouches for the disks](vouching.md)
 
 ## Clients and the process
 
 - [One core to a thread, and no timer for a request](client-core.md)
 - [What a client does when a node has too much](client-overload.md), which was replaced
 - [Slow is not dead: windows, suspect links and fitness](overload.md)
+- [Reads and reconnecting tails yield to appends](storms.md)
 - [Remembering where moved streams are](route-cache.md)
 - [The process around the core](node-process.md)
 - [Host names, and when the next server may restart](host-names.md)

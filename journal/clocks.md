@@ -1,5 +1,7 @@
 # Wrong clocks
 
+[Ages without a time of day](ages.md) has replaced this design.
+
 **Problem.** A node's time of day followed the monotonic clock from its boot, and met the system's at no more than 5%. That kept a leap from making it forget ids. But a node that booted an hour slow,
 before NTP had set the clock, stayed wrong for 20 hours after the system was right: its successor stored a retry again, and expired a fresh event. And since a stamp was never lower than the one before it, one stamp
 from the future was copied to every later event, and the stream's `max_age` stopped. An outside check found the first with a shim around `clock_gettime`. The simulator could find neither: the slewing clock lived in `server`,

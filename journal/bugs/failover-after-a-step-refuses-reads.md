@@ -10,3 +10,5 @@
 Its vote lapsed, and the next leader showed what it had hidden. A node that boots and is cut off before its first report would escape any such list. A wrong answer is worse than the wait, so the cap was taken out.
 
 **Tests.** `ClockIssues.aFailoverAfterAStepForwardOfAllClocksRefusesNoReads` is expected to fail. `OneWrongClockTest.whatANodeHidAfterItRestartedInAStepOfAllClocksDoesNotShowAgainWhenItDies` fails with the cap.
+
+**Later.** [Ages without a time of day](../ages.md) removed the cause, and what was still open here. `ManyWrongClocksTest` and `AgreedTimeTest` have the cases.

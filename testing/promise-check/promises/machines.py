@@ -180,7 +180,7 @@ async def long_absent_node_returns_without_the_registry(o):
         await sleep(7)
 
 
-@carve_out
+@episode
 async def owner_reboots_with_its_witness(o):
     async with o.aside(nodes=2) as o:
         owner, witness = o.c.nodes
@@ -188,7 +188,28 @@ async def owner_reboots_with_its_witness(o):
         await gather(owner.stop(), witness.stop())
         owner.reboot()
         owner.start()
-        o.finding(28, await owner.serving(15) and await o.get(stream) == ["base"], "a stream at factor 1 did not serve after its node had rebooted, while a node that holds no copy of it was down")
+        o.finding(28, await owner.serving(15), "a node did not start after a reboot, while its witness was down")
+        o.finding(24, await o.get(stream, 3) != ["base"], "a stream at factor 1 was read from a disk that no witness had spoken for")
+        await o.vouch(28, advised=True)
+        o.finding(28, await o.get(stream, 5) == ["base"], "a stream at factor 1 did not serve within 5 s of a vouch")
+
+
+@episode
+async def power_cut_that_two_do_not_survive(o):
+    """A node and a member of the registry stay dead."""
+    c, dead = o.c, [o.random.choice(await o.quorum()), o.random.choice(o.c.members)]
+    c.rebooting = True
+    await gather(*(server.stop() for server in c.servers))
+    for server in o.others(*dead, among=c.servers):
+        server.start()
+
+    async def asking():
+        return all("Waiting for the registry" in node.last_words() for node in o.others(*dead))
+    await c.until(asking, 60)
+    await o.vouch_for_members(*o.others(*dead, among=c.members))
+    o.finding(28, all(await gather(*(node.serving(5) for node in o.others(*dead)))), "the nodes did not start within 5 s of a vouch")
+    with o.must_serve(28, *dead):
+        await sleep(10)
 
 
 @episode
@@ -299,6 +320,30 @@ async def leader_is_a_second_fast(o):
     again = "young" in await o.get(stream)
     o.finding(51, age > 2.9, f"one clock that is a second fast hid an event after {age:.1f} s of its 3")
     o.finding(50, not again, "an event that an age limit had hidden was shown again after a failover")
+
+
+@episode
+async def ages_survive_clocks_and_downtime(o):
+    """Every clock steps, the owner is down for a while, and the stream moves. All of that time can be measured."""
+    stream = await o.own_stream(1, recorded=False)
+    [owner] = await o.quorum(stream)
+    await set_limits(o, stream, max_age_seconds=45)
+    sent = now()
+    await o.post(stream, "timed")
+    stored = now()
+    await sleep(2)
+    await owner.stop()
+    for server in o.c.servers:
+        server.set(clock_seconds=86400)
+    await sleep(3)
+    await o.restart(owner)
+    heir = next(node for node in o.c.nodes if node is not owner)
+    await o.c.ask("POST", "/v1/waves", {"prefix": stream, "factor": 1, "onto": [heir.name]})
+    await sleep(max(0, sent + 44 - now()))
+    early = await o.get(stream)
+    o.finding(51, "timed" in early or now() - sent > 45, f"an event of {stream} was hidden before it was 45 s old")
+    await sleep(max(0, stored + 46 - now()))
+    o.finding(51, await o.get(stream) == [], f"an event of {stream} was shown over a second after it had expired")
 
 
 @episode

@@ -8,13 +8,25 @@
 #include "rules.pml"
 #include "ballots.pml"
 #include "closing.pml"
+#if EXPIRY
+#include "expiry.pml"
+#endif
 #include "moves.pml"
 #include "disks.pml"
 #include "promises.pml"
 
 #define me _pid
 
+#if EXPIRY
+#define EXPIRING(b) \
+  :: d_step { leads(me, b) && ballot[b].commit && !ballot[b].expires && !wasHidden -> expire(b, me) } \
+  :: d_step { mayFollow(b, me) && ballot[b].expires -> takeExpiry(b, me) }
+#else
+#define EXPIRING(b)
+#endif
+
 #define UNDER(b) \
+  EXPIRING(b) \
   :: d_step { mayVote(b, me) -> vote(b, me) } \
   :: d_step { leads(me, b) && ballot[b].won && !ballot[b].mark -> adopt(b, me) } \
   :: d_step { mayAppend(me, b) -> append(b, me) } \
@@ -63,6 +75,7 @@ end:
      }
   :: d_step { report.pending && report.to == me -> compare(me) }
   :: d_step { disk[me].waitsFor && !needsOf(me) -> prove(me) }  /* all it waited for have left or been retired */
+  :: d_step { has(vouched, me) && inDoubt(me) -> takeVouch(me) }
   :: d_step { mayRestart(me) -> restarts++; crash(me) }
   :: d_step { mayStopCleanly(me) -> restarts++; stopCleanly(me) }
   :: d_step { mayCrashWhole(me) -> restarts++; crashWhole(me) }
@@ -83,9 +96,13 @@ end:
   :: d_step { secondBackup == NOT_TAKEN -> takeSecondBackup() }
   :: d_step { secondBackup == TAKEN -> restoreSecondBackup() }
 #endif
+  :: d_step { mayVouch -> vouch() }
   :: d_step { mayShun -> shun() }
   :: d_step { shunned && !retired && heartbeatsCommit(OLD) -> shunned = 0 }
   :: d_step { mayRetire -> retire() }
   :: d_step { committed.length -> audit() }
+#if EXPIRY
+  :: d_step { expiredStaysHidden() }
+#endif
   od
 }

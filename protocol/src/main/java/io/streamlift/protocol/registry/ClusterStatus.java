@@ -37,7 +37,7 @@ public record ClusterStatus(
      *
      * @param directory tells its data directory from others: see {@link #fingerprintOf}
      * @param readiness means something only while the node is up
-     * @param takesAppends whether it has room for them, and the time to stamp them by
+     * @param takesAppends whether it has room for them
      * @param lacksWitnesses whether neither the registry nor enough witnesses answer it, which stops its streams at factor 1
      * @param unreachable the peers that it has lost touch with
      * @param unvouched once it is retired, the peers that still needed it to vouch for them

@@ -12,7 +12,7 @@ public enum Readiness {
     CATCHING_UP,
     /** It is not {@linkplain Fitness fit} to lead. */
     BACKLOGGED,
-    /** Its clock is far from the time that the others agree on or, if no majority agrees, from the registry's. */
+    /** Its clock is far from that of most machines or, if most do not agree, from the registry's. */
     WRONG_CLOCK,
     READY
 }

@@ -69,6 +69,10 @@ public final class StreamReports {
         if (targets.worker(quorum) == NodeList.NOBODY && !cutOff.isEmpty()) {
             return "it cannot be moved, since these are cut off from their peers: " + names(cutOff);
         }
+        if (nodes.awaitsTestimony(quorum) && quorum.all(nodes::isUp)) {
+            return "it waits for the witnesses of " + names(quorum)
+                    + " to show that its disk is not old, or for `streamlift cluster vouch`";
+        }
         if (targets.worker(quorum) == NodeList.NOBODY) {
             return "it waits for nodes that are down: " + names(down(quorum));
         }
@@ -76,11 +80,6 @@ public final class StreamReports {
             return "it takes no appends, since these have no room: "
                     + names(quorum.filter(
                             id -> nodes.isUp(id) && nodes.get(id).health.full()));
-        }
-        if (!quorum.majority(id -> nodes.isUp(id) && nodes.get(id).health.takesAppends())) {
-            return "it waits for a second node to start, since these have heard only one machine's clock: "
-                    + names(quorum.filter(
-                            id -> nodes.isUp(id) && nodes.get(id).health.lacksTime()));
         }
         if (quorum.size() == 1 && nodes.get(quorum.get(0)).lacksWitnesses()) {
             return "it waits for " + names(quorum) + " to hear from the registry or from its witnesses";

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitsFor who must vouch for the copy, after a crash, before its vote counts
  * @param setback why the node gave up the stream's last move, or empty
  * @param lacksWitnesses whether it is the only copy, and neither the registry nor enough witnesses answer its node
- * @param takesAppends whether its node has room and the time of day. What the registry knows of one that it has missed may be stale
+ * @param takesAppends whether its node has room. What the registry knows of one that it has missed may be stale
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record ReplicaReport(
@@ -92,10 +92,10 @@ public record ReplicaReport(
             }
             if (replica.waitsFor != null && !replica.waitsFor.isEmpty()) {
                 reasons.add(replica.node + " has crashed, and waits for " + String.join(", ", replica.waitsFor)
-                        + " to vouch for it");
+                        + " to vouch for it, or for `streamlift cluster vouch`");
             }
             if (replica.lacksWitnesses) {
-                reasons.add(replica.node + " hears neither the registry nor enough of its witnesses");
+                reasons.add(replica.node + " lacks the word of enough of its witnesses");
             }
             if (replica.setback != null && !replica.setback.isEmpty()) {
                 reasons.add("on " + replica.node + ", " + replica.setback);
