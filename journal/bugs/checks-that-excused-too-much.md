@@ -48,7 +48,7 @@ One narrower check found a bug: [an append waited for a stalled disk](append-wai
 - The simulator skipped the stamps of two copies if a clock went wrong before the final read. It now goes by when the second copy was first seen.
 - A fault run let a node on a slightly old disk hang for any reason before it resumed a paused peer. That wait is now checked.
 
-One easing remains. With four nodes, that episode resumes the paused peer once the node has waited four seconds for its testimony, since it [cannot start without it](../../README.md#known-issues). Runs with more nodes keep the peer paused.
+One easing remains. With four nodes, that episode resumes the paused peer once the node has waited four seconds for its testimony, since it [cannot start without it](../../docs/known-issues.md). Runs with more nodes keep the peer paused.
 
 One check was wrong. The widened check of the promises called "healthy" false while a node that had been drained, stopped and retired was still dead. It now leaves out a node that the same answer shows as retired.
 

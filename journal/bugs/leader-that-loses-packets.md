@@ -24,4 +24,4 @@ Replacing it sooner would send a briefly paused node its appends twice, which `S
 
 The review also dropped every packet of over 1,000 bytes. A connection then hangs at its first large message. If that is a client's, while the peers' small acknowledgements get through,
 the leader has no stalls, and the client is sent back to it until a new connection works. Requests took up to 3.3 s. To the nodes this looks like one client's bad link, which must depose nobody, and a follower does not forward requests.
-A client that [loses one healthy node](../../docs/guarantees.md#known-faults) met the same. Such a client is now [relayed](../relaying.md) (`PartialCutTest`).
+A client that [loses one healthy node](../../docs/known-issues.md) met the same. Such a client is now [relayed](../relaying.md) (`PartialCutTest`).
