@@ -28,6 +28,6 @@ The registry now remembers which boots ran on a copy that was superseded.
 
 **Cost.** A process that dies together with its witnesses now holds its streams at factor 1, even if its machine ran on: that machine and one put back with its memory hold the same bytes.
 In a cluster of three, one lost disk beside a crash holds the others' streams at factor 1 until the operator [vouches](vouching.md). A retirement no longer ends that wait, even with `--accept-data-loss`.
-A node of the first release that never witnessed anything has no file, and counts as having lost it once.
+A node of the first release that never witnessed anything has no file, so a file that is missing at its first start under these rules does not count as lost.
 
 **Tests.** `MissingTestimonyTest`, `WitnessesTest`, `PutBackWithMemoryTest`, `PowerCutTest`, and `testing/spec/model/witnesses.pml`.

@@ -104,8 +104,7 @@ final class DiskVerification {
             disk.firstAskedMillis = tables.globals.nowMillis;
         }
         disk.lastAskedMillis = tables.globals.nowMillis;
-        // Every boot leaves an entry in that file.
-        if (boot.lastBoot() > 0 && boot.witnessed().isEmpty()) {
+        if (boot.lastBoot() >= disk.witnessFileSinceBoot && boot.witnessed().isEmpty()) {
             disk.witnessFileLostPosition = tables.globals.position;
         }
     }
@@ -140,6 +139,9 @@ final class DiskVerification {
             node.vouchedSinceBoot = node.boot + 1;
         }
         DiskEvidence disk = node.disk;
+        if (!tables.globals.isFirstRelease()) {
+            disk.witnessFileSinceBoot = Math.min(disk.witnessFileSinceBoot, node.boot + 1);
+        }
         if (disk.askerVouched) {
             disk.askerVouched = false;
             disk.vouchedBoot = node.boot + 1;

@@ -3,6 +3,7 @@ package io.streamlift.registry.state;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
@@ -97,6 +98,7 @@ final class Scene {
     final List<Command> log = new ArrayList<>();
     Registry registry = new Registry(store);
     long wallMillis = 1_000_000;
+    int version = ClusterVersion.CURRENT;
     private long tokens;
 
     /** Nodes n1, n2... with ids 1, 2..., in three zones. */
@@ -418,7 +420,7 @@ final class Scene {
     }
 
     List<RegistryReply> apply(List<RegistryRequest> requests) {
-        log.add(new Command(CLUSTER, wallMillis, requests));
+        log.add(new Command(CLUSTER, wallMillis, wallMillis, requests, version));
         return registry.apply(log.size(), log.getLast());
     }
 }

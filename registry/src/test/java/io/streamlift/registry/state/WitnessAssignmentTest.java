@@ -2,6 +2,7 @@ package io.streamlift.registry.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest.Retire;
 import io.streamlift.protocol.registry.DiskStanding;
@@ -165,6 +166,24 @@ class WitnessAssignmentTest {
                     .filteredOn(other -> other.panel.members().contains(node.id))
                     .hasSizeBetween(1, 5);
         });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, ADMITTED", "2, AWAITS_WITNESSES"})
+    void aWitnessWithoutAFileHasLostItUnlessItLastRanTheFirstRelease(int version, DiskStanding expected) {
+        scene = new Scene(0);
+        scene.version = version;
+        owner = scene.add();
+        Scene.Node witness = scene.add();
+        scene.create(1, "s");
+        scene.pass(2_000);
+        owner.running = false;
+        scene.version = ClusterVersion.CURRENT;
+
+        witness.witnessed = List.of();
+        scene.start(witness);
+
+        assertThat(scene.start(owner).disk()).isEqualTo(expected);
     }
 
     /** Starts the owner on that disk, and ends it before its first heartbeat. */

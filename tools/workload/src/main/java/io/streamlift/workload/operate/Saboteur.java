@@ -80,6 +80,7 @@ final class Saboteur {
                 nodes.forEach(node -> deadNodes.add(node.name()));
             } else {
                 undo(fault, cluster, victims);
+                vouchIfTestimonyIsLost();
                 targets.release(choice.names());
                 desk.display().say(String.join(" and ", choice.names()) + " back to normal.");
             }
@@ -113,6 +114,7 @@ final class Saboteur {
                 stage.remarks().omit("the retiring of " + node + ": " + e.getMessage());
             }
         }
+        vouchIfTestimonyIsLost();
     }
 
     boolean destroyed(int node) {
@@ -157,6 +159,23 @@ final class Saboteur {
             desk.display().say("Retiring " + refused.name() + ", whose lost disk a crashed peer was waiting for.");
             giveUp(refused.name());
             cluster.start(victims);
+        }
+    }
+
+    /** A destroyed disk may have been the witness that a killed node needs. No fault here restores a disk, so the word is true. */
+    private void vouchIfTestimonyIsLost() {
+        try {
+            if (!destroyed.isEmpty()
+                    && BlockingClient.await(desk.client().admin().status()).nodes().stream()
+                            .anyMatch(node -> node.info().state() == NodeInfo.State.UP
+                                    && node.lacksWitnesses()
+                                    && !node.proven())) {
+                desk.display().say("Vouching for the disks, since a witness has been destroyed.");
+                BlockingClient.await(
+                        desk.client().admin().send(new AdminRequest.VouchForNodes(), RegistryReply.Done.class));
+            }
+        } catch (StreamliftException e) {
+            desk.display().say("Could not see whether a vouch is needed: " + e.getMessage());
         }
     }
 
