@@ -21,6 +21,17 @@
       <artifactId>streamlift-local-cluster</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- The servers that it starts. -->
+    <dependency>
+      <groupId>io.streamlift</groupId>
+      <artifactId>streamlift-cli</artifactId>
+      <version>${project.version}</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
     <dependency>
       <groupId>tools.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
@@ -43,7 +54,25 @@
   </dependencies>
 
   <build>
+    <finalName>streamlift-fault-run</finalName>
     <plugins>
+      <!-- Lists the jars that 'bin/streamlift faults' runs. -->
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <version>3.11.0</version>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>build-classpath</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <outputFile>${project.build.directory}/classpath</outputFile>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <groupId>io.github.ascopes</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>

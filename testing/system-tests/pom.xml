@@ -18,6 +18,11 @@
     </dependency>
     <dependency>
       <groupId>io.streamlift</groupId>
+      <artifactId>streamlift-fault-run</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.streamlift</groupId>
       <artifactId>streamlift-dist</artifactId>
       <version>${project.version}</version>
       <type>pom</type>

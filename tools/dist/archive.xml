@@ -28,14 +28,15 @@
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>README.md</include>
+        <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>examples/*</include>
-        <include>journal/**</include>
         <include>workloads/**</include>
       </includes>
       <excludes>
+        <exclude>docs/results/**</exclude>
         <exclude>examples/node_modules</exclude>
       </excludes>
     </fileSet>

@@ -14,7 +14,6 @@ import io.streamlift.cli.stream.StreamCommand;
 import io.streamlift.cli.stream.TailCommand;
 import io.streamlift.cli.trial.BenchCommand;
 import io.streamlift.cli.trial.DemoCommand;
-import io.streamlift.cli.trial.FaultsCommand;
 import io.streamlift.cli.trial.SimCommand;
 import io.streamlift.cli.trial.WorkloadCommand;
 import io.streamlift.cli.wave.RebalanceCommand;
@@ -61,7 +60,6 @@ public final class Main {
             CertsCommand.class,
             TokenCommand.class,
             SimCommand.class,
-            FaultsCommand.class,
             BenchCommand.class,
             WorkloadCommand.class);
 

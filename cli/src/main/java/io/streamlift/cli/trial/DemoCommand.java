@@ -11,8 +11,6 @@ import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.workload.display.Display;
 import io.streamlift.workload.measure.Latencies;
 import io.streamlift.workload.report.Recording;
-import io.streamlift.workload.report.Summary;
-import io.streamlift.workload.report.Verdict;
 import io.streamlift.workload.report.Words;
 import io.streamlift.workload.run.MainJob;
 import io.streamlift.workload.run.Onlooker;
@@ -34,27 +32,28 @@ import picocli.CommandLine.Spec;
         description =
                 "Starts a cluster of real processes, loads it at factor 1, and takes every stream to factor 3 while"
                         + " clients keep writing. Then it kills one of the original owners, deletes its disk, and reads every"
-                        + " event back. Takes about a minute, and exits 0 only if nothing was lost.")
+                        + " event back. It is sized by the number of cores, takes about a minute, and exits 0 only if"
+                        + " nothing was lost and no append failed.")
 public final class DemoCommand implements Callable<Integer> {
-    private static final boolean SMALL_MACHINE = Runtime.getRuntime().availableProcessors() < 8;
+    private static final DemoSize SIZE = new DemoSize(Runtime.getRuntime().availableProcessors());
 
-    @Option(names = "--streams", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
-    int streams = 100_000;
+    @Option(names = "--streams", paramLabel = "N", description = "Default here: ${DEFAULT-VALUE}.")
+    int streams = SIZE.streams();
 
     @Option(
             names = "--hot-rate",
             paramLabel = "N",
-            description = "Appends/s to the hot stream. Default: ${DEFAULT-VALUE}.")
-    int hotRate = 4000;
+            description = "Appends/s to the hot stream. Default here: ${DEFAULT-VALUE}.")
+    int hotRate = SIZE.hotRate();
 
     @Option(
             names = "--rate",
             paramLabel = "N",
             description = "Appends/s to the others. Default here: ${DEFAULT-VALUE}.")
-    int rate = SMALL_MACHINE ? 500 : 6000;
+    int rate = SIZE.rate();
 
     @Option(names = "--seconds", paramLabel = "S", description = "The length of a phase. Default: ${DEFAULT-VALUE}.")
-    int seconds = 8;
+    int seconds = 5;
 
     @Option(names = "--dir", paramLabel = "DIR", description = "Make the cluster under DIR. Default: a temporary one.")
     @Nullable
@@ -71,7 +70,7 @@ public final class DemoCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         PrintWriter out = command.commandLine().getOut();
-        MainJob job = new MainJob(streams, SMALL_MACHINE ? 3 : 5, rate, hotRate, seconds);
+        MainJob job = new MainJob(streams, SIZE.nodes(), rate, hotRate, seconds);
         Display display = Display.on(out);
         Onlooker guide = new Onlooker() {
             private String console = "";
@@ -90,8 +89,9 @@ public final class DemoCommand implements Callable<Integer> {
                 }
             }
         };
-        return passed(Runner.run(job.demo(), new Site.Own(dir, false, false, null), display, guide)
-                        .verdict())
+        Site site = new Site.Own(dir, false, false, null, false, SIZE.serverFlags());
+        return DemoVerdict.of(Runner.run(job.demo(SIZE.addsNodes()), site, display, guide))
+                        .passed()
                 ? 0
                 : 1;
     }
@@ -124,11 +124,6 @@ public final class DemoCommand implements Callable<Integer> {
         }
     }
 
-    /** The format excuses a stream that had only the dead node. After this wave there must be none. */
-    private static boolean passed(Verdict verdict) {
-        return verdict.passed() && verdict.lostStreams() == 0;
-    }
-
     private static void report(Recording recording, PrintWriter out) {
         out.println();
         out.println(row("Appends", "count", "failed", "p50", "p99", "slowest"));
@@ -137,15 +132,7 @@ public final class DemoCommand implements Callable<Integer> {
         out.println(row("after the wave", recording.phase(MainJob.AFTER)));
         out.println(row("losing a node", recording.phase(MainJob.CRASH)));
         out.println();
-        Verdict verdict = recording.verdict();
-        if (passed(verdict)) {
-            out.println("PASSED: all " + Words.count(verdict.eventsRead()) + " events of "
-                    + Words.count(verdict.streamsRead()) + " streams are still there, byte for byte.");
-        } else if (verdict.passed()) {
-            out.println("FAILED: " + Words.count(verdict.lostStreams()) + " streams were lost.");
-        } else {
-            Summary.verdict(verdict).forEach(out::println);
-        }
+        DemoVerdict.of(recording).lines().forEach(out::println);
         out.flush();
     }
 

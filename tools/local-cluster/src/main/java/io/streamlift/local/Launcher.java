@@ -58,7 +58,7 @@ final class Launcher {
         return builder.start();
     }
 
-    Process launch(Layout.Entry entry, Path home, Start start) throws IOException {
+    Process launch(Layout.Entry entry, Path home, Start start, List<String> moreFlags) throws IOException {
         // Native libraries that are not installed, as in tests, are unpacked here, and a killed process leaves them
         // behind.
         FileTrees.delete(home.resolve("tmp"));
@@ -72,6 +72,7 @@ final class Launcher {
         }
         command.add(JAVA);
         command.add(marker(home));
+        command.addAll(moreFlags);
         command.addAll(javaFlags(entry, home));
         command.add(MAIN);
         command.addAll(entry.registry() ? registryArguments(start == Start.FIRST) : nodeArguments(entry, start));

@@ -29,6 +29,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Probe probe;
     private final @Nullable Reaper reaper;
     private volatile Layout layout;
+    private volatile List<String> javaFlags = List.of();
 
     private LocalCluster(Path dir, Layout layout) {
         this.dir = dir;
@@ -49,6 +50,11 @@ public final class LocalCluster implements AutoCloseable {
      * token with every right in {@code admin.token}.
      */
     public static LocalCluster start(Path dir, ClusterOptions options, boolean secured) {
+        return start(dir, options, secured, List.of());
+    }
+
+    /** As above, with more JVM flags for the servers that this object starts. They are not saved with the cluster. */
+    public static LocalCluster start(Path dir, ClusterOptions options, boolean secured, List<String> javaFlags) {
         if (existsIn(dir)) {
             throw new IllegalStateException("there is already a cluster in " + dir);
         }
@@ -58,6 +64,7 @@ public final class LocalCluster implements AutoCloseable {
         }
         layout.save(dir.toAbsolutePath());
         LocalCluster cluster = open(dir);
+        cluster.javaFlags = javaFlags;
         try {
             cluster.processes.forEach(process -> process.launch(Launcher.Start.FIRST));
             cluster.processes.forEach(LocalProcess::awaitServing);
@@ -242,7 +249,7 @@ public final class LocalCluster implements AutoCloseable {
     Process launch(Layout.Entry entry, Path home, Launcher.Start start) {
         try {
             Files.createDirectories(home);
-            Process process = new Launcher(layout, keyring).launch(entry, home, start);
+            Process process = new Launcher(layout, keyring).launch(entry, home, start, javaFlags);
             if (reaper != null) {
                 reaper.watch(process);
             }

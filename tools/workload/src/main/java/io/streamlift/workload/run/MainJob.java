@@ -42,20 +42,24 @@ public record MainJob(int streams, int nodes, double rate, double hotRate, doubl
     }
 
     public Plan bench() {
-        return plan("bench", phases(), List.of(), Plan.FORMAT_SAMPLE);
+        return plan("bench", true, phases(), List.of(), Plan.FORMAT_SAMPLE);
     }
 
-    /** Goes on to destroy the hot stream's first owner under load, and reads back everything. */
-    public Plan demo() {
+    /**
+     * Goes on to destroy the hot stream's first owner under load, and reads back everything.
+     *
+     * @param addsNodes false to keep the wave on the first nodes, where there is no room for more
+     */
+    public Plan demo(boolean addsNodes) {
         List<Phase> phases = new ArrayList<>(phases());
         double crashAt = phases.stream().mapToDouble(Phase::seconds).sum();
         phases.add(phase(CRASH, seconds));
         Fault crash = new Fault(crashAt, Fault.Kind.WIPE, Target.ORIGINAL_OWNER, Fault.FOR_GOOD, 1, 0);
-        return plan("demo", phases, List.of(crash), 1);
+        return plan("demo", addsNodes, phases, List.of(crash), 1);
     }
 
     public StreamName hotStreamOfDemo() {
-        Plan demo = demo();
+        Plan demo = demo(false);
         Population population = new Population(demo.workload(), demo.scaling().depth());
         return population.name(population.hottestIn(demo.workload().phases().getLast()));
     }
@@ -85,8 +89,9 @@ public record MainJob(int streams, int nodes, double rate, double hotRate, doubl
                 List.of(hot));
     }
 
-    private Plan plan(String name, List<Phase> phases, List<Fault> faults, double sampledShare) {
-        List<Action> actions = List.of(new Action.AddNodes(0, ADDED), new Action.Wave(2 * seconds, 0, 1, FACTOR, 0.25));
+    private Plan plan(String name, boolean addsNodes, List<Phase> phases, List<Fault> faults, double sampledShare) {
+        Action wave = new Action.Wave(2 * seconds, 0, 1, FACTOR, addsNodes ? 0.25 : 0);
+        List<Action> actions = addsNodes ? List.of(new Action.AddNodes(0, ADDED), wave) : List.of(wave);
         Workload workload = new Workload(
                 name, 1, nodes, 1, streams, name + "/{i}", HISTORY, List.of(), EVENT_BYTES, phases, actions, faults);
         return new Plan(workload, Scaling.DEFAULT, true, 0, true, sampledShare);

@@ -39,7 +39,7 @@ public final class OwnCluster implements AutoCloseable {
         this.display = display;
         Runtime.getRuntime().addShutdownHook(onInterrupt);
         try {
-            cluster = LocalCluster.start(dir, options, site.secured());
+            cluster = LocalCluster.start(dir, options, site.secured(), site.javaFlags());
             started.complete(cluster);
         } finally {
             started.complete(null);

@@ -16,13 +16,20 @@ public sealed interface Site {
      * @param keep whether to leave its data and logs
      * @param profiles where to put a flight recording of each process, or null to make none
      * @param secured whether it speaks TLS, and checks a token
+     * @param javaFlags more flags for its servers
      */
     record Own(
             @Nullable Path dir,
             boolean keep,
             boolean dropCaches,
             @Nullable Path profiles,
-            boolean secured) implements Site {
+            boolean secured,
+            List<String> javaFlags)
+            implements Site {
+        public Own(@Nullable Path dir, boolean keep, boolean dropCaches, @Nullable Path profiles, boolean secured) {
+            this(dir, keep, dropCaches, profiles, secured, List.of());
+        }
+
         public Own(@Nullable Path dir, boolean keep, boolean dropCaches, @Nullable Path profiles) {
             this(dir, keep, dropCaches, profiles, false);
         }

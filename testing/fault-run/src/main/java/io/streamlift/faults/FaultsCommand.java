@@ -1,7 +1,5 @@
-package io.streamlift.cli.trial;
+package io.streamlift.faults;
 
-import io.streamlift.faults.FaultRun;
-import io.streamlift.faults.RunOptions;
 import io.streamlift.faults.check.Verdict;
 import io.streamlift.faults.load.Access;
 import io.streamlift.faults.nemesis.Episode;
@@ -14,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -21,12 +20,27 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
+/** {@code bin/streamlift faults}, which only a checkout has: the archives leave the fault runner out. */
 @Command(
-        name = "faults",
+        name = "streamlift faults",
         description = "Harm a cluster under load, and check what its clients saw against every promise.",
         subcommands = {FaultsCommand.Run.class, FaultsCommand.Check.class})
 public final class FaultsCommand {
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = CommandLine.ScopeType.INHERIT,
+            description = "Explain this command.")
+    boolean help;
+
     private FaultsCommand() {}
+
+    public static void main(String[] args) {
+        System.exit(new CommandLine(new FaultsCommand())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setUsageHelpWidth(110)
+                .execute(args));
+    }
 
     private static int show(Verdict verdict, CommandSpec spec) {
         spec.commandLine().getOut().println(verdict.report().stripTrailing());
