@@ -99,6 +99,10 @@ public final class RunNodeCommand implements Callable<Integer> {
         if (loops < 1 || loops > MAX_LOOPS || cacheMib < 16) {
             throw new IllegalArgumentException("a node needs 1 to " + MAX_LOOPS + " loops and 16 MiB of cache or more");
         }
+        if (zone.isBlank()) {
+            // As from a variable that was never set. Every replica of a stream could then be in one zone, unnoticed.
+            throw new IllegalArgumentException("--zone is empty; name the zone, or leave the option out");
+        }
         Compilers.giveWay();
         String advertised = options.advertised(listen);
         HttpAddress httpAddress = HttpAddress.of(listen, advertised, http, advertiseHttp);

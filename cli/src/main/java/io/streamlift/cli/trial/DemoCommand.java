@@ -53,7 +53,7 @@ public final class DemoCommand implements Callable<Integer> {
     int rate = SIZE.rate();
 
     @Option(names = "--seconds", paramLabel = "S", description = "The length of a phase. Default: ${DEFAULT-VALUE}.")
-    int seconds = 5;
+    int seconds = 4;
 
     @Option(names = "--dir", paramLabel = "DIR", description = "Make the cluster under DIR. Default: a temporary one.")
     @Nullable

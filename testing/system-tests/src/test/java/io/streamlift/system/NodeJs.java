@@ -52,6 +52,15 @@ final class NodeJs {
         run(List.of("node", script), environment);
     }
 
+    /** As {@link #run}, with a network of its own, and so that every process that the script starts ends with it. */
+    static void runIsolated(String script, Map<String, String> environment) throws IOException, InterruptedException {
+        String isolated = "exec unshare --net --pid --fork --kill-child --mount-proc ";
+        assumeTrue(
+                new ProcessBuilder("sh", "-c", isolated + "ip link add trial type bridge").start().waitFor() == 0,
+                "this test needs root on Linux, and iproute2");
+        run(List.of("sh", "-c", isolated + "node " + script), environment);
+    }
+
     private static void run(List<String> command, Map<String, String> environment)
             throws IOException, InterruptedException {
         Path output = Files.createTempFile(Path.of("target"), "node-", ".log");
