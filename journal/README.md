@@ -17,6 +17,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Deleting and retention](deleting.md)
 - [Making a delayed deletion harmless](conditions-over-http.md)
 - [Getting streams back from a disk that was set aside](salvage.md)
+- [What a forced recovery leaves behind](recovering-streams.md)
 
 ## Upgrades and backups
 
