@@ -138,7 +138,7 @@ test("a container that crashes just as another pod dies serves again without it"
   await assertServedWhole(nodes[1]);
 });
 
-test("a node on a machine without a zone does not start", async () => {
+test("a node on a machine without a zone does not start", { timeout: 60_000 }, async () => {
   nodes[2].zone = "";
   await nodes[2].create();
 

@@ -39,7 +39,17 @@ public final class FaultsCommand {
         System.exit(new CommandLine(new FaultsCommand())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(110)
+                .setExecutionExceptionHandler(FaultsCommand::explain)
                 .execute(args));
+    }
+
+    /** A stack trace is kept for a failure that has no sentence of its own. */
+    private static int explain(Exception failure, CommandLine command, CommandLine.ParseResult parsed) throws Exception {
+        if (failure.getMessage() == null || System.getenv("STREAMLIFT_DEBUG") != null) {
+            throw failure;
+        }
+        command.getErr().println("streamlift: " + failure.getMessage());
+        return 1;
     }
 
     private static int show(Verdict verdict, CommandSpec spec) {
