@@ -176,6 +176,11 @@ public final class RecentIds {
         }
     }
 
+    /** Notes the times of an import. Its ids are not remembered, since its retry is recognised by its position. */
+    public void addImport(EventBlock events) {
+        latestTimeMillis = Math.max(latestTimeMillis, events.latestTimeMillis());
+    }
+
     /** Remembers the appends that were read from the log, up to a position. */
     void addAll(SealedIds ids, long endPosition, long expiryMillis) {
         int end = (int) Math.min(ids.count(), endPosition - ids.firstPosition());

@@ -1,6 +1,7 @@
 package io.streamlift.node.replication;
 
 import io.streamlift.node.log.Ballot;
+import io.streamlift.node.log.Births;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.log.Run;
 import io.streamlift.node.log.StreamLog;
@@ -108,6 +109,11 @@ public final class LeaderTerm {
 
     /** Writes the events, or with none the mark, and sends them without waiting for the flush. */
     public void append(EventBlock events) {
+        append(events, Births.NONE);
+    }
+
+    /** The same, for imported events that have these ages already. */
+    public void append(EventBlock events, Births ages) {
         // A copy that was recovered with loss may end among events that are gone, whose positions are never used again.
         long position = Math.max(
                 replica.log().last().position(), replica.record().retention().firstPosition());
@@ -116,7 +122,7 @@ public final class LeaderTerm {
         // P5. A mark that commits no event may be forgotten, so a stream can be read while nobody can witness.
         boolean needsWitness =
                 standsAlone && (events.count() > 0 || replica.log().committed().position() < position);
-        shard.replicas.append(replica, run);
+        shard.replicas.append(replica, run, ages);
         pumpSoon();
         Runnable held = () -> {
             own.held = end;

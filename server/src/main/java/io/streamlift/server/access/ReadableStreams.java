@@ -21,7 +21,8 @@ public final class ReadableStreams {
     public static CompletableFuture<RegistryReply> list(
             Caller caller, ListByPrefix request, Function<ListByPrefix, CompletableFuture<RegistryReply>> registry) {
         List<String> parts = caller.readablePartsOf(request.prefix());
-        if (parts.isEmpty()) {
+        // Only a backup asks for hidden streams, and one that quietly left some out would pass for whole.
+        if (parts.isEmpty() || (request.withHidden() && !parts.contains(request.prefix()))) {
             throw caller.lacks(Right.READ, request.prefix());
         }
         return firstPage(

@@ -1,0 +1,163 @@
+package io.streamlift.backup;
+
+import static io.streamlift.client.BlockingClient.await;
+
+import io.streamlift.backup.format.BackupException;
+import io.streamlift.backup.run.Pacer;
+import io.streamlift.backup.run.Progress;
+import io.streamlift.backup.run.Workers;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.StreamliftException;
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.NewStream;
+import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StoredEvent;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Gatherers;
+
+/**
+ * Stores events that come from elsewhere, with their own ids and times. Streams may be interleaved. Each event has a fixed position, so an
+ * import can be repeated, and stores nothing twice.
+ */
+public final class Import {
+    private static final int BATCH_BYTES = 32 << 20;
+    private static final int STREAMS_AT_ONCE = 1_024;
+
+    /** One stream's progress, and its events that have yet to be sent. */
+    private static final class Pending {
+        final StreamName stream;
+        List<EventBlock> events = new ArrayList<>(0);
+        long nextPosition;
+        boolean created;
+        boolean failed;
+
+        Pending(StreamName stream, long firstPosition) {
+            this.stream = stream;
+            nextPosition = firstPosition;
+        }
+
+        long firstUnsent() {
+            return nextPosition - events.size();
+        }
+    }
+
+    private final StreamliftClient client;
+    private final int factor;
+    private final Progress progress;
+    private final EventSender sender;
+    private final Map<StreamName, Pending> streams = new HashMap<>();
+    private final List<Pending> batch = new ArrayList<>();
+    private long batchBytes;
+
+    /** Streams that do not exist are created at the factor, or with 0 at the cluster's default. */
+    public Import(StreamliftClient client, int factor, Pacer pacer, Progress progress) {
+        this.client = client.waitingForRoom();
+        this.factor = factor;
+        this.progress = progress;
+        sender = new EventSender(pacer, progress);
+    }
+
+    /**
+     * Takes the next event. Throws {@link IllegalArgumentException} if it is too large, or does not follow the one before.
+     *
+     * @param event with {@link StreamliftClient#ANY_POSITION} it follows the stream's last event in this import, or else goes at 0
+     * @param hasId if not, it is given one that is the same in every run
+     */
+    public void add(StreamName stream, StoredEvent event, boolean hasId) {
+        if (stream.holdsMetadata()) {
+            throw new IllegalArgumentException("a name that ends in $$ is reserved for another stream's metadata");
+        }
+        Pending pending = streams.computeIfAbsent(stream, _ -> new Pending(stream, Math.max(0, event.position())));
+        if (event.position() != StreamliftClient.ANY_POSITION && event.position() != pending.nextPosition) {
+            throw new IllegalArgumentException("the next position of " + stream + " is " + pending.nextPosition
+                    + ", not " + event.position() + "; leave the positions out to number the events afresh");
+        }
+        EventBlock encoded = EventBlock.timed(event.event(), event.timeMillis());
+        if (!hasId) {
+            encoded = EventBlock.timed(withId(event.event(), idOf(pending, encoded)), event.timeMillis());
+        }
+        if (pending.events.isEmpty()) {
+            batch.add(pending);
+        }
+        pending.events.add(encoded);
+        pending.nextPosition++;
+        batchBytes += encoded.sizeBytes();
+        if (batchBytes >= BATCH_BYTES) {
+            sendBatch();
+        }
+    }
+
+    /** Stores the events that are left. */
+    public void finish() {
+        sendBatch();
+        streams.values().stream().filter(pending -> !pending.failed).forEach(_ -> progress.streamDone());
+    }
+
+    private void sendBatch() {
+        try (Workers workers = new Workers(STREAMS_AT_ONCE)) {
+            batch.stream()
+                    .gather(Gatherers.windowFixed(AdminRequest.CreateStreams.MAX_STREAMS))
+                    .forEach(some -> {
+                        create(some.stream().filter(pending -> !pending.created).toList());
+                        some.forEach(pending -> workers.start(() -> send(pending)));
+                    });
+        }
+        batch.clear();
+        batchBytes = 0;
+    }
+
+    private void create(List<Pending> fresh) {
+        await(client.admin()
+                .createStreams(fresh.stream()
+                        .map(pending ->
+                                new NewStream(pending.stream, factor, Retention.EVERYTHING.from(pending.firstUnsent())))
+                        .toList()));
+        fresh.forEach(pending -> pending.created = true);
+    }
+
+    private void send(Pending pending) {
+        List<EventBlock> events = pending.events;
+        try {
+            for (int from = 0; from < events.size() && !pending.failed; ) {
+                EventBlock page = pageOf(events.subList(from, events.size()));
+                sender.send(
+                        client.transfer(pending.stream), pending.firstUnsent() + from, page.sizeBytes(), () -> page);
+                from += page.count();
+            }
+        } catch (StreamliftException | BackupException e) {
+            pending.failed = true;
+            progress.streamFailed(pending.stream.toString(), e.getMessage());
+        }
+        pending.events = new ArrayList<>(0);
+    }
+
+    /** It depends on the content too, so that another file's events are not taken for a repeat. */
+    private static UUID idOf(Pending place, EventBlock content) {
+        WireWriter name = new WireWriter();
+        place.stream.write(name);
+        name.varint(place.nextPosition);
+        content.write(name);
+        return UUID.nameUUIDFromBytes(name.toByteArray());
+    }
+
+    private static Event withId(Event event, UUID id) {
+        return new Event(id, event.type(), event.metadata(), event.data(), event.json());
+    }
+
+    private static EventBlock pageOf(List<EventBlock> events) {
+        int count = 0;
+        for (int bytes = 0; count < events.size() && bytes < Limits.PAGE_BYTES; count++) {
+            bytes += events.get(count).sizeBytes();
+        }
+        return EventBlock.concat(events.subList(0, count));
+    }
+}

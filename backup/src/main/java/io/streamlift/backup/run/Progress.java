@@ -1,0 +1,49 @@
+package io.streamlift.backup.run;
+
+import io.streamlift.protocol.stream.EventBlock;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Counts what a transfer has done. Any thread may use it. */
+public final class Progress {
+    private final LongAdder streams = new LongAdder();
+    private final LongAdder events = new LongAdder();
+    private final LongAdder bytes = new LongAdder();
+    private final LongAdder failed = new LongAdder();
+    private final Consumer<String> failures;
+    private final long begunNanos = System.nanoTime();
+
+    /**
+     * The counts at one moment.
+     *
+     * @param streams those that are done, whether or not anything had to be copied
+     * @param bytes of the events that were copied or checked, before compression
+     * @param failed the streams that could not be done
+     */
+    public record Counts(long streams, long events, long bytes, long failed, double seconds) {}
+
+    /** The consumer is given a sentence about each stream that fails. */
+    public Progress(Consumer<String> failures) {
+        this.failures = failures;
+    }
+
+    public void copied(EventBlock block) {
+        events.add(block.count());
+        bytes.add(block.sizeBytes());
+    }
+
+    public void streamDone() {
+        streams.increment();
+    }
+
+    public void streamFailed(String stream, @Nullable String reason) {
+        failed.increment();
+        failures.accept(stream + ": " + reason);
+    }
+
+    public Counts counts() {
+        return new Counts(
+                streams.sum(), events.sum(), bytes.sum(), failed.sum(), (System.nanoTime() - begunNanos) / 1e9);
+    }
+}
