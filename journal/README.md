@@ -48,6 +48,9 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [What the registry stores, and how fast](registry-state.md)
 - [Few peers and even load](registry-placement.md)
 - [How a registry member restarts](registry-restarts.md)
+- [Spreading the witnesses](spreading-witnesses.md)
+- [Starting without the witnesses](starting-without-witnesses.md)
+- [The operator vouches for the disks](vouching.md)
 
 ## Clients and the process
 
@@ -56,6 +59,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Slow is not dead: windows, suspect links and fitness](overload.md)
 - [Remembering where moved streams are](route-cache.md)
 - [The process around the core](node-process.md)
+- [Host names, and when the next server may restart](host-names.md)
+- [Partial partitions: relaying, and repairing around a node](relaying.md)
 - [TLS and tokens](security.md)
 - [A lease on the tokens](token-lease.md)
 - [Certificates that change and expire](certificates.md)

@@ -1,6 +1,6 @@
 // Answers "is the upgrade safe, and when will it end?" in words. Nothing here touches the page.
 
-import { clock, count, duration, millis, plural, some, sum } from "./format.js";
+import { clock, count, countOf, duration, millis, plural, some, sum } from "./format.js";
 import { isActive, p99Before, p99Now, paceOf } from "./pace.js";
 
 /** Moves avoid a disk from 90%, so this leaves time to act. */
@@ -47,7 +47,7 @@ function inTheDark({ failure, recent }) {
         }
       : {
           title: "The cluster's state cannot be had",
-          advice: `The node says: ${failure.message}. If the registry has no majority, start its members. Appends, reads and failovers go on without it; new streams and waves wait.`,
+          advice: `The node says: ${failure.message}. If the registry has no majority, start its members; if they wait for one that is gone, see \`streamlift cluster vouch --help\`. Appends, reads and failovers go on without it; new streams and waves wait.`,
         };
   return { level: "bad", answer: `${finding.title}.`, outlook: since, findings: [{ level: "bad", ...finding }] };
 }
@@ -63,7 +63,7 @@ function outlook(waves, recent, subject) {
   return `${subject} ends in about ${duration(seconds)}${at}${paces.length < waves.length ? ", but for what is paused" : ""}.`;
 }
 
-function* ofStreams({ streams, nodes, grace_seconds }) {
+function* ofStreams({ streams, nodes, grace_seconds, vouch_advice }) {
   const down = some(nodes.filter((node) => node.state === "down").map((node) => node.name));
   const are = (n) => plural(n, "stream is", "streams are");
   if (streams.lost > 0) {
@@ -75,11 +75,21 @@ function* ofStreams({ streams, nodes, grace_seconds }) {
       link: "#/streams/lost",
     };
   }
-  if (streams.waiting > 0) {
+  if (streams.unreachable > 0) {
     yield {
       level: "bad",
-      title: `${are(streams.waiting)} unavailable`,
-      advice: `They wait for ${down || "nodes that cannot reach each other"}, and serve again when that is back. Retire a node only if its disk is gone for good: streams that have no majority without it are then lost.`,
+      title: `${are(streams.unreachable)} unreachable`,
+      advice: `The registry is out of touch with ${down || "their nodes"}. The streams are unavailable, except perhaps on the far side of a partition. Retire a node only if its disk is gone for good: streams that have no majority without it are then lost.`,
+      link: "#/streams/unreachable",
+    };
+  }
+  if (countOf(streams, "waiting") > 0) {
+    yield {
+      level: "bad",
+      title: `${are(countOf(streams, "waiting"))} unavailable`,
+      advice:
+        vouch_advice ??
+        `They wait for ${down || "nodes that cannot reach each other"}, and serve again when that is back. Retire a node only if its disk is gone for good: streams that have no majority without it are then lost.`,
       link: "#/streams/waiting",
     };
   }
@@ -87,7 +97,7 @@ function* ofStreams({ streams, nodes, grace_seconds }) {
     yield {
       level: "warn",
       title: `${are(streams.degraded)} short of a copy`,
-      advice: `They still serve. Repair starts by itself once a node has been down for ${duration(grace_seconds)}. Restart no other node until then.`,
+      advice: `They still serve. Repair starts by itself once a node has been down or cut off for ${duration(grace_seconds)}. Restart no other node until then.`,
       link: "#/streams/degraded",
     };
   }
@@ -103,7 +113,7 @@ function* ofNodes(cluster) {
     [
       (node) => node.state === "up" && !node.proven,
       "recovering from a crash",
-      "Such a node compares its copies with each of its peers. If that lasts, a peer is down: start it, or retire it.",
+      "Such a node compares its copies with each of its peers. If that lasts, a peer is down: start it, or see `streamlift cluster vouch --help`.",
     ],
     [
       (node) => node.state === "up" && node.readiness === "unreachable",

@@ -1,5 +1,6 @@
 package io.streamlift.cli.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.streamlift.cli.serve.RunNodeCommand;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.RegistrySession;
@@ -8,11 +9,13 @@ import io.streamlift.cli.session.Target;
 import io.streamlift.cli.wave.Cap;
 import io.streamlift.cli.wave.Watch;
 import io.streamlift.client.BlockingClient;
+import io.streamlift.client.ClusterReport;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.VouchAdvice;
 import java.io.Console;
 import java.time.Duration;
 import java.util.List;
@@ -42,7 +45,11 @@ public final class NodeCommand {
             long degraded,
             long waiting,
             long unknown,
-            long lost) {}
+            long unreachable,
+            long lost,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String vouchAdvice) {}
 
     record Verdict(boolean safe, long unreplicated, long atRisk, String reason) {}
 
@@ -102,10 +109,13 @@ public final class NodeCommand {
                     "A node that is up may not be ready to stand in for a peer: it is unproven (after a restart),"
                             + " unreachable for some peer, full, catching up, backlogged, or on a wrong clock."
                             + " The cluster is healthy if every process is up and"
-                            + " ready, and no stream is degraded, waiting or lost. Retired nodes are shown while any stream lists them.")
+                            + " ready, and no stream is degraded, waiting, unreachable or lost. Retired nodes are shown while any stream lists them.")
     void list(@Mixin Target target, @Mixin Output output) {
-        ClusterStatus status = target.ask(new AdminRequest.Status(), RegistryReply.Cluster.class)
-                .status();
+        ClusterReport report;
+        try (Session session = target.connect()) {
+            report = BlockingClient.await(session.client().admin().report());
+        }
+        ClusterStatus status = report.status();
         List<Entry> nodes = status.nodes().stream()
                 .filter(node -> node.info().state() != NodeInfo.State.RETIRED || node.replicas() > 0)
                 .map(Entry::of)
@@ -116,6 +126,7 @@ public final class NodeCommand {
                     .forEach(expired -> output.warn(
                             "The certificate of " + expired.name() + " has expired; see 'certs add --renew'."));
         }
+        String advice = VouchAdvice.of(status);
         List<Long> byFactor = status.streamsByFactor();
         String factors = IntStream.range(0, byFactor.size())
                 .filter(index -> byFactor.get(index) > 0)
@@ -130,22 +141,25 @@ public final class NodeCommand {
                         status.degraded(),
                         status.waiting(),
                         status.unknown(),
-                        status.lost()),
+                        report.unreachable(),
+                        status.lost(),
+                        advice),
                 String.format(
                         Locale.ROOT,
-                        "%s%n%nThe cluster is %s.%n%,d streams%s; %,d moving, %,d degraded, %,d waiting, %,d lost%s",
+                        "%s%n%nThe cluster is %s.%n%,d streams%s; %,d moving, %,d degraded, %,d waiting, %,d lost%s%s",
                         Output.table("ID,NAME,ZONE,STATE,ADDRESS,REPLICAS,LEADS,USED,FREE", nodes, Entry::cells),
                         status.isHealthy() ? "healthy" : "not healthy",
                         status.streams(),
                         factors,
                         status.syncing(),
                         status.degraded(),
-                        status.waiting(),
+                        report.waiting(),
                         status.lost(),
-                        status.unknown() == 0
+                        report.unreachable() == 0
                                 ? ""
-                                : "; unknown for " + status.unknown()
-                                        + ", whose nodes run but cannot reach the registry"));
+                                : String.format(
+                                        Locale.ROOT, "; %,d unreachable, whose nodes are silent", report.unreachable()),
+                        advice == null ? "" : "\n\n" + advice));
     }
 
     @Command(
@@ -244,7 +258,7 @@ public final class NodeCommand {
                                     + " crashed peer go on with what their other nodes hold, and need no recovery.")
                     boolean acceptDataLoss,
             // Works while no node can start. Off, because it needs a node's certificate and a way to the registry's
-            // ports. Turn it on when every node waits for the one that is gone. The gain was not measured. See
+            // ports. Turn it on when every node is down or is refused its start. The gain was not measured. See
             // journal/bugs/no-node-starts-and-none-can-be-retired.md.
             @Option(
                             names = "--registry",

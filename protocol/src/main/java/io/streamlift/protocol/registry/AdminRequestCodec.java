@@ -5,6 +5,7 @@ import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.registry.AdminRequest.AddMember;
 import io.streamlift.protocol.registry.AdminRequest.CancelWave;
 import io.streamlift.protocol.registry.AdminRequest.CheckRestart;
+import io.streamlift.protocol.registry.AdminRequest.CountUnreachable;
 import io.streamlift.protocol.registry.AdminRequest.CreateStreams;
 import io.streamlift.protocol.registry.AdminRequest.CreateToken;
 import io.streamlift.protocol.registry.AdminRequest.Describe;
@@ -85,6 +86,7 @@ final class AdminRequestCodec {
 
     private static void addCluster(Union<RegistryRequest> codec) {
         codec.add(32, Status.class, in -> new Status(), (status, out) -> {});
+        codec.add(141, CountUnreachable.class, in -> new CountUnreachable(), (count, out) -> {});
         codec.add(90, GetActivity.class, in -> new GetActivity(in.fixed32()), (get, out) -> out.fixed32(get.seconds()));
         codec.add(
                 33,
@@ -106,6 +108,12 @@ final class AdminRequestCodec {
             out.varint(ask.probe());
         });
         codec.add(100, ProbePeers.class, in -> new ProbePeers(in.string()), (ask, out) -> out.string(ask.node()));
+        codec.add(130, AdminRequest.VouchForNodes.class, in -> new AdminRequest.VouchForNodes(), (vouch, out) -> {});
+        codec.add(
+                131,
+                AdminRequest.VouchForMembers.class,
+                in -> new AdminRequest.VouchForMembers(in.list(WireReader::fixed64)),
+                (vouch, out) -> out.list(vouch.processes(), (process, to) -> to.fixed64(process)));
         codec.add(37, AddMember.class, in -> new AddMember(in.string()), (add, out) -> out.string(add.name()));
         codec.add(
                 38,

@@ -1,14 +1,16 @@
 package io.streamlift.registry.link;
 
 import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.net.Addresses;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.tls.Tls;
 import io.streamlift.registry.state.Registry;
-import io.streamlift.registry.wire.Addresses;
 import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.Connection;
@@ -20,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,6 +122,20 @@ public final class RegistryLink implements AutoCloseable {
         return question.reply;
     }
 
+    /** From now on, a member that does not answer is also tried through the nodes at these addresses, with that TLS. */
+    public void relayThrough(Supplier<List<String>> peers, @Nullable SslContext peerTls) {
+        loop.execute(() -> members.relayThrough(peers, peerTls));
+    }
+
+    /** Whether the leader is reached through a node. */
+    public boolean isRelayed() {
+        return members.isLeaderRelayed();
+    }
+
+    public boolean isMemberAt(String address) {
+        return members.addresses().contains(address);
+    }
+
     /** See {@link MarkFile#isHanging}. */
     public boolean isDiskHanging() {
         return marks != null && marks.isHanging();
@@ -153,6 +170,10 @@ public final class RegistryLink implements AutoCloseable {
             unavailable(
                     question,
                     closed ? "the link to the registry is closed" : "too many requests are waiting for the registry");
+            return;
+        }
+        if (question.request instanceof AdminRequest.VouchForMembers vouch) {
+            members.askEach(vouch, question.reply);
             return;
         }
         open.add(question);
@@ -279,7 +300,8 @@ public final class RegistryLink implements AutoCloseable {
                     late,
                     unsent.contains(late)
                             ? "found no registry leader at " + String.join(", ", members.addresses())
-                                    + "; if its members have all moved, restart the node with their addresses in --registry"
+                                    + "; if its members have all moved, restart the node with their addresses in --registry."
+                                    + " If they wait for one that is gone, see `streamlift cluster vouch --help`"
                             : "the registry did not answer in time");
         }
         members.watch();

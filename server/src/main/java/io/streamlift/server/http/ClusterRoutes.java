@@ -2,12 +2,14 @@ package io.streamlift.server.http;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.streamlift.client.Admin;
+import io.streamlift.client.ClusterReport;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.Timeline;
+import io.streamlift.protocol.registry.VouchAdvice;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.server.access.Caller;
@@ -56,8 +58,8 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
     }
 
     CompletableFuture<Reply> status() {
-        return admin().status()
-                .thenApplyAsync(status -> Reply.json(out -> writeCluster(status, out)), request.thread());
+        return admin().report()
+                .thenApplyAsync(report -> Reply.json(out -> writeCluster(report, out)), request.thread());
     }
 
     CompletableFuture<Reply> activity() {
@@ -67,7 +69,7 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
     }
 
     CompletableFuture<Reply> metrics() {
-        return admin().status()
+        return admin().report()
                 .thenCombine(admin().waves(), Map::entry)
                 .handleAsync(
                         (both, failure) -> Reply.ok(
@@ -136,9 +138,14 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         }
     }
 
-    private static void writeCluster(ClusterStatus status, JsonGenerator out) {
+    private static void writeCluster(ClusterReport report, JsonGenerator out) {
+        ClusterStatus status = report.status();
         out.writeStringProperty("cluster", status.cluster().toString());
         out.writeBooleanProperty("healthy", status.isHealthy());
+        String vouchAdvice = VouchAdvice.of(status);
+        if (vouchAdvice != null) {
+            out.writeStringProperty("vouch_advice", vouchAdvice);
+        }
         out.writeNumberProperty("default_factor", status.defaultFactor());
         out.writeNumberProperty("grace_seconds", status.graceMillis() / 1000);
         out.writeObjectPropertyStart("streams");
@@ -153,6 +160,7 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         out.writeNumberProperty("degraded", status.degraded());
         out.writeNumberProperty("waiting", status.waiting());
         out.writeNumberProperty("unknown", status.unknown());
+        out.writeNumberProperty("unreachable", report.unreachable());
         out.writeNumberProperty("lost", status.lost());
         out.writeEndObject();
         Json.objects(out, "nodes", status.nodes(), ClusterRoutes::writeNode);

@@ -92,10 +92,10 @@ public record ReplicaReport(
             }
             if (replica.waitsFor != null && !replica.waitsFor.isEmpty()) {
                 reasons.add(replica.node + " has crashed, and waits for " + String.join(", ", replica.waitsFor)
-                        + " to vouch for it");
+                        + " to vouch for it, or for `streamlift cluster vouch`");
             }
             if (replica.lacksWitnesses) {
-                reasons.add(replica.node + " hears neither the registry nor enough of its witnesses");
+                reasons.add(replica.node + " lacks the word of enough of its witnesses");
             }
             if (replica.setback != null && !replica.setback.isEmpty()) {
                 reasons.add("on " + replica.node + ", " + replica.setback);
@@ -163,6 +163,18 @@ public record ReplicaReport(
                 || needs.keySet().stream()
                         .anyMatch(peer -> unreachable.apply(peer).contains(id)));
         return names(status, absent).stream().sorted().toList();
+    }
+
+    /**
+     * The word for a stream that is not known to serve: "unreachable" if too few of its members have answered to tell, and otherwise
+     * "waiting".
+     */
+    public static String waitingOrUnreachable(ClusterStatus status, StreamRecord record, List<ReplicaReport> replicas) {
+        long answered = replicas.stream()
+                .limit(record.factor())
+                .filter(replica -> replica.epoch != null)
+                .count();
+        return 2 * answered > record.factor() || status.needsRecovery(record.quorum()) ? "waiting" : "unreachable";
     }
 
     public static List<String> names(ClusterStatus status, NodeList nodes) {

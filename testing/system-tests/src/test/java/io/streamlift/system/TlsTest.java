@@ -15,6 +15,7 @@ import io.streamlift.local.Probe;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.client.ClientCodec;
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.net.Addresses;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.NodeRequest;
@@ -29,7 +30,6 @@ import io.streamlift.protocol.wire.Hello;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.Peer;
-import io.streamlift.server.net.Addresses;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -118,7 +118,8 @@ class TlsTest {
         for (Call ofMembers : List.of(
                 new Call.Probe(),
                 new Call.Join(UUID.randomUUID(), Peer.fresh("x", "127.0.0.1:1"), false),
-                new Call.Raft("nobody@1", Call.Raft.Kind.READ, new byte[0]))) {
+                new Call.Raft("nobody@1", Call.Raft.Kind.READ, new byte[0]),
+                new Call.Numbered(1, 1, 0, 0, new Call.Raft("nobody@1", Call.Raft.Kind.READ, new byte[0])))) {
             try (Socket asNode = open(target, node);
                     Socket asMember = open(target, member)) {
                 greet(asNode, hello);

@@ -45,6 +45,7 @@ public final class SimulatedCluster {
     private final Excuses excuses = new Excuses(this);
     private final TimeFaults timeFaults = new TimeFaults(this);
     private final Statuses statuses = new Statuses(this);
+    private final Vouching vouching = new Vouching(this);
     private final Durability durability;
     private final OtherCopies otherCopies = new OtherCopies(this);
     private final Dice dice;
@@ -56,6 +57,7 @@ public final class SimulatedCluster {
     private @Nullable SimClient patientClient;
     private int heals;
     private boolean cachesAreFull;
+    private boolean relaysRegistryTraffic;
 
     public SimulatedCluster(World world) {
         this.world = world;
@@ -98,6 +100,10 @@ public final class SimulatedCluster {
         return statuses;
     }
 
+    public Vouching vouching() {
+        return vouching;
+    }
+
     /** Adds a machine with an empty disk, not yet started. */
     public SimNode addNode(String name, Hardware hardware) {
         SimNode node = new SimNode(this, name, hardware);
@@ -112,6 +118,18 @@ public final class SimulatedCluster {
 
     boolean cachesAreFull() {
         return cachesAreFull;
+    }
+
+    /**
+     * From now on a cut between a node and the registry takes only the direct path, and the node goes through a peer, as a real one
+     * does. Until then such a cut stands for the loss of every path, which is the harder case.
+     */
+    public void relayRegistryTraffic() {
+        relaysRegistryTraffic = true;
+    }
+
+    boolean relaysRegistryTraffic() {
+        return relaysRegistryTraffic;
     }
 
     /** Starts the machines one by one, so that their ids follow their order. */

@@ -35,6 +35,8 @@ class SeedsTest {
                         "history_mended",
                         "sim_freed_copy_checks",
                         "sim_late_answers",
+                        "sim_relayed_requests",
+                        "sim_relayed_registry_requests",
                         "sim_late_answer_drills",
                         "sim_rot_drills",
                         "sim_forced_recoveries",
@@ -48,6 +50,9 @@ class SeedsTest {
                         "sim_failovers_when_healthy",
                         "sim_streams_shown_waiting",
                         "sim_waves_checked_when_done",
+                        "sim_unverified_boots",
+                        "sim_vouches",
+                        "sim_power_cuts_vouched_for",
                         "disks_set_aside"))
                 .allSatisfy(branch -> assertThat(summary.seedsReaching().get(branch + "_total"))
                         .as(branch)

@@ -1,0 +1,56 @@
+package io.streamlift.node.outbox;
+
+import io.streamlift.node.pacing.NodeLoad;
+import io.streamlift.node.peer.Connectivity;
+
+/**
+ * Judges from the {@link Stalls} of one shard's links whether this node loses packets. A link has two ends, so its stalls count against
+ * this node only if the peer has a clean link elsewhere. Neither one bad link nor a network that is bad for all makes a node lossy.
+ */
+final class PacketLossDetector {
+    /** One link, as {@link Peers} sees it. */
+    interface Link {
+        Stalls stalls();
+
+        boolean isDown();
+
+        boolean wasHeardLately(long nowMillis);
+
+        /** What the peer says of its own links. */
+        Connectivity connectivity();
+    }
+
+    private final NodeLoad load;
+    private final int shard;
+    private long lateAt = -Stalls.MEMORY_MILLIS;
+    private boolean lossy;
+
+    PacketLossDetector(NodeLoad load, int shard) {
+        this.load = load;
+        this.shard = shard;
+    }
+
+    /** Publishes a verdict. Returns whether some link has stalled, so that others should be pinged for comparison. */
+    boolean judge(Iterable<? extends Link> links, long nowMillis) {
+        boolean late = load.isLate();
+        lateAt = late ? nowMillis : lateAt;
+        boolean inDoubt = false;
+        int clean = 0;
+        int bad = 0;
+        for (Link link : links) {
+            if (late) {
+                link.stalls().excuse(nowMillis);
+            }
+            boolean repeated = link.stalls().areRepeated(nowMillis);
+            boolean stillBad = lossy && link.stalls().areRecent(nowMillis) && link.wasHeardLately(nowMillis);
+            inDoubt |= !link.isDown() && link.stalls().areRecent(nowMillis);
+            clean += link.stalls().isClean(nowMillis) ? 1 : 0;
+            bad += (repeated || stillBad) && link.connectivity() == Connectivity.SOUND ? 1 : 0;
+        }
+        lossy = bad >= 2 && bad > clean;
+        // A node that has stood still saw no stall, but has caused one at the other end of each link.
+        boolean sound = clean > 0 && nowMillis - lateAt >= Stalls.MEMORY_MILLIS;
+        load.judgeLinks(shard, lossy ? Connectivity.LOSSY : sound ? Connectivity.SOUND : Connectivity.UNKNOWN);
+        return inDoubt;
+    }
+}
