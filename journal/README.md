@@ -64,6 +64,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [TLS and tokens](security.md)
 - [A lease on the tokens](token-lease.md)
 - [Certificates that change and expire](certificates.md)
+- [The first minutes: the demo and the archives](first-minutes.md)
+- [The Kubernetes manifests](kubernetes.md)
 - [Routine care: drains, native libraries and small traps](routine-care.md)
 - [Tails that may not create their stream](waiting-tails.md)
 - [Serving stock KurrentDB clients](grpc.md)

@@ -112,6 +112,9 @@ spec:
             periodSeconds: 10
             timeoutSeconds: 10
             failureThreshold: 12
+          # The Service goes on sending requests for a moment after the pod is deleted.
+          lifecycle:
+            preStop: { sleep: { seconds: 3 } }
           resources:
             requests: { cpu: "2", memory: 8Gi }
             # The heap is 40% of this. A limit on CPU would stall appends each time that it is reached.

@@ -102,6 +102,7 @@ test("both sets are updated at once, to new addresses, while a client appends", 
   const roll = async (pods) => {
     for (const pod of pods.toReversed()) {
       endpoints.delete(pod);
+      await sleep(1000 * (pod.container.lifecycle?.preStop.sleep.seconds ?? 0));
       assert.equal(await pod.delete("SIGTERM"), 143, pod.log());
       await pod.create();
       await passes(pod, "readinessProbe");

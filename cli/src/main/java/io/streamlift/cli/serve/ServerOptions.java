@@ -46,7 +46,8 @@ final class ServerOptions {
             throw new IllegalArgumentException("nobody can connect to " + listen + "; give --advertise too");
         }
         String address = Objects.requireNonNullElse(advertise, listen);
-        Addresses.resolve(address);
+        // It is not looked up: a pod's name appears in DNS only some time after its start.
+        Addresses.parse(address);
         return address;
     }
 
@@ -55,7 +56,7 @@ final class ServerOptions {
     }
 
     static int portOf(String address) {
-        return Addresses.resolve(address).getPort();
+        return Addresses.parse(address).getPort();
     }
 
     /** Never returns. SIGTERM or an interrupt from the terminal stops the server cleanly. */

@@ -1,9 +1,10 @@
 package io.streamlift.cli.trial;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.workload.report.Verdict;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.streamlift.workload.report.Verdict;
 
 class DemoVerdictTest {
     private static final Verdict NOTHING_LOST = new Verdict(List.of(), List.of(), List.of(), 10, 200, 0, 0);

@@ -44,7 +44,8 @@ public final class FaultsCommand {
     }
 
     /** A stack trace is kept for a failure that has no sentence of its own. */
-    private static int explain(Exception failure, CommandLine command, CommandLine.ParseResult parsed) throws Exception {
+    private static int explain(Exception failure, CommandLine command, CommandLine.ParseResult parsed)
+            throws Exception {
         if (failure.getMessage() == null || System.getenv("STREAMLIFT_DEBUG") != null) {
             throw failure;
         }

@@ -56,7 +56,10 @@ final class NodeJs {
     static void runIsolated(String script, Map<String, String> environment) throws IOException, InterruptedException {
         String isolated = "exec unshare --net --pid --fork --kill-child --mount-proc ";
         assumeTrue(
-                new ProcessBuilder("sh", "-c", isolated + "ip link add trial type bridge").start().waitFor() == 0,
+                new ProcessBuilder("sh", "-c", isolated + "ip link add trial type bridge")
+                                .start()
+                                .waitFor()
+                        == 0,
                 "this test needs root on Linux, and iproute2");
         run(List.of("sh", "-c", isolated + "node " + script), environment);
     }
