@@ -8,6 +8,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Remembering event ids](recent-ids.md)
 - [Wrong clocks](clocks.md)
 - [One machine with any clock](one-wrong-machine.md)
+- [Ages without a time of day](ages.md)
 - [How a replica converges when nobody asks for it](unsettled-replicas.md)
 - [Statuses that an operator can act on](statuses.md)
 - [Pacing a wave](waves-under-load.md), and [the design that replaced it](pacing-by-grants.md)
@@ -57,6 +58,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [One core to a thread, and no timer for a request](client-core.md)
 - [What a client does when a node has too much](client-overload.md), which was replaced
 - [Slow is not dead: windows, suspect links and fitness](overload.md)
+- [Reads and reconnecting tails yield to appends](storms.md)
 - [Remembering where moved streams are](route-cache.md)
 - [The process around the core](node-process.md)
 - [Host names, and when the next server may restart](host-names.md)

@@ -23,3 +23,5 @@ look the same from inside. So no stamp is safe in both, short of one that never 
 
 **Left to try.** The registry could store each period in which a node stamped alone, from the carried time to the next agreement, and every node could treat a stamp within such a period as if it were at its end.
 That needs a lease on such stamping, and a list that is kept for ever and known to every leader before it judges an age. A mistake in it would delete young events, while the wait loses nothing, so it was not built.
+
+**Later.** [Ages without a time of day](../ages.md) removed the cause, and what was still open here. `ManyWrongClocksTest` and `AgreedTimeTest` have the cases.

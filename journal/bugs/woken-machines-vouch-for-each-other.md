@@ -21,3 +21,5 @@ When most nodes fall silent at once, appends wait for 0.6 s, once.
 It was timed only [together with all other fixes](../../docs/performance.md#what-the-fixes-of-correctness-cost).
 
 **Not covered.** If the guests' network returns more than 0.6 s after they do, or all other nodes are over 250 ms away, they still stamp early (`ClockIssues`).
+
+**Later.** [Ages without a time of day](../ages.md) removed the cause, and what was still open here. `ManyWrongClocksTest` and `AgreedTimeTest` have the cases.

@@ -53,7 +53,6 @@ final class Dispatcher {
 
     private final Queue<Call> shed = new ArrayDeque<>();
 
-    private long returns;
     private long nextTickMillis = Long.MIN_VALUE;
     private long nextViewMillis = Long.MIN_VALUE;
     private long holdOffUntilMillis = Long.MIN_VALUE;
@@ -222,7 +221,6 @@ final class Dispatcher {
     /** A node is usable again, so calls need not sit out their pauses. Their rations still hold. */
     void nodeReturned() {
         backoff.removeAll().forEach(this::resume);
-        returns++;
     }
 
     /** A node has turned down the client's credentials, and so would the others: waiting for one is pointless. */
@@ -310,12 +308,9 @@ final class Dispatcher {
         }
     }
 
-    /** A tail outlives many outages, and belongs to the latest. */
     private void markWaited(Call call) {
-        if (!call.hasWaited || call instanceof Tail) {
-            call.hasWaited = true;
-            call.backlog = returns;
-        }
+        call.hasWaited = true;
+        call.waitingSinceMillis = transport.nowMillis();
     }
 
     private boolean needsTurnToSearch(StreamCall call) {

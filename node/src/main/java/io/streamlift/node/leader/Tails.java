@@ -27,7 +27,7 @@ final class Tails implements Subscription.Source {
 
     private final ShardContext shard;
     private final Replica replica;
-    private final RetentionHandler retentionHandler;
+    private final Expiry expiry;
     private final Runnable needsTicks;
     private final List<Subscription> subscriptions = new ArrayList<>(1);
 
@@ -38,8 +38,8 @@ final class Tails implements Subscription.Source {
     private long announcedEnd;
     private boolean blocked;
 
-    Tails(ShardContext shard, Replica replica, RetentionHandler retentionHandler, Runnable needsTicks) {
-        this.retentionHandler = retentionHandler;
+    Tails(ShardContext shard, Replica replica, Expiry expiry, Runnable needsTicks) {
+        this.expiry = expiry;
         this.shard = shard;
         this.replica = replica;
         this.needsTicks = needsTicks;
@@ -52,8 +52,7 @@ final class Tails implements Subscription.Source {
         }
         subscriptions.add(subscription);
         long last = subscription.lastEventPosition();
-        if (last >= retentionHandler.firstKept()
-                && last < replica.log().committed().position()) {
+        if (last >= expiry.firstKept() && last < replica.log().committed().position()) {
             openIfItFollows(subscription, last);
         } else {
             openUncompared(subscription);
@@ -74,7 +73,7 @@ final class Tails implements Subscription.Source {
     private void openIfItFollows(Subscription subscription, long last) {
         subscription.awaitLastEvent(this);
         read(subscription, last, last + 1, 1, () -> isStillOpening(subscription), events -> {
-            if (last < retentionHandler.firstKept()) {
+            if (last < expiry.firstKept()) {
                 openUncompared(subscription);
             } else if (events.count() > 0 && subscription.follows(events)) {
                 open(subscription);
@@ -95,11 +94,10 @@ final class Tails implements Subscription.Source {
     }
 
     private void open(Subscription subscription) {
-        if (retentionHandler.refusesInDoubt(subscription)) {
+        if (expiry.refusesInDoubt(subscription)) {
             return;
         }
-        subscription.open(
-                this, retentionHandler.firstKept(), replica.log().committed().position(), replica.record());
+        subscription.open(this, expiry.firstKept(), replica.log().committed().position(), replica.record());
         pump(subscription);
     }
 
@@ -258,12 +256,12 @@ final class Tails implements Subscription.Source {
         if (!canTake(subscription)) {
             return;
         }
-        if (subscription.next() < retentionHandler.firstKept() && retentionHandler.hidesInDoubt()) {
+        if (subscription.next() < expiry.firstKept() && expiry.hidesInDoubt()) {
             blocked = true;
             needsTicks.run();
             return;
         }
-        subscription.skipTo(retentionHandler.firstKept(), replica.record());
+        subscription.skipTo(expiry.firstKept(), replica.record());
         if (subscription.next() >= committed) {
             return;
         }
@@ -274,7 +272,7 @@ final class Tails implements Subscription.Source {
                     subscription.failToRead(replica.record(), shard.self());
                     return;
                 }
-                if (retentionHandler.mayShow(subscription, subscription.next(), events)) {
+                if (expiry.mayShow(subscription, subscription.next(), events)) {
                     subscription.deliver(events);
                 }
             }

@@ -17,7 +17,7 @@ import io.streamlift.protocol.wire.WireWriter;
  * @param unreachable the peers that it has lost touch with, or is shunning
  * @param fitness whether it should lead streams
  * @param full whether its disk has no room for appends
- * @param lacksTime whether it has heard only one machine's clock, and so refuses what needs the time of day
+ * @param lacksTime whether it refuses appends for want of the time of day, which only nodes of the first release did
  * @param probe the latest {@link RegistryReply.Probe} that it has heard of, or 0
  * @param reached the peers of that probe that have answered a ping sent after the node heard of it; and the node itself,
  *     once its disk has flushed since then

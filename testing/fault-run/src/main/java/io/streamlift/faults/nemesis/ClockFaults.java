@@ -35,7 +35,6 @@ record ClockFaults(Stage stage) {
         stage.load.survey().retryThoseAppends();
     }
 
-    /** Nothing is excused, since the node learns the time from the others as it boots. */
     void bootWrong(LocalProcess node, SplittableRandom random) throws InterruptedException, IOException {
         stage.stop(node);
         set(node, random.nextBoolean() ? LARGE_MILLIS : -LARGE_MILLIS);

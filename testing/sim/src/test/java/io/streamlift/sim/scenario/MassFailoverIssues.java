@@ -17,7 +17,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
-/** The loss of a minority costs a failover, however eagerly callers ask. Overload may slow that, but not stop it. */
+/**
+ * The loss of a minority costs a failover, however eagerly callers ask. Overload may slow that, but not stop it. Here the
+ * callers' unread requests share one unbounded queue with the peers' frames. {@link ElectionQueueTest} keeps them apart.
+ */
 @ExtendWith(ExpectedToFail.class)
 class MassFailoverIssues {
     private static final int STREAMS = 20_000;
