@@ -22,3 +22,8 @@ A library cannot shorten the cache of a JVM that has already made a lookup, and 
 
 `/healthz` says that a node serves, which is long before it can stand in for a peer. Only its peers know whether it lags, so `/readyz` asks the registry, which has their reports.
 A full status for each probe would cost the registry a pass over its census, so there is a small query for one node, which is asked only until the first yes. Staying ready also keeps an outage of the registry from emptying a load balancer.
+
+## Measured
+
+`RollingRestartTest` replaces three nodes and three members, by SIGTERM and then by SIGKILL. A round is an append, a read of it and its delivery to a tail. In two runs on four cores of a busy machine, none failed, and the slowest took 78 and 168 ms.
+The load lagged by up to 45 ms; stolen processor time was not recorded. With the cache put back to 30 s and no relay, the test fails.

@@ -21,6 +21,16 @@ The cost is that a dead node is looked for through its peers too: one connection
 
 The simulator runs the client's real code. It does not run the link to the registry, so `RegistryPath` plays that part, in every second seed. In the others a cut from the registry takes every path, as it did before, since that is the harder case for safety.
 
+In `PartialPartitionTest`, the slowest append with its read and delivery took 0.84 s when the client was cut from a node, and the slowest HTTP read 0.77 s when its gateway was. The load lagged by up to 30 ms. An earlier run, which sent 7 MB
+of appends into the cut as it began, took 1.6 and 0.99 s. Stolen processor time was not recorded.
+
+One caller at factor 1, over TLS, took these medians in four alternating pairs. The machine was saturated and 29% of its processor time was stolen, so they show only that the relay adds no large cost.
+
+| append | direct, ms | relayed, ms |
+|---|---|---|
+| 100 bytes | 6.4, 3.6, 8.0, 1.7 | 8.2, 11.2, 7.6, 4.5 |
+| 900 kB | 70, 90, 104, 54 | 87, 77, 70, 60 |
+
 ## A node that its peers cannot reach
 
 | option | outcome |
