@@ -447,6 +447,7 @@ public final class SimNode implements CopyHolder {
     private void endLife() {
         if (life != null) {
             cluster.count(stats());
+            cluster.timeFaults().processEnded(this);
             life.end();
             disk.processEnded();
             life = null;

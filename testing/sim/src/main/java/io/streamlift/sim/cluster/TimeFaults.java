@@ -24,6 +24,9 @@ final class TimeFaults {
     /** A node notices that it is in touch again only at its next heartbeats. */
     private static final int TICKS_TO_RECOVER = 4;
 
+    /** A node that the registry does not hear saves its count every 10 s. */
+    private static final int TICKS_TO_SAVE = 42;
+
     private static final long TICK_NANOS = SimulatedCluster.PATROL_PERIOD.toNanos();
 
     private record Link(SimNode from, SimNode to) {
@@ -35,6 +38,8 @@ final class TimeFaults {
     private final SimulatedCluster cluster;
     private final Map<SimNode, BitSet> blindTicks = new HashMap<>();
     private final Map<SimNode, Integer> lastWrongClockTick = new HashMap<>();
+    private final Map<SimNode, Integer> lastReportTick = new HashMap<>();
+    private final Map<SimNode, Integer> reachedSinceTick = new HashMap<>();
     private final Set<Link> hindered = new LinkedHashSet<>();
 
     /** For each tick, how much all timers together had gained or lost when it began. */
@@ -53,6 +58,14 @@ final class TimeFaults {
             if (!isAwake(machine) || machine.disk().isSlow() || (alone && !reachesRegistry(machine))) {
                 interrupted(machine);
             }
+            if (reachesRegistry(machine)) {
+                reachedSinceTick.putIfAbsent(machine, tickNow());
+            } else {
+                reachedSinceTick.remove(machine);
+            }
+            if (tickNow() - reachedSinceTick.getOrDefault(machine, tickNow()) >= TICKS_TO_RECOVER) {
+                lastReportTick.put(machine, tickNow());
+            }
             clockRead(machine);
         }
         hindered.forEach(this::interrupted);
@@ -69,6 +82,12 @@ final class TimeFaults {
     /** Takes a fault that may be over before the next tick. */
     void interrupted(SimNode machine) {
         blindTicks.computeIfAbsent(machine, _ -> new BitSet()).set(tickNow(), tickNow() + TICKS_TO_RECOVER);
+    }
+
+    /** A process takes with it what it has counted, and could neither report nor save yet. */
+    void processEnded(SimNode machine) {
+        int since = Math.max(lastReportTick.getOrDefault(machine, 0), tickNow() - TICKS_TO_SAVE);
+        blindTicks.computeIfAbsent(machine, _ -> new BitSet()).set(since, tickNow() + 1);
     }
 
     void clockRead(SimNode machine) {

@@ -68,12 +68,14 @@ class ExpiryTest {
         requireLateByAtMost(ofMillis(200));
     }
 
-    @Test
-    void norRestartsOfTheOtherNodes() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norRestartsOfTheOtherNodes(boolean onlyOneRuns) {
+        c.stop();
         for (int round = 0; round < 10; round++) {
-            for (SimNode node : List.of(b, c)) {
+            for (SimNode node : onlyOneRuns ? List.of(b) : List.of(c, b)) {
                 node.stop();
-                startAfter(ofSeconds(5), node);
+                startAfter(ofMillis(5_130), node);
             }
         }
 
@@ -117,6 +119,21 @@ class ExpiryTest {
         a.start();
 
         requireLateByAtMost(ofSeconds(11));
+    }
+
+    @Test
+    void anEventIsNotLateByAnOutageFromBeforeItWasStored() {
+        b.stop();
+        c.stop();
+        cluster.runFor(ofMillis(10_100));
+        cluster.registry().stop();
+        cluster.runFor(ofMinutes(5));
+        cluster.registry().start();
+        stream.appendAndAwaitAck("before the next heartbeat");
+
+        cluster.runFor(AGE.plusSeconds(1));
+
+        assertThat(stream.readAll()).isEmpty();
     }
 
     @Test
