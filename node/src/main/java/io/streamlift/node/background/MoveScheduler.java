@@ -220,7 +220,7 @@ public final class MoveScheduler {
             drive(task, item.record());
         } else if (item.record().isMoving()) {
             shard.cache.with(item.stream(), replica -> {
-                if (shard.mustAskSyncNodes(replica)) {
+                if (shard.soleMember.mustAskSyncNodes(replica)) {
                     drive(task, item.record());
                 } else {
                     retreat(task);

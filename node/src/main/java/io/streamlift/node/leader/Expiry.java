@@ -215,7 +215,7 @@ final class Expiry {
         shard.replicas.expire(replica, unexpired.position());
         carryingRound = term.requestRound();
         replica.setFlushingExpiry(true);
-        boolean alone = shard.standsAlone(replica.record(), term.ballot());
+        boolean alone = shard.soleMember.standsAlone(replica.record(), term.ballot());
         shard.replicas.afterDurable(replica, alone ? shard.witnessClient.onceWitnessed(this::flushed) : this::flushed);
         return false;
     }

@@ -91,7 +91,7 @@ public final class Leaders {
             leader.preVote();
             return;
         }
-        shard.refresh(replica.stream());
+        shard.records.refresh(replica.stream());
         if (call != null) {
             call.redirect(replica.record(), NodeList.NOBODY);
         }

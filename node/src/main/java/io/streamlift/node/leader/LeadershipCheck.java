@@ -54,7 +54,7 @@ final class LeadershipCheck {
         for (Map.Entry<NodeList, Beat> entry : List.copyOf(beats.entrySet())) {
             NodeList quorum = entry.getKey();
             Beat beat = entry.getValue();
-            boolean steady = shard.isOnlyMember(quorum)
+            boolean steady = shard.soleMember.isAllOf(quorum)
                     ? checkWitnesses()
                     : quorum.majority(
                             node -> node == shard.self() || shard.peers.isSteadyBothWays(node, TROUBLE_MILLIS));

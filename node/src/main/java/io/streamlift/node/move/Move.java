@@ -364,7 +364,7 @@ public final class Move {
         if (asking || (change == null && phase != Phase.WITNESSING) || shard.nowMillis() < askAgainMillis) {
             return;
         }
-        if (change != null && survey == null && shard.mustAskSyncNodes(replica)) {
+        if (change != null && survey == null && shard.soleMember.mustAskSyncNodes(replica)) {
             survey = new SyncNodeSurvey(shard, replica);
         }
         if (survey != null && !survey.advance()) {

@@ -66,12 +66,12 @@ public final class Restorer {
         Run part = new Run(copy.end.ballot(), request.firstPosition(), request.events());
         if (heldBytes > MAX_HELD_BYTES
                 || finished.size() >= MAX_COPIES
-                || shard.isBehind()
+                || shard.disk.isBehind()
                 || shard.registryClient.isOverloaded()) {
             refuse.accept("the node is overloaded");
             return;
         }
-        if (request.events().count() > 0 && !shard.hasRoomForReplication()) {
+        if (request.events().count() > 0 && !shard.disk.hasRoomForReplication()) {
             refuse.accept("the node's disk is full");
             return;
         }

@@ -81,7 +81,7 @@ public final class RetentionProposals {
     public void fence(Replica replica, RegistryClient.Outcome done) {
         begin(replica);
         // A change of retention ends a move as an abort does.
-        if (shard.registryClient.isOverloaded() || shard.mustAskSyncNodes(replica)) {
+        if (shard.registryClient.isOverloaded() || shard.soleMember.mustAskSyncNodes(replica)) {
             end(replica, RETRY_MILLIS);
             done.accept(null);
             return;

@@ -20,7 +20,7 @@ final class JointRule {
         }
         NodeList next = replica.record().next();
         if (!replica.isRecordFresh() && next.equals(NodeList.of(shard.self()))) {
-            shard.confirmRecord(replica);
+            shard.records.confirm(replica);
             return false;
         }
         return next.count(shard.peers::isFenced) == 0;

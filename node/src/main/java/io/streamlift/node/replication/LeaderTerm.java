@@ -56,7 +56,7 @@ public final class LeaderTerm {
         members = new ProgressTracker(shard, replica.record(), ballot.joint());
         pieces = new SliceReader(shard, replica);
         own = members.own;
-        standsAlone = shard.standsAlone(replica.record(), ballot);
+        standsAlone = shard.soleMember.standsAlone(replica.record(), ballot);
         if (standsAlone) {
             own.round = 0;
         }

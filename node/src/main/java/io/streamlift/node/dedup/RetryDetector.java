@@ -1,0 +1,134 @@
+package io.streamlift.node.dedup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.streamlift.node.call.Call;
+import io.streamlift.node.replica.Replica;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.stream.EventBlock;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Finds where a leader's log already holds an append's ids. It loads the recent ids once, and searches the disk when they cannot tell. */
+public final class RetryDetector {
+    /** The disk is being searched. */
+    public static final long PENDING = Long.MIN_VALUE;
+
+    /** The search has failed, and the call has been refused. */
+    public static final long REFUSED = Long.MIN_VALUE + 1;
+
+    private final ShardContext shard;
+    private final Replica replica;
+    private final Runnable progressed;
+    private @Nullable RecentIds ids;
+    private @Nullable IdLoader loader;
+    private @Nullable IdSearch search;
+
+    /** {@code progressed} runs when a load or a search has ended. */
+    public RetryDetector(ShardContext shard, Replica replica, @Nullable RecentIds ids, Runnable progressed) {
+        this.shard = shard;
+        this.replica = replica;
+        this.ids = ids;
+        this.progressed = progressed;
+    }
+
+    /** Null if they have yet to be gathered. */
+    public @Nullable RecentIds ids() {
+        return ids;
+    }
+
+    /** Gathers the recent ids. Returns null if some must first be read from storage. */
+    public @Nullable RecentIds load(Consumer<String> failed) {
+        if (loader != null) {
+            return null;
+        }
+        IdLoader begun = new IdLoader(shard, replica);
+        if (begun.isComplete()) {
+            ids = begun.ids();
+            return ids;
+        }
+        loader = begun;
+        begun.start(
+                () -> {
+                    loader = null;
+                    ids = begun.ids();
+                    progressed.run();
+                },
+                reason -> {
+                    forget();
+                    shard.cache.account(replica);
+                    failed.accept(reason);
+                });
+        return null;
+    }
+
+    /** Loading may take longer than an append waits, and must go on for the sake of its retry. */
+    public boolean isLoading() {
+        return loader != null;
+    }
+
+    /** As {@link RecentIds#find}, or {@link #PENDING} or {@link #REFUSED}. The ids must have been gathered. */
+    public long find(Call call, EventBlock events) {
+        IdSearch current = search;
+        if (current == null || !current.holdsFor(call)) {
+            endSearch();
+            RecentIds known = requireNonNull(ids);
+            long first = known.find(events);
+            List<BulkIds.Suspect> suspects = first == RecentIds.ABSENT ? known.suspects(events) : List.of();
+            if (suspects.isEmpty()) {
+                return first;
+            }
+            current = new IdSearch(shard, replica, call, events, suspects, progressed);
+            search = current;
+            current.start();
+        }
+        if (current.isReading()) {
+            return PENDING;
+        }
+        endSearch();
+        String refusal = current.refusal();
+        if (refusal != null) {
+            call.fail(ErrorCode.REFUSED, refusal);
+            return REFUSED;
+        }
+        return current.result();
+    }
+
+    /** Ends a search whose call has timed out. The appends behind it waited only for that. */
+    public void endAbandonedSearch() {
+        if (search != null && search.isAbandoned()) {
+            endSearch();
+            shard.host.execute(progressed);
+        }
+    }
+
+    /** Forgets the ids that were too old at that moment. */
+    public void forgetExpired(long asOfMillis) {
+        if (ids != null) {
+            ids.forgetExpired(shard.clock.judgedAt(asOfMillis));
+        }
+    }
+
+    public void forget() {
+        ids = null;
+        endSearch();
+        if (loader != null) {
+            loader.cancel();
+            loader = null;
+        }
+    }
+
+    public long sizeBytes() {
+        RecentIds held = loader == null ? ids : loader.ids();
+        return held == null ? 0 : held.sizeBytes();
+    }
+
+    private void endSearch() {
+        if (search != null) {
+            search.cancel();
+            search = null;
+        }
+    }
+}
