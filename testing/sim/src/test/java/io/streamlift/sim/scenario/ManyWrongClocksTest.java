@@ -200,6 +200,23 @@ class ManyWrongClocksTest {
         assertThat(cold.await(alone.append("alone"))).as("an append").isEqualTo(SimClient.Outcome.STORED);
     }
 
+    @Test
+    void aRegistryThatStoodStillWithAMachineDoesNotVouchForItsRequests() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimNode a = cluster.node("a");
+        cluster.runFor(ofSeconds(5));
+        a.pause();
+        a.runTimerAt(0);
+        cluster.registry().runTimerAt(0);
+        cluster.isolate("a");
+        cluster.runFor(ofSeconds(50));
+        cluster.registry().runTimerAt(1);
+        a.runTimerAt(1);
+        a.resume();
+
+        assertThat(cluster.await(a.hasJustStoodStill())).isTrue();
+    }
+
     private static SimStream keptFor(SimulatedCluster cluster, Duration age) {
         SimStream stream = cluster.createStreamOn("a");
         stream.retainAndAwait(
