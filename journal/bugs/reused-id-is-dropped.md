@@ -8,4 +8,6 @@
 
 Refusing without the comparison would break a writer that was told "unknown", read the end again and sent the same events. Storing the append would put one id into a stream twice, and its own retry would then get the first one's answer.
 
-**Test.** `ReusedIdTest`.
+The first fix missed a writer that deletes a stream and creates it anew under the same id. "No stream" is sent as position 0, which is not beyond the ids. On a stream whose events have all been deleted, its data is now compared too.
+
+**Tests.** `ReusedIdTest`, `NoStreamRetryTest`.

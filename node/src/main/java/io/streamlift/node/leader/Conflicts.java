@@ -7,6 +7,7 @@ import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.stream.EventBlock;
 
 /** Answers a conditional append that is not stored now. The stored events tell whether an earlier attempt of it was. */
@@ -40,14 +41,28 @@ final class Conflicts {
         new Conflicts(shard, replica, call, end, suspect).answer();
     }
 
+    /**
+     * Whether an append with the ids of the events at that position may be meant as a new one, so that only the same content
+     * makes it a retry. Its writer has either seen those events, or expects no stream and they have all been deleted.
+     */
+    static boolean mayReuseIds(long expected, long position, Retention retention, long end) {
+        return expected == 0
+                ? end == retention.firstPosition()
+                : expected > position && expected != Request.STREAM_EXISTS;
+    }
+
     private void answer() {
         Creations creations = replica.state().creations();
         if (suspect > end - own.count()) {
-            turnDown();
+            conflict();
         } else if (suspect >= replica.log().floor()) {
             compare(suspect, 0);
         } else if (suspect == 0 && creations.isComplete() && creations.positionOf(own) != 0) {
-            turnDown();
+            if (expected == 0) {
+                conflict();
+            } else {
+                refuseReusedIds();
+            }
         } else {
             // A gRPC append that expects no stream goes on at the end when it is told that its place is gone.
             call.fail(ErrorCode.UNKNOWN, Response.Failure.PLACE_IS_GONE);
@@ -57,13 +72,21 @@ final class Conflicts {
     /** Compares the append's events from an offset on with those stored from a position on. */
     private void compare(long position, int offset) {
         long next = suspect + own.count();
+        boolean byContent = mayReuseIds(expected, suspect, replica.record().retention(), end);
         // Nearly every conflict shows in the first event.
         PageReader.fetch(shard, replica, call, position, offset == 0 ? position + 1 : next, false, stored -> {
             int at = offset;
             for (int theirs = 0; theirs < stored.sizeBytes(); theirs = stored.after(theirs), at = own.after(at)) {
-                boolean sameId = stored.idHigh(theirs) == own.idHigh(at) && stored.idLow(theirs) == own.idLow(at);
-                if (!sameId || (reusesIds() && !own.hasSameContent(at, stored, theirs))) {
-                    turnDown();
+                if (stored.idHigh(theirs) != own.idHigh(at) || stored.idLow(theirs) != own.idLow(at)) {
+                    conflict();
+                    return;
+                }
+                // A true retry expects no stream too, and tracing may have changed its metadata.
+                if (byContent
+                        && !(expected == 0
+                                ? own.hasSameData(at, stored, theirs)
+                                : own.hasSameContent(at, stored, theirs))) {
+                    refuseReusedIds();
                     return;
                 }
             }
@@ -75,19 +98,14 @@ final class Conflicts {
         });
     }
 
-    /** A writer that expects a position beyond its ids has seen those events. Only the very same ones can be a retry. */
-    private boolean reusesIds() {
-        return suspect < expected;
+    private void conflict() {
+        call.answer(new Response.WrongPosition(call.id(), end));
     }
 
-    private void turnDown() {
-        if (reusesIds()) {
-            call.fail(
-                    ErrorCode.INVALID,
-                    "the events from position " + suspect
-                            + " have these ids, but other content; give each new event an id of its own");
-        } else {
-            call.answer(new Response.WrongPosition(call.id(), end));
-        }
+    private void refuseReusedIds() {
+        call.fail(
+                ErrorCode.INVALID,
+                "the events from position " + suspect
+                        + " have these ids, but other content; give each new event an id of its own");
     }
 }

@@ -159,6 +159,18 @@ public final class EventBlock {
                         other.after(otherOffset));
     }
 
+    public boolean hasSameData(int offset, EventBlock other, int otherOffset) {
+        int end = after(offset);
+        int otherEnd = other.after(otherOffset);
+        return Arrays.equals(
+                bytes,
+                end - Bytes.getInt(bytes, offset + DATA_LENGTH),
+                end,
+                other.bytes,
+                otherEnd - Bytes.getInt(other.bytes, otherOffset + DATA_LENGTH),
+                otherEnd);
+    }
+
     /** A hash of the first event's id and data, which replicas store. Metadata is left out, since tracing changes it with each attempt. */
     public long digestOfFirst() {
         try {

@@ -11,8 +11,10 @@ import io.streamlift.client.Kept;
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.kurrent.Streams.Outcome;
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.sim.check.Append;
 import io.streamlift.sim.cluster.Hardware;
@@ -78,6 +80,20 @@ class NoStreamRetryTest {
     }
 
     @Test
+    void newDataUnderTheIdOfADeletedEventIsNotAcknowledged() {
+        Event old = createAndDelete(0).events().getFirst();
+        byte[] other = {1};
+
+        assertThat(ask(List.of(new Event(old.id(), old.type(), old.metadata(), other, old.json())), 0))
+                .isInstanceOfSatisfying(
+                        Response.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.INVALID));
+        assertThat(ask(List.of(new Event(old.id(), old.type(), other, old.data(), old.json())), 0))
+                .as("a retry with other metadata")
+                .isEqualTo(new Response.Appended(1, 0, 1));
+    }
+
+    @Test
     void aRetryIsRecognisedWhereAnEarlierDeletionLeftTheStream() {
         var _ = createAndDelete(0);
         Append second = createAndDelete(1);
@@ -118,18 +134,23 @@ class NoStreamRetryTest {
                 .join();
     }
 
-    private CompletableFuture<AppendResult> send(Append append, long expected) {
+    private Response ask(List<Event> events, long expected) {
         List<Response> answers = new ArrayList<>();
-        var request = new Request.Append(1, stream.name(), 0, true, expected, EventBlock.of(append.events()));
+        var request = new Request.Append(1, stream.name(), 0, true, expected, EventBlock.of(events));
         owner().door().connect(answers::add).accept(List.of(request));
         cluster.runUntil(() -> !answers.isEmpty());
+        return answers.getFirst();
+    }
+
+    private CompletableFuture<AppendResult> send(Append append, long expected) {
+        Response answer = ask(append.events(), expected);
         return completedFuture(
-                switch (answers.getFirst()) {
+                switch (answer) {
                     case Response.Appended stored ->
                         new AppendResult.Appended(stored.firstPosition(), stored.nextPosition());
                     case Response.WrongPosition conflict -> new AppendResult.WrongPosition(conflict.nextPosition());
                     case Response.Failure failure -> new AppendResult.Unknown(failure.message());
-                    default -> throw new IllegalStateException("the append was answered " + answers);
+                    default -> throw new IllegalStateException("the append was answered " + answer);
                 });
     }
 

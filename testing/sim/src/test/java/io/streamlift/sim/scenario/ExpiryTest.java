@@ -121,13 +121,14 @@ class ExpiryTest {
         requireLateByAtMost(ofSeconds(11));
     }
 
-    @Test
-    void anEventIsNotLateByAnOutageFromBeforeItWasStored() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 170, 340})
+    void anEventIsNotLateByAnOutageFromBeforeItWasStored(int phaseMillis) {
         b.stop();
         c.stop();
         cluster.runFor(ofMillis(10_100));
         cluster.registry().stop();
-        cluster.runFor(ofMinutes(5));
+        cluster.runFor(ofMinutes(5).plusMillis(phaseMillis));
         cluster.registry().start();
         stream.appendAndAwaitAck("before the next heartbeat");
 
