@@ -9,6 +9,7 @@ import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.access.Token;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +19,7 @@ class TokenLeaseTest {
     private static final String APPEND = "POST /v1/streams/chat/events {\"events\": [{\"data\": 1}]}";
 
     @Test
-    void aNodeThatReachesNobodyStopsServingTokensAndNodesThatLoseOnlyTheRegistryDoNot() throws Exception {
+    void aMinorityThatIsCutOffStopsServingTokensAndNodesThatLoseOnlyTheRegistryDoNot() throws Exception {
         try (SecuredCluster outage = new SecuredCluster("lease-outage");
                 SecuredCluster split = new SecuredCluster("lease-split")) {
             Token app = outage.token(Grant.EVERYTHING);
@@ -28,7 +29,7 @@ class TokenLeaseTest {
                 outage.local.kill(outage.local.registry());
                 long outageNanos = System.nanoTime();
 
-                isolateTheFirstNodeAndReconnectIt(split);
+                isolateTwoNodesAndReconnectThem(split);
 
                 eventually("the outage has outlasted a lease", () -> {
                     assertThat(outage.status("GET /v1/streams/chat/events", app))
@@ -43,35 +44,41 @@ class TokenLeaseTest {
         }
     }
 
-    /** The node sleeps through a revocation, and wakes with all the others asleep. */
-    private static void isolateTheFirstNodeAndReconnectIt(SecuredCluster secured) throws Exception {
+    /** Two nodes of five, which are a majority of the stream's, sleep through a revocation, and wake with all the others asleep. */
+    private static void isolateTwoNodesAndReconnectThem(SecuredCluster secured) throws Exception {
+        secured.local.addNodes(2);
         Token doomed = secured.token(new Grant(Right.READ, ""));
         Token kept = secured.token(Grant.EVERYTHING);
-        LocalProcess isolated = secured.node();
+        List<LocalProcess> isolated = secured.local.nodes().subList(0, 2);
         List<LocalProcess> others = secured.local.processes().stream()
-                .filter(process -> !process.name().equals(isolated.name()))
+                .filter(process -> !isolated.contains(process))
                 .toList();
         secured.cluster.appendToEach(List.of("chat"));
-        secured.cluster.wave("chat", 3);
+        secured.cluster.wave("chat", 3, "node-1", "node-2", "node-3");
         assertThat(secured.status("GET /metrics", kept)).isEqualTo(200);
 
-        isolated.pause();
+        isolated.forEach(LocalProcess::pause);
         secured.cluster.client.admin().revokeToken(doomed.id()).join();
-        long revokedNanos = System.nanoTime();
+        long dueNanos = System.nanoTime() + BOUND.toNanos();
         others.forEach(LocalProcess::pause);
-        isolated.resume();
+        isolated.forEach(LocalProcess::resume);
         try {
-            assertThat(secured.status("GET /metrics", doomed))
-                    .as("it has not heard")
-                    .isEqualTo(200);
-            eventually("its lease ends", () -> {
-                Duration sent = Duration.ofNanos(System.nanoTime() - revokedNanos);
-                int status = secured.status("GET /metrics", doomed);
-                assertThat(status == 503 || sent.compareTo(BOUND) < 0)
-                        .as("%d after %s", status, sent)
-                        .isTrue();
-                return status == 503;
-            });
+            eventually("the two serve the stream", () -> secured.status(APPEND, kept) == 200);
+            try (Stream<String> tail = secured.tail("chat", doomed)) {
+                CompletableFuture<List<String>> lines = CompletableFuture.supplyAsync(tail::toList);
+                eventually("the lease ends", () -> {
+                    boolean inTime = System.nanoTime() - dueNanos < 0;
+                    boolean tailWasOpen = !lines.isDone();
+                    int status = secured.status("GET /metrics", doomed);
+                    assertThat(status == 503 || tailWasOpen)
+                            .as("the tail lasts as long as the lease")
+                            .isTrue();
+                    assertThat(inTime || (status == 503 && !tailWasOpen))
+                            .as("both end within the bound")
+                            .isTrue();
+                    return status == 503 && !tailWasOpen;
+                });
+            }
             assertThat(secured.status("GET /metrics", kept)).isEqualTo(503);
         } finally {
             others.forEach(LocalProcess::resume);
