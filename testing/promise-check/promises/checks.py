@@ -1,4 +1,4 @@
-"""Holds a record against the promises of PROMISES.md. It excuses nothing that the unnarrowed promise does not.
+"""Holds a record against the promises of PROMISES.md. It excuses nothing that the promise itself does not.
 
 Every event is unique and every answer names positions, so there is no search: it builds the one sequence that all answers claim, and looks for a contradiction.
 """
@@ -179,7 +179,7 @@ class Stream:
                 else:
                     self.verdict.tested[7] += 1
                     if base is not None and expected is not None and e["r"] == "unknown" and e["t0"] > self.length.first_above(base):
-                        self.hold(9, PLACE_IS_GONE not in e.get("why", ""), "the retry of a stored append, whose events had been freed, was not recognised", e, attempts[0])
+                        self.hold(9, PLACE_IS_GONE not in e.get("why", "") or self.reach(e["t1"]) > base, "the retry of an append that nobody had deleted was not recognised", e, attempts[0])
         winners = collections.defaultdict(dict)
         for e in self.appends:
             if e["r"] == "ok" and e["exp"] is not None:

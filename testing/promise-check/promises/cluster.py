@@ -331,12 +331,13 @@ class Cluster:
         if loud or self.verbose:
             print(f"{now() - self.began:7.1f}  {text}", flush=True)
 
-    def finding(self, promise, held, text=""):
-        """What the operator saw for itself."""
-        self.record(t="finding", promise=promise, held=bool(held), text=text, t0=now())
-        if not held:
-            self.say(f"  promise {promise} is broken: {text}", loud=now() - self.complained.get(promise, -9) > 5)
-            self.complained[promise] = now()
+    def finding(self, promises, held, text=""):
+        """Records what the operator saw of one promise, or of a tuple of them."""
+        for promise in promises if isinstance(promises, tuple) else (promises,):
+            self.record(t="finding", promise=promise, held=bool(held), text=text, t0=now())
+            if not held:
+                self.say(f"  promise {promise} is broken: {text}", loud=now() - self.complained.get(promise, -9) > 5)
+                self.complained[promise] = now()
         return held
 
     def addresses(self, servers):

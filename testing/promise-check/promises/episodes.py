@@ -120,7 +120,7 @@ class Operator:
             listed = reply["nodes"] if status == 200 else []
             retired = {n["name"] for n in listed} - {n["name"] for n in listed if n["state"] != "retired"}  # no longer of the cluster
             if still := [server for server, since in still.items() if server.still_since == since and server.name not in retired]:
-                self.finding(45, status != 200 or not reply["healthy"], f"the cluster is called healthy though {still} has been dead or frozen for over 8 s")
+                self.finding((45, 72), status != 200 or not reply["healthy"], f"the cluster is called healthy though {still} has been dead or frozen for over 8 s")
 
     # Between episodes
 
@@ -590,7 +590,7 @@ async def harm_registry_leader(o, *ways):
                "making no connections": lambda: leader.filter(f"tcp sport {c.port} drop"), "unable to flush": lambda: sleep(0, leader.set(flush_stalls=1)),
                "frozen": lambda: sleep(0, leader.signal("STOP")), "killed": leader.stop}[how]()
         for _ in range(o.random.choice((1, 3))):
-            if not (await gather(o.registry_works(30, 20, f"while two registry members were sound and reachable, and the leader was {how}"), sleep(5)))[0]:
+            if not (await gather(o.registry_works((30, 71), 20, f"while two registry members were sound and reachable, and the leader was {how}"), sleep(5)))[0]:
                 break
 
 
@@ -699,7 +699,7 @@ async def registry_crash_beside_dead_member(o):
     crashed.start()
     if o.c.rebooting:
         await o.vouch_for_members(crashed)
-    await o.registry_works(30, 25, f"while two of three registry members ran on sound disks ({crashed} had restarted 1 s after {dead} died)")
+    await o.registry_works(30 if o.c.rebooting else (30, 66), 25, f"while two of three registry members ran on sound disks ({crashed} had restarted 1 s after {dead} died)")
 
 
 # Disks
@@ -830,7 +830,7 @@ async def old_disk_at_factor_1(o):
         node.may_exit = True
         if await node.serving():
             events = await o.get(stream)
-            o.finding(24, status != 200 or events != ["base"], f"{stream} acknowledged its second event, {node} came back on an older disk, and the stream now reads {events}")
+            o.finding((24, 63), status != 200 or events != ["base"], f"{stream} acknowledged its second event, {node} came back on an older disk, and the stream now reads {events}")
             shutil.rmtree(true_disk)
         else:
             shutil.rmtree(await node.swap_disk(true_disk))
@@ -884,8 +884,8 @@ async def wrong_clock_age(o):
     owner.set(clock_seconds=25)
     early = await o.get(stream)
     owner.set(clock_seconds=0)
-    o.finding(51, "young" in early, f"an event with 20 s to live was hidden at once by a clock 25 s fast: {early}")
-    o.finding(50, "young" in early or "young" not in await o.get(stream), "an event that had expired was shown again once the clock was right")
+    o.finding((51, 80), "young" in early, f"an event with 20 s to live was hidden at once by a clock 25 s fast: {early}")
+    o.finding((50, 80), "young" in early or "young" not in await o.get(stream), "an event that had expired was shown again once the clock was right")
 
 
 # Statuses, acted on at once

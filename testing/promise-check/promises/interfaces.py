@@ -21,7 +21,7 @@ async def input_is_not_altered(o):
         text = base64.b64encode(raw).decode()
         await c.ask("POST", events, {"events": [{"data_base64": text, "metadata_base64": text}]})
         [got] = (await c.ask("GET", f"{events}?direction=backward&limit=1"))[1]["events"]
-        o.finding(15, got.get("data_base64") == got.get("metadata_base64") == text, f"the bytes {raw} came back as {got}")
+        o.finding((15, 85), got.get("data_base64") == got.get("metadata_base64") == text, f"the bytes {raw} came back as {got}")
     name = f"{stream}/é"
     await run(launcher(), "append", name, '"ü"', "--connect", c.addresses(c.nodes), env={"LC_ALL": "C"})
     reply = (await c.ask("GET", path(name, "/events")))[1]

@@ -61,8 +61,8 @@ async def paused_node_wakes_with_old_requests(o):
     status, _ = await o.post(stream, "later", id=str(uuid.uuid4()))
     node.signal("CONT")
     await sleep(3)
-    o.finding(51, status != 200 or await o.get(stream) == ["later"], f"a deletion that waited 11 s in a paused node took a later event of {stream}")
-    o.finding(42, not paused or (await c.ask("GET", url))[1].get("state") != "running", "a request that waited 11 s in a paused node resumed a paused wave")
+    o.finding((51, 81), status != 200 or await o.get(stream) == ["later"], f"a deletion that waited 11 s in a paused node took a later event of {stream}")
+    o.finding((42, 74, 81), not paused or (await c.ask("GET", url))[1].get("state") != "running", "a request that waited 11 s in a paused node resumed a paused wave")
     await c.ask("POST", f"{url}/cancel")
 
 
@@ -110,9 +110,9 @@ async def copy_of_a_running_node(o):
             node.signal("CONT")
         answers = [await o.post(stream, server.ip, 3, [server]) for server in (twin, node)]
         places = [reply["first_position"] for status, reply in answers if status == 200]
-        o.finding(11, len(places) == len(set(places)), f"a node and a copy of it both acknowledged position {places}")
+        o.finding((11, 64), len(places) == len(set(places)), f"a node and a copy of it both acknowledged position {places}")
         status, reply = await node.http("GET", path(stream, "/events"))
-        o.finding(16, status != 200 or len(reply["events"]) > max(places, default=0), f"a node that a copy had displaced served a stale read: {reply}")
+        o.finding((16, 64), status != 200 or len(reply["events"]) > max(places, default=0), f"a node that a copy had displaced served a stale read: {reply}")
 
 
 @carve_out
@@ -128,7 +128,7 @@ async def copy_of_a_lone_node(o):
         twin.start()
         if await twin.serving(15) and (await o.post("s", "later", 5, [twin]))[0] == 200:
             status, reply = await node.http("GET", path("s", "/events"))
-            o.finding(16, status != 200 or len(reply["events"]) == 2, "the only node of a cluster, displaced by a copy of its disk, served a read that lacks an acknowledged event")
+            o.finding((16, 64), status != 200 or len(reply["events"]) == 2, "the only node of a cluster, displaced by a copy of its disk, served a read that lacks an acknowledged event")
 
 
 @carve_out
@@ -224,7 +224,7 @@ async def registry_member_moves(o):
     for other in o.others(member, among=c.members):
         if await o.settle():
             await other.stop()
-            await o.registry_works(30, 20, f"after {member} had moved to a new address, and {other} had died")
+            await o.registry_works((30, 67), 20, f"after {member} had moved to a new address, and {other} had died")
 
 
 @episode
@@ -289,7 +289,7 @@ async def one_clock_is_days_out(o):
     await leader.stop()
     leader.set(clock_seconds=0)
     after = await o.get(stream)
-    o.finding(51, during == after == ["base", "young"], f"under a limit of an hour and one wrong clock, {stream} read {during} and then {after}")
+    o.finding((51, 80), during == after == ["base", "young"], f"under a limit of an hour and one wrong clock, {stream} read {during} and then {after}")
 
 
 @carve_out
@@ -318,8 +318,8 @@ async def leader_is_a_second_fast(o):
     age = now() - sent
     await leader.stop()
     again = "young" in await o.get(stream)
-    o.finding(51, age > 2.9, f"one clock that is a second fast hid an event after {age:.1f} s of its 3")
-    o.finding(50, not again, "an event that an age limit had hidden was shown again after a failover")
+    o.finding((51, 80), age > 2.9, f"one clock that is a second fast hid an event after {age:.1f} s of its 3")
+    o.finding((50, 80), not again, "an event that an age limit had hidden was shown again after a failover")
 
 
 @episode

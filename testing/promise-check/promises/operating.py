@@ -50,7 +50,7 @@ async def needed_disk_is_given_up(o):
         await sleep(7)
         o.finding(44, (await c.command("node", "safe-to-restart", lagging, "--timeout", 3))[0] != 0, "the last node of three was called safe to restart")
         codes = [(await c.command("node", "retire", node))[0] for node in (a, b)]
-        o.finding(26, codes != [0, 0], "both disks that hold an acknowledged event were retired without --force")
+        o.finding((26, 75), codes != [0, 0], "both disks that hold an acknowledged event were retired without --force")
         true_disk = await b.swap_disk()
         b.start("--replace-lost-disk")
         o.finding(26, not await b.serving(20), "--replace-lost-disk gave up a second disk of a stream at factor 3")
@@ -77,7 +77,7 @@ async def tail_resumes_after_a_recovery(o):
         await o.post(stream, "missed")
         await o.post(stream, "next")
         code, text = await run("curl", "-sN", "-m", 3, "-H", "Accept: text/event-stream", "-H", "Last-Event-ID: 1", f"http://{node.ip}:{c.port + 1}{path(stream, '/events')}")
-        o.finding(19, "missed" in text or "lost" in text, "a subscriber that resumed after a recovery was given neither the event that had taken its last position nor an error")
+        o.finding((19, 83), "missed" in text or "lost" in text, "a subscriber that resumed after a recovery was given neither the event that had taken its last position nor an error")
 
 
 @carve_out

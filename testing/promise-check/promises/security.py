@@ -82,7 +82,7 @@ async def revoke(o, nodes, harm=None):
     await sleep(REVOKED_WITHIN_SECONDS)
     how = "that is cut off from the registry " if harm else ""
     for node, (reader, writer) in zip(nodes, tails):
-        o.finding(59, (await node.http("GET", path("chat/1", "/events"), headers=token))[0] != 200, f"a node {how}served a token {REVOKED_WITHIN_SECONDS} s after it was revoked")
+        o.finding((59, 86) if harm else 59, (await node.http("GET", path("chat/1", "/events"), headers=token))[0] != 200, f"a node {how}served a token {REVOKED_WITHIN_SECONDS} s after it was revoked")
         try:
             await asyncio.wait_for(reader.readuntil(b"\r\n0\r\n\r\n"), 0.2)
         except asyncio.TimeoutError:
