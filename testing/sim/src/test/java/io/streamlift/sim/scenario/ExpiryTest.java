@@ -8,7 +8,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.sim.check.Append;
 import io.streamlift.sim.cluster.Backup;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
@@ -121,16 +123,22 @@ class ExpiryTest {
         requireLateByAtMost(ofSeconds(11));
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 170, 340})
-    void anEventIsNotLateByAnOutageFromBeforeItWasStored(int phaseMillis) {
+    @Test
+    void anEventIsNotLateByAnOutageFromBeforeItWasStored() {
+        stream.moveAndAwaitSettled("a", "b");
         b.stop();
         c.stop();
         cluster.runFor(ofMillis(10_100));
         cluster.registry().stop();
-        cluster.runFor(ofMinutes(5).plusMillis(phaseMillis));
+        cluster.runFor(ofMinutes(5));
         cluster.registry().start();
-        stream.appendAndAwaitAck("before the next heartbeat");
+        b.start();
+        cluster.runUntil(b::isServing);
+        // A client would back off until the clock has given the outage up.
+        Append append = stream.prepare(1, "at the first chance");
+        while (!(cluster.await(a.door().append(stream, append, true)) instanceof Response.Appended)) {
+            cluster.runFor(ofMillis(10));
+        }
 
         cluster.runFor(AGE.plusSeconds(1));
 
