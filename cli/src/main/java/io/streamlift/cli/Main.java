@@ -17,7 +17,6 @@ import io.streamlift.cli.stream.StreamCommand;
 import io.streamlift.cli.stream.TailCommand;
 import io.streamlift.cli.trial.BenchCommand;
 import io.streamlift.cli.trial.DemoCommand;
-import io.streamlift.cli.trial.FaultsCommand;
 import io.streamlift.cli.trial.SimCommand;
 import io.streamlift.cli.trial.WorkloadCommand;
 import io.streamlift.cli.wave.RebalanceCommand;
@@ -68,7 +67,6 @@ public final class Main {
             CertsCommand.class,
             TokenCommand.class,
             SimCommand.class,
-            FaultsCommand.class,
             BenchCommand.class,
             WorkloadCommand.class);
 

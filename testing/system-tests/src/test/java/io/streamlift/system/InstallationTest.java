@@ -1,0 +1,26 @@
+package io.streamlift.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+@EnabledOnOs(OS.LINUX)
+class InstallationTest {
+    @Test
+    void anArchiveRunsTheMainJobOnItsOwnRuntimeAndHoldsNoFaultRunnerJournalOrResults(@TempDir Path home)
+            throws Exception {
+        Installation installed = Installation.in(home);
+
+        assertThat(installed.bash("find ."))
+                .contains("./docs/operations.md")
+                .doesNotContain("streamlift-fault-run", "grpc-netty", "./journal", "./docs/results");
+        assertThat(installed.bash("! bin/streamlift faults run")).contains("not part of an installation");
+        assertThat(installed.bash("STREAMLIFT_JAVA_OPTS=-XshowSettings:properties bin/streamlift bench --secure"
+                        + " --streams 500 --nodes 3 --rate 100 --seconds 1 --dir ."))
+                .contains("java.home = " + home.toRealPath().resolve("runtime"), "passed true");
+    }
+}
