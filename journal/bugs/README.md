@@ -223,7 +223,6 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A late retry of a gRPC "no stream" append brings its deleted event back](late-no-stream-retry-recreates.md)
 - [A read of history waited for a stalled disk without a deadline](read-waits-for-a-stalled-disk.md)
 - [A recovery brought a stream back empty, unasked, from the copy that a move had just begun](recovery-takes-an-unfinished-copy.md)
-- [A change of retention has no deadline while its leader's disk stalls](change-waits-for-a-stalled-disk.md)
 - [The client's backlog starved itself after a long outage, and held up later calls](backlog-starves-itself.md)
 - [A stream waited for a leader that lost packets](leader-that-loses-packets.md)
 - [A recovery chose a node with a full disk, on every run](recovery-picks-a-full-node.md)
@@ -278,13 +277,10 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Accepting the loss after a retirement by force reported success and changed nothing](late-acceptance-of-loss-does-nothing.md)
 - [A wave said that it waited for repair, but not that repair had too few nodes](wave-waits-for-a-repair-that-cannot-run.md)
 - [A node with a left copy could not be retired or replaced while a crashed peer waited for it](retirement-waits-for-a-report-that-cannot-come.md)
-- [A dead node cannot be retired while a peer gets no answers from the registry (open)](retirement-waits-for-an-unanswered-peer.md)
-- [A tail whose only node falls silent ends after 20 s, and not 10 (open)](silent-owner-doubles-a-tails-wait.md)
 - [The streams of a node that starts late are not listed as waiting](late-starter-is-not-listed.md)
 - [An append with new data under a recent id was acknowledged and dropped](reused-id-is-dropped.md)
 - [A dead node cannot be retired while a peer gets no answers from the registry](retirement-waits-for-an-unanswered-peer.md)
 - [A tail whose only node falls silent ends after 20 s, and not 10](silent-owner-doubles-a-tails-wait.md)
-- [The streams of a node that starts late are not listed as waiting (open)](late-starter-is-not-listed.md)
 - [A node rewrote the directory of an older version, and then refused it](refused-start-rewrites-an-old-directory.md)
 - [A browser's tail closed for good, and one behind nginx was silent](tails-behind-browsers-and-proxies.md)
 - [gRPC answers lacked positions that stock clients need](grpc-answers-lack-positions.md)

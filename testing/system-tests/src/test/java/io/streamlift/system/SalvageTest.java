@@ -6,11 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.Events;
-import io.streamlift.client.Kept;
 import io.streamlift.local.LocalProcess;
-import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeInfo;
-import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.stream.Event;
@@ -18,14 +15,11 @@ import io.streamlift.protocol.stream.StoredEvent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
 /** A stream at factor 1 is lost when its node's disk is set aside. An operator can bring back what that disk holds. */
 class SalvageTest {
@@ -129,49 +123,6 @@ class SalvageTest {
                     .isInstanceOf(AppendResult.Appended.class);
             assertThat(cluster.blocking.append("deleted", TestCluster.oneEvent()))
                     .isInstanceOf(AppendResult.Deleted.class);
-        }
-    }
-
-    @Test
-    @Timeout(value = 8, unit = TimeUnit.MINUTES)
-    void aStreamWithACountIsRecoveredOnlyInTheWayThatTheOperatorChooses() throws Exception {
-        try (TestCluster cluster = new TestCluster("salvage-count", 1)) {
-            LocalProcess node = cluster.local.process("node-1");
-            cluster.appendToEach(List.of("shown", "shown", "hidden", "hidden"));
-            for (String stream : List.of("shown", "hidden")) {
-                cluster.client.retention(stream).limit(Retention.UNLIMITED, 1).join();
-            }
-            long beforeLossNanos = System.nanoTime();
-            setAside(cluster, node, 2);
-            String options = " --accept-data-loss --from-dir " + node.dataDir().resolve("set-aside-1");
-
-            cluster.cli("stream recover shown" + options).failedSaying("see --on-count");
-            cluster.cli("stream recover shown --on-count show" + options).succeeded();
-            cluster.cli("stream recover hidden --on-count hide" + options.replace(" --accept-data-loss", ""))
-                    .failedSaying("so it must wait");
-            cluster.cli("stream recover hidden --on-count hide" + options).succeeded();
-            assertThat(Duration.ofNanos(System.nanoTime() - beforeLossNanos))
-                    .as("the wait for retries of hidden events")
-                    .isGreaterThan(Duration.ofMillis(Limits.ID_MEMORY_MILLIS));
-
-            assertThat(cluster.blocking.read("shown", 0, 10))
-                    .map(StoredEvent::position)
-                    .containsExactly(1L);
-            assertThat(cluster.blocking.read("hidden", 0, 10)).isEmpty();
-            assertThat(cluster.blocking.append("hidden", 3, TestCluster.oneEvent()))
-                    .isEqualTo(new AppendResult.WrongPosition(2));
-            assertThat(cluster.client.retention("hidden").get().join())
-                    .extracting(Kept::firstPosition, Kept::nextPosition)
-                    .containsExactly(2L, 2L);
-            assertThat(cluster.blocking.read("hidden", 0, 10)).isEmpty();
-            assertThat(cluster.blocking.append("shown", 2, TestCluster.oneEvent()))
-                    .isInstanceOf(AppendResult.Appended.class);
-
-            assertThat(cluster.blocking.append("hidden", 2, TestCluster.oneEvent()))
-                    .isInstanceOf(AppendResult.Appended.class);
-            assertThat(cluster.blocking.read("hidden", 0, 10))
-                    .map(StoredEvent::position)
-                    .containsExactly(2L);
         }
     }
 
@@ -359,7 +310,7 @@ class SalvageTest {
     }
 
     /** Damages the identity of the only node, so that it sets its disk aside and joins as a new node. */
-    private static void setAside(TestCluster cluster, LocalProcess node, int streams) throws Exception {
+    static void setAside(TestCluster cluster, LocalProcess node, int streams) throws Exception {
         node.kill();
         Files.writeString(node.dataDir().resolve("node/identity"), "rot");
         node.start();
