@@ -24,6 +24,9 @@ The simulator runs the client's real code. It does not run the link to the regis
 In `PartialPartitionTest`, the slowest append with its read and delivery took 0.84 s when the client was cut from a node, and the slowest HTTP read 0.77 s when its gateway was. The load lagged by up to 30 ms. An earlier run, which sent 7 MB
 of appends into the cut as it began, took 1.6 and 0.99 s. Stolen processor time was not recorded.
 
+On a saturated machine that test once took 2.19 s, and it was not only the load. Tails had fled to a follower that was cut off from the leader too, which held them for a second as it does after a failover.
+The client now takes such tails back when it reaches their leader through a relay (`PartialCutTest.tailsDoNotStayWithAFollowerThatIsCutOffFromTheLeaderToo`).
+
 One caller at factor 1, over TLS, took these medians in four alternating pairs. The machine was saturated and 29% of its processor time was stolen, so they show only that the relay adds no large cost.
 
 | append | direct, ms | relayed, ms |

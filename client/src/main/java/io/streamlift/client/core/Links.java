@@ -160,6 +160,11 @@ final class Links {
         }
     }
 
+    /** The node was only cut off. A member that is cut off from it too would hold its tails for a second, awaiting an election. */
+    void recallTailsOf(int node) {
+        List.copyOf(all).forEach(link -> link.releaseTailsOf(node));
+    }
+
     /** See {@link PathFinder#recommend}. */
     void heardOfByPeer(int node, int peer) {
         Link link = existing(node);

@@ -17,6 +17,7 @@ import io.streamlift.sim.world.Wire;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -52,6 +53,25 @@ class PartialCutTest {
                 .as("one bad link deposes nobody")
                 .isTrue();
         cluster.healAndVerify();
+    }
+
+    /** The follower takes the leader for dead too, and so holds the tails that come to it until their streams are used. */
+    @Test
+    void tailsDoNotStayWithAFollowerThatIsCutOffFromTheLeaderToo() {
+        List<SimStream> streams =
+                Stream.generate(() -> cluster.createStreamOn("a")).limit(12).toList();
+        streams.forEach(each -> each.moveAndAwaitSettled("a", "b", "c"));
+        List<SimTail> tails = streams.stream().map(each -> each.subscribe(0)).toList();
+        streams.forEach(each -> each.appendAndAwaitAck("first"));
+        cluster.runFor(ofSeconds(3));
+        cluster.cut(cluster.client().endpoint(), a.endpoint());
+        cluster.cut(cluster.node("b").endpoint(), a.endpoint());
+        cluster.runFor(Duration.ofMillis(1_300));
+
+        streams.forEach(each -> each.appendAndAwaitAck("second"));
+        cluster.runFor(Duration.ofMillis(100));
+
+        assertThat(tails).map(SimTail::nextPosition).containsOnly(2L);
     }
 
     @Test
