@@ -39,6 +39,7 @@ The limit of 128 is about 3 KB. No measurement says how many a stream collects i
 - **Every frame should carry a timer to the clock.** That took a lock across loops for each frame. Pongs, which come every 150 ms, are enough.
 - **A peer's first answer can anchor its timer.** It is anchored at the last confirmed reading, which is up to half a second stale, so each restart of a peer would lose that much. A second round 20 ms after the first removes it.
   That was not enough where only one peer runs: the clock gave up the lag before the second round, 0.45 s for each restart. A peer's first second now gives up nothing.
+- **The guard on stale changes can demand a peer's pong.** A node that reached only the registry then refused every HTTP deletion. The registry now passes a peer's timer on, which takes up to 1.5 s.
 - **Ten seeds are enough.** With 120, 22 of 480 runs were late by 1 to 4 s beyond the bound, for that reason and two more. An event that was stored just after an outage, before the clock had given that outage up, was late by all of it; `UnconfirmedBirths` now dates it again.
   And the bound itself lacked the up to 10 s that a crash loses while the registry is down.
 

@@ -15,17 +15,21 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Stores each node's age clock for its next boot, and finds the nodes whose time of day is far off. */
 public final class NodeClocks {
     /** The first release ignored a vote that took longer to arrive. */
     private static final long MAX_VOTE_DELAY_MILLIS = 3_000;
 
+    /** A node pings so many of those that follow it, and so knows their timers. */
+    private static final int SUCCESSORS = 4;
+
     private final NodeTable nodes;
     private final Globals globals;
 
-    /** How far each node's time of day is ahead of the leader's. This only warns, so it is not stored. */
-    private final Map<Integer, Long> skewsMillis = new HashMap<>();
+    /** Each node's last report. What is not in its row decides nothing here, so it is not stored. */
+    private final Map<Integer, ReportClock> reports = new HashMap<>();
 
     public NodeClocks(Tables tables) {
         nodes = tables.nodes;
@@ -38,9 +42,9 @@ public final class NodeClocks {
             NodeEntry node = nodes.edit(request.node());
             node.clockReport = request.report();
             node.clockReportedMillis = globals.nowMillis;
-            skewsMillis.put(request.node(), request.skewMillis());
+            reports.put(request.node(), request);
         }
-        return new RegistryReply.Time(globals.nowMillis, globals.wallMillis);
+        return new RegistryReply.Time(globals.nowMillis, globals.wallMillis, timerAfter(request.node()));
     }
 
     public RegistryReply.LastClock get(GetClock request) {
@@ -57,15 +61,15 @@ public final class NodeClocks {
 
     /** Tests whether a node's time of day is far from that of most machines or, if most do not agree, from the leader's. */
     public IntPredicate farOff() {
-        LongStream ofNodes = skewsMillis.entrySet().stream()
-                .filter(entry -> nodes.isUp(entry.getKey()))
-                .mapToLong(Map.Entry::getValue);
+        LongStream ofNodes = reports.values().stream()
+                .filter(report -> nodes.isUp(report.node()))
+                .mapToLong(ReportClock::skewMillis);
         long[] skews = LongStream.concat(LongStream.of(0), ofNodes).sorted().toArray();
         long median = skews[skews.length / 2];
         long agreeing =
                 Arrays.stream(skews).filter(skew -> isClose(skew, median)).count();
         long right = 2 * agreeing > skews.length ? median : 0;
-        return node -> !isClose(skewsMillis.getOrDefault(node, right), right);
+        return node -> reports.containsKey(node) && !isClose(reports.get(node).skewMillis(), right);
     }
 
     /** Applies a vote from a log of the first release, with the effects on the stored state that it had there. */
@@ -84,6 +88,23 @@ public final class NodeClocks {
         if (vote.confirmed()) {
             globals.reachedMillis = vote.earliestMillis();
         }
+    }
+
+    /** The timer that was last reported by one of the running nodes that follow this one in the ring of ids. */
+    private RegistryReply.Time.@Nullable PeerTimer timerAfter(int node) {
+        RegistryReply.Time.PeerTimer latest = null;
+        int count = nodes.exists(node) ? nodes.all().size() : 0;
+        for (int step = 0, found = 0; step < count - 1 && found < SUCCESSORS; step++) {
+            NodeEntry peer = nodes.get((node + step) % count + 1);
+            ReportClock report = peer.isUp() ? reports.get(peer.id()) : null;
+            long ageMillis = globals.nowMillis - peer.clockReportedMillis;
+            found += peer.isUp() ? 1 : 0;
+            if (report != null && (latest == null || ageMillis < latest.ageMillis())) {
+                latest = new RegistryReply.Time.PeerTimer(
+                        peer.id(), report.report().boot(), report.timerMillis(), ageMillis);
+            }
+        }
+        return latest;
     }
 
     private static boolean isClose(long oneMillis, long otherMillis) {

@@ -17,6 +17,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ages hold, and streams serve, where no majority of right clocks can be heard. */
 class ManyWrongClocksTest {
@@ -200,8 +202,9 @@ class ManyWrongClocksTest {
         assertThat(cold.await(alone.append("alone"))).as("an append").isEqualTo(SimClient.Outcome.STORED);
     }
 
-    @Test
-    void aRegistryThatStoodStillWithAMachineDoesNotVouchForItsRequests() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRegistryThatStoodStillWithAMachineDoesNotVouchForItsRequests(boolean hearsNoPeer) {
         var cluster = SimulatedCluster.of(1, "a", "b", "c");
         SimNode a = cluster.node("a");
         cluster.runFor(ofSeconds(5));
@@ -209,12 +212,30 @@ class ManyWrongClocksTest {
         a.runTimerAt(0);
         cluster.registry().runTimerAt(0);
         cluster.isolate("a");
+        if (hearsNoPeer) {
+            cluster.nodes().stream()
+                    .skip(1)
+                    .forEach(peer ->
+                            cluster.cut(peer.endpoint(), cluster.registry().endpoint()));
+        }
         cluster.runFor(ofSeconds(50));
         cluster.registry().runTimerAt(1);
         a.runTimerAt(1);
         a.resume();
 
         assertThat(cluster.await(a.hasJustStoodStill())).isTrue();
+    }
+
+    @Test
+    void aNodeThatReachesOnlyTheRegistryLearnsFromItThatNoPeersTimerIsAhead() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        cluster.runFor(ofSeconds(5));
+        cluster.isolate("a");
+
+        var stoodStill = cluster.node("a").hasJustStoodStill();
+        cluster.runFor(Duration.ofMillis(1_600));
+
+        assertThat(stoodStill).isCompletedWithValue(false);
     }
 
     private static SimStream keptFor(SimulatedCluster cluster, Duration age) {
