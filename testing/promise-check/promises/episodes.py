@@ -807,6 +807,7 @@ async def unmounted_volume(o):
         await c.command("stream", "recover", "--all", "--from-dir", f"{true_disk}/node")
         o.finding(48, (await o.load.read(stream, 0, 5, via="java"))["r"] == "lost", f"{stream} was recovered without --accept-data-loss")
         code, lines = await c.command("stream", "recover", "--all", "--from-dir", f"{true_disk}/node", "--accept-data-loss")
+        await c.command("stream", "confirm-reset", "--all")
         c.record(t="loss", streams=[stream], t0=began, t1=now())
         page = await o.load.read(stream, 0, 1000, via="java")
         o.finding(48, code == 0 and len(page.get("ev", [])) == o.load.end[stream], f"{stream} did not come back whole from its true disk: {lines} {page}")

@@ -68,7 +68,7 @@ paths:
           schema: { type: string, pattern: "^([0-9]+|end)$" }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, default: 1000 } }
         - { name: direction, in: query, schema: { enum: [forward, backward], default: forward } }
-        - { name: Last-Event-ID, in: header, description: Resumes a tail after this position., schema: { type: integer } }
+        - { name: Last-Event-ID, in: header, description: Resumes a tail after the message with this id., schema: { type: string, pattern: "^-?[0-9]+(@[0-9]+)?$" } }
       responses:
         "200":
           description: The events. Going backward, the newest is first.
@@ -81,7 +81,7 @@ paths:
                   events: { type: array, items: { $ref: "#/components/schemas/Event" } }
                   more: { type: boolean, description: Present if it stopped short of the limit though more may follow. }
             text/event-stream:
-              schema: { type: string, description: Each message's id is a position and its data an Event. }
+              schema: { type: string, description: "Each message's data is an Event. Its id is the position, or position@epoch once the stream has been recovered by force." }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/streams/{name}:
