@@ -61,6 +61,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A busy node's HTTP answer looked like the end of the stream](short-answer-in-a-crowd.md)
 - [A shrink could keep the one damaged copy](shrinking-onto-damage.md)
 - [Readers over HTTP or gRPC could run a node out of memory](slow-tails-exhaust-the-heap.md)
+- [A gRPC client that opened thousands of calls at once could lose its whole connection](burst-of-calls-loses-its-connection.md)
 - [History that was only staged came back in place of new events](staged-history-returns.md)
 - [Compaction at the lowest priority brought a busy node down](starved-compaction.md)
 - [A starved registry elected no leader](starved-registry-elects-nobody.md)

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http2.DefaultHttp2PingFrame;
 import io.netty.handler.codec.http2.DefaultHttp2ResetFrame;
 import io.netty.handler.codec.http2.DefaultHttp2WindowUpdateFrame;
+import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2FrameCodec;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
@@ -39,6 +40,9 @@ public final class GrpcServer {
 
     /** Flow control keeps what is unsent below this, unless the caller provokes frames that it does not govern. */
     private static final int FREE_UNSENT_BYTES = 64 << 10;
+
+    /** A call's headers and trailers are such frames too. The limit on calls pays for them. */
+    private static final int FREE_UNSENT_BYTES_A_CALL = 512;
 
     private static final int CALL_WINDOW_BYTES = 256 << 10;
 
@@ -89,7 +93,7 @@ public final class GrpcServer {
                     }
                 }),
                 new RoundTrips(),
-                new Watch(connection.channel(), memory, connectionSlot));
+                new Watch(connection.channel(), codec.connection(), memory, connectionSlot));
         var _ = connection.writeAndFlush(new DefaultHttp2WindowUpdateFrame(CONNECTION_WINDOW_BYTES));
     }
 
@@ -150,11 +154,13 @@ public final class GrpcServer {
      * charges the connection for frames that flow control does not govern, such as answers to pings, if they pile up.
      */
     private static final class Watch extends ChannelInboundHandlerAdapter {
+        private final Http2Connection streams;
         private final Budget.Share unsent;
         private final Budget.Share connectionSlot;
         private long chargedBytes;
 
-        Watch(Channel connection, Budget memory, Budget.Share connectionSlot) {
+        Watch(Channel connection, Http2Connection streams, Budget memory, Budget.Share connectionSlot) {
+            this.streams = streams;
             this.connectionSlot = connectionSlot;
             unsent = memory.open(() -> connection.eventLoop().execute(() -> disconnect(connection)));
             var _ = connection.closeFuture().addListener(_ -> unsent.close());
@@ -162,11 +168,21 @@ public final class GrpcServer {
 
         @Override
         public void channelReadComplete(ChannelHandlerContext context) {
-            long moreBytes = context.channel().bytesBeforeWritable() - FREE_UNSENT_BYTES - chargedBytes;
+            if (unchargedBytes(context) > 0) {
+                // What waits only for this turn's late flush is no fault of the caller's, and must not cost it all of
+                // its calls.
+                context.pipeline().context(LateFlush.class).flush();
+            }
+            long moreBytes = unchargedBytes(context);
             if (moreBytes > 0 && context.channel().isActive()) {
                 chargedBytes += moreBytes;
                 unsent.identifyAs(connectionSlot).hold(moreBytes);
             }
+        }
+
+        private long unchargedBytes(ChannelHandlerContext context) {
+            long freeBytes = FREE_UNSENT_BYTES + (long) FREE_UNSENT_BYTES_A_CALL * streams.numActiveStreams();
+            return context.channel().bytesBeforeWritable() - freeBytes - chargedBytes;
         }
 
         @Override

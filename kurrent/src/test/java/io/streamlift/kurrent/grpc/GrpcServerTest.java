@@ -139,6 +139,35 @@ class GrpcServerTest {
         assertThat(small.heldBytes()).isZero();
     }
 
+    @Test
+    void aCallerThatReadsIsNotChargedForFramesThatTheServerHasYetToFlush() {
+        GrpcServer small =
+                new GrpcServer(_ -> new OneMessage<>(Empty.parser(), _ -> {}), new Budget(100), new Budget(256 << 10));
+        EmbeddedChannel connection = connect(small, new EmbeddedChannel());
+        ByteBuf burst = Unpooled.buffer();
+        for (int ping = 0; ping < 5_000; ping++) {
+            burst.writeBytes(frame(Http2FrameTypes.PING, 0, 0, new byte[8]));
+        }
+
+        connection.writeInbound(burst);
+
+        assertThat(connection.isOpen()).isTrue();
+        assertThat(small.heldBytes()).isZero();
+        connection.finishAndReleaseAll();
+    }
+
+    @Test
+    void aCallerThatOpensThousandsOfCallsBeforeItReadsTheirHeadersKeepsItsConnection() {
+        EmbeddedChannel connection = connectWithoutReading(server);
+
+        for (int call = 0; call < 9_000 && connection.isOpen(); call++) {
+            connection.writeInbound(frame(Http2FrameTypes.HEADERS, Http2Flags.END_HEADERS, 2 * call + 3, HEADERS));
+        }
+
+        assertThat(connection.isOpen()).isTrue();
+        var _ = connection.pipeline().firstContext().close();
+    }
+
     private static EmbeddedChannel connectWithoutReading(GrpcServer server) {
         return connect(server, new EmbeddedChannel(new ChannelOutboundHandlerAdapter() {
             @Override
