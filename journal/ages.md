@@ -50,7 +50,7 @@ The limit of 128 is about 3 KB. No measurement says how many a stream collects i
 
 ## Scenarios that failed with the change
 
-Eight scenarios failed on the first form, and none because of time. Taking the pings out had changed what their seeds mean, and each relied on luck to reach its case. Their assertions are as they were.
+Eight scenarios failed on the first form, and none because of time. Taking the pings out had changed what their seeds mean, and each relied on luck to reach its case. Their assertions are as they were. On the first release, the old forms of `BadTargetsTest` and `StatusTest` fail 13 and 7 of 30 seeds; `SlowDiskIssues` keeps them.
 
 | scenario | cause | failures in 30 seeds, before and after |
 |---|---|---|

@@ -29,7 +29,7 @@ record RunFacts(
                 run.all(Began.class).stream().anyMatch(Began::timed),
                 !run.all(Entry.Extended.class).isEmpty(),
                 run.all(Harm.class),
-                new UnmeasuredTime(episodes, spans.values()),
+                new UnmeasuredTime(episodes, spans.values(), run.all(Entry.Downtime.class)),
                 spans,
                 episodes);
     }

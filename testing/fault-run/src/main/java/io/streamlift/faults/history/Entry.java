@@ -166,6 +166,9 @@ public sealed interface Entry {
     /** From now on, the disk of the node with this id is lost, old or damaged. */
     record Harm(long end, int node) implements Entry {}
 
+    /** From now on some node is down, or else every node serves again and every lost stream has been seen to. */
+    record Downtime(long end, boolean begins) implements Entry {}
+
     /** A time with no fault, if it is calm, or else with a single one that steady streams must ride out. */
     record Span(long start, long end, boolean calm) implements Entry {}
 

@@ -1,5 +1,6 @@
 package io.streamlift.faults.nemesis;
 
+import io.streamlift.faults.history.Entry;
 import io.streamlift.faults.history.Promise;
 import io.streamlift.faults.history.Recorder;
 import io.streamlift.faults.load.Extensions;
@@ -99,6 +100,7 @@ public final class Nemesis {
         }
         checkIdentities();
         salvage.recoverLostStreams();
+        recorder.add(new Entry.Downtime(recorder.now(), false));
         return true;
     }
 

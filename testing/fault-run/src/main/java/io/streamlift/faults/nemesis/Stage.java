@@ -111,6 +111,7 @@ final class Stage {
     private void kill(List<LocalProcess> processes, List<LocalProcess> rebooted) {
         processes.forEach(this::expectDown);
         say("kill " + processes + (rebooted.isEmpty() ? "" : ", and reboot " + rebooted));
+        noteDown(processes);
         cluster.kill(processes);
         rebooted.forEach(LocalProcess::clearSharedMemory);
     }
@@ -118,6 +119,7 @@ final class Stage {
     void stop(LocalProcess process) {
         expectDown(process);
         say("stop " + process + " cleanly");
+        noteDown(List.of(process));
         process.stop();
     }
 
@@ -209,6 +211,12 @@ final class Stage {
                 Operator.eventually(() -> silent().stream().noneMatch(LocalProcess::isRunning)) && silent().isEmpty();
         recorder.expect(Promise.RECOVERY, serving, "every process serves again, but for " + silent());
         return serving;
+    }
+
+    private void noteDown(List<LocalProcess> processes) {
+        if (!Collections.disjoint(processes, cluster.nodes())) {
+            recorder.add(new Entry.Downtime(recorder.now(), true));
+        }
     }
 
     private List<LocalProcess> silent() {

@@ -85,6 +85,20 @@ class BadTargetsTest {
         stream.appendAndAwaitAck("served under both quorums");
     }
 
+    /** A joint ballot that happens to meet only quick flushes promotes it. See {@link SlowDiskIssues}. */
+    @Test
+    void oneThatIsSometimesTooSlowNeitherHoldsTheWaveNorLosesAnAppend() {
+        usual.disk().slowTo(ofMillis(380));
+        var traffic = new Traffic(cluster, stream, ofMillis(20));
+
+        long wave = cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 2));
+        cluster.runUntil(() -> cluster.wave(wave).hasEnded());
+
+        assertThat(stream.quorum()).hasSize(2);
+        traffic.finishWithNothingLost();
+        cluster.healAndVerify();
+    }
+
     @Test
     void oneThatIsTooSlowForAJointBallot() {
         usual.disk().slowTo(ofMillis(370), ofMillis(380));

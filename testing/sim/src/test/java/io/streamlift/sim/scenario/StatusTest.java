@@ -194,6 +194,7 @@ class StatusTest {
         for (int step = 0; step < 100 || (step < 200 && readinessOf(a) != Readiness.BACKLOGGED); step++) {
             var _ = stream.append("slow");
             cluster.runFor(ofMillis(100));
+            assertThat(readinessOf(a)).isNotEqualTo(Readiness.READY);
             assertThat(cluster.registry().status().isHealthy()).isFalse();
         }
         assertThat(readinessOf(a)).isEqualTo(Readiness.BACKLOGGED);
