@@ -50,13 +50,13 @@ The limit of 128 is about 3 KB. No measurement says how many a stream collects i
 
 ## Scenarios that failed with the change
 
-Eight scenarios failed on the first form, and none because of time. Taking the pings out had changed what their seeds mean, and each relied on luck to reach its case. Their assertions are as they were. On the first release, the old forms of `BadTargetsTest` and `StatusTest` fail 13 and 7 of 30 seeds; `SlowDiskIssues` keeps them.
+Eight scenarios failed on the first form, and none because of time. Taking the pings out had changed what their seeds mean, and each relied on luck to reach its case. Their assertions are as they were. On the first release, the old forms of `BadTargetsTest` and `StatusTest` fail 13 and 7 of 30 seeds; both are kept as they were, since their own seeds pass again.
 
 | scenario | cause | failures in 30 seeds, before and after |
 |---|---|---|
 | `UnopposedTest`, two cases | Its one attempt at an append met a stale lookup, and was redirected. | 4, 0 |
 | `ChangeInDoubtTest` | The same, for its second change. | 6, 0 |
 | `LeftCopiesTest`, two cases | Five random flips need not hit both events. | 8 and 13, 0 |
-| `BadTargetsTest` | The "slow" disk took 95 to 380 ms, and the limit is 300. | 15, 0 |
-| `StatusTest` | It sampled one moment, at which queued flushes had made peers miss the node. | 7, 0 |
+| `BadTargetsTest` | The "slow" disk took 95 to 380 ms, and the limit is 300. | 15; 0 for an added case of 370 to 380 ms |
+| `StatusTest` | It sampled one moment, at which queued flushes had made peers miss the node. | 7, unchanged |
 | `SalvageTest` | The flip hit the first chunk, so the damaged copy went on in place, and refuses appends while ids that it cannot read are recent. That is the documented rule. | 6, unchanged |

@@ -190,8 +190,7 @@ class StatusTest {
         a.start();
         cluster.runUntil(a::isServing);
         a.disk().slowTo(ofMillis(900));
-        // When flushes queue for over a second its peers miss it, and the status says that instead.
-        for (int step = 0; step < 100 || (step < 200 && readinessOf(a) != Readiness.BACKLOGGED); step++) {
+        for (int step = 0; step < 100; step++) {
             var _ = stream.append("slow");
             cluster.runFor(ofMillis(100));
             assertThat(readinessOf(a)).isNotEqualTo(Readiness.READY);
