@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 
 /** An operator who vouches, and only ever when no disk has been restored. No promise may suffer from that. */
 final class Vouches {
-    /** What docs/operations.md allows from the vouch until every stream with a majority serves. */
+    /** How long it may take from the vouch until every stream with a majority serves. */
     private static final Duration SERVING_WITHIN = Duration.ofSeconds(5);
 
     private final SimulatedCluster cluster;
