@@ -47,6 +47,8 @@ The limit of 128 is about 3 KB. No measurement says how many a stream collects i
 
 - **A reading in each journal batch**, for a restart during an outage of the registry. Batches are recycled and an idle node writes none. The identity file is saved instead, every 10 s and only during such an outage.
 - **The report inside the heartbeat.** Heartbeats are logged, so it would take a second kind of them for good, and a node with a stalled disk sends none. The report is a request of its own, twice a second, and costs the registry constant time.
+- **Starting the clock from the time of day at the upgrade.** It starts from the last time that the registry heard, since the first release stored no expiry position. If nodes outlived the registry, what expired meanwhile shows again, so the upgrade demands an order.
+  The time of day would cover that, and delete events if it is wrong.
 
 ## Scenarios that failed with the change
 
