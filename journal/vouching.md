@@ -20,6 +20,8 @@ A vouched member takes its floor from a majority. Witnesses that run and members
 Members have no log to order it by, so the command first asks each for the number of its process, and then names those. Covering the next boot of a node that is down was rejected, since its disk may be restored in between.
 Nodes cannot ask to start until the registry is back, so after vouching for members the command repeats its word for 2 s.
 
+**A wrong guess.** The command first asked the members once. On saturated cores none answered within 2.5 s, and it gave up though all ran. It now asks until one votes and each that waits has the word.
+
 **Secured clusters.** Through a node it needs a cluster admin. With no node serving it borrows a node's certificate, as `node retire --registry` does, so who may speak to the registry has not changed.
 
 **Measured.** Six nodes and three members shared four cores of a busy machine, during a wave. The times are from launching the command, whose JVM takes 0.8 s to start, until each of 77 streams had been read.

@@ -9,7 +9,10 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.MemberProcess;
 import io.streamlift.protocol.registry.RegistryReply;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -78,29 +81,10 @@ final class VouchCommand implements Callable<Integer> {
 
     private void vouch(Function<AdminRequest, RegistryReply> askMembers, Supplier<RegistryReply> vouchForNodes)
             throws InterruptedException {
-        // Processes are named one by one, so that a request which is held up covers none that starts meanwhile.
-        List<Long> waiting = members(askMembers, List.of()).stream()
-                .filter(member -> !member.obstacle().isEmpty())
-                .map(MemberProcess::process)
-                .toList();
-        List<String> members = waiting.isEmpty()
-                ? List.of()
-                : members(askMembers, waiting).stream()
-                        .filter(member -> waiting.contains(member.process()))
-                        .map(MemberProcess::name)
-                        .toList();
+        List<String> members = vouchForMembers(askMembers);
         String ofMembers =
                 members.isEmpty() ? "" : "vouched for the registry members " + String.join(", ", members) + "; ";
-        RegistryReply reply;
-        try {
-            reply = vouchForNodes.get();
-        } catch (RuntimeException e) {
-            members(askMembers, List.of()).stream()
-                    .filter(member -> !member.obstacle().isEmpty())
-                    .forEach(member -> output.warn(
-                            "Member '" + member.name() + "' still does not vote: " + member.obstacle() + "."));
-            throw e;
-        }
+        RegistryReply reply = vouchForNodes.get();
         long endNanos = System.nanoTime() + NODES_ARRIVE.toNanos();
         while (!members.isEmpty() && System.nanoTime() - endNanos < 0) {
             Thread.sleep(PAUSE);
@@ -110,14 +94,41 @@ final class VouchCommand implements Callable<Integer> {
         output.print(new Result(members, message), message);
     }
 
-    private static List<MemberProcess> members(Function<AdminRequest, RegistryReply> ask, List<Long> vouchedFor) {
-        if (ask.apply(new AdminRequest.VouchForMembers(vouchedFor))
-                        instanceof RegistryReply.Members(List<MemberProcess> members)
-                && !members.isEmpty()) {
-            return members;
+    /**
+     * Asks until some member votes and each that waits has the word, and returns the names of those. Processes are named one by one, so
+     * that a request which is held up covers none that starts meanwhile.
+     */
+    private List<String> vouchForMembers(Function<AdminRequest, RegistryReply> ask) throws InterruptedException {
+        long dueNanos = System.nanoTime() + target.timeout().toNanos();
+        Set<Long> named = new HashSet<>();
+        Set<String> vouched = new TreeSet<>();
+        while (true) {
+            List<MemberProcess> answers = ask.apply(new AdminRequest.VouchForMembers(List.copyOf(named)))
+                            instanceof RegistryReply.Members reply
+                    ? reply.members()
+                    : List.of();
+            answers.stream()
+                    .filter(member -> named.contains(member.process()))
+                    .forEach(member -> vouched.add(member.name()));
+            List<MemberProcess> waiting = answers.stream()
+                    .filter(member -> !member.obstacle().isEmpty())
+                    .toList();
+            if (named.addAll(waiting.stream().map(MemberProcess::process).toList())) {
+                continue;
+            }
+            if (waiting.size() < answers.size()) {
+                return List.copyOf(vouched);
+            }
+            if (System.nanoTime() - dueNanos >= 0) {
+                throw new IllegalStateException(
+                        waiting.isEmpty()
+                                ? "no member of the registry answers. Start them first; on a secured cluster, check --tls"
+                                : "member '" + waiting.getFirst().name()
+                                        + "' has been vouched for, and still does not vote: "
+                                        + waiting.getFirst().obstacle());
+            }
+            Thread.sleep(PAUSE);
         }
-        throw new IllegalStateException(
-                "no member of the registry answers. Start them first; on a secured cluster, check --tls");
     }
 
     private static RegistryReply askThroughNode(Session session, AdminRequest request) {

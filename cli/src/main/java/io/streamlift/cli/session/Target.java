@@ -38,13 +38,17 @@ public final class Target {
     @Mixin
     ClientSecurity security;
 
+    public Duration timeout() {
+        return Duration.ofMillis(Math.round(timeoutSeconds * 1000));
+    }
+
     public Session connect() {
         LocalCluster local = dir == null ? null : LocalCluster.open(dir);
         List<String> addresses = local != null ? local.addresses() : seeds;
         if (addresses == null || addresses.isEmpty()) {
             throw new IllegalArgumentException("say which cluster, with --dir DIR or --connect HOST:PORT");
         }
-        Duration deadline = Duration.ofMillis(Math.round(timeoutSeconds * 1000));
+        Duration deadline = timeout();
         Credentials credentials = local != null ? security.credentials(local) : security.credentials();
         return new Session(StreamliftClient.connect(
                 ClientOptions.of(addresses).withDeadline(deadline).withCredentials(credentials)));
@@ -67,8 +71,7 @@ public final class Target {
 
     private RegistrySession connectToRegistry(List<String> members, @Nullable Path certificate) {
         Tls tls = certificate == null ? null : Tls.loadAs(Role.NODE, certificate);
-        return new RegistrySession(
-                RegistryLink.borrowing(members, tls), Duration.ofMillis(Math.round(timeoutSeconds * 1000)));
+        return new RegistrySession(RegistryLink.borrowing(members, tls), timeout());
     }
 
     /** Connects for one request to the registry. */

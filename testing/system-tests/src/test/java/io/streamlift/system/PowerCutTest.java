@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.contentOf;
 
 import io.streamlift.local.LocalProcess;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -69,6 +71,10 @@ class PowerCutTest {
                     .contains(COMMAND)
                     .doesNotContain("serving");
 
+            // As on a busy machine, the members miss the command's first question.
+            cluster.local.registry().forEach(LocalProcess::pause);
+            CompletableFuture.delayedExecutor(4, TimeUnit.SECONDS)
+                    .execute(() -> cluster.local.registry().forEach(LocalProcess::resume));
             assertThat(cluster.cli("cluster vouch").succeeded().out())
                     .contains("registry-1, registry-2", "node-1, node-2");
 
