@@ -97,6 +97,10 @@ public final class Restore {
         Transfer stream = client.transfer(target.wanted.stream());
         try {
             long from = existed ? endOfSameHistory(generation, target, stream) : target.saved.firstPosition();
+            if (!existed && target.saved.extents().isEmpty()) {
+                // Its nodes store the record only once they are asked for the stream, and must not depend on the registry for it.
+                pacer.stateOf(stream);
+            }
             restoreMetadata(target, existed);
             for (Extent extent : target.saved.extents()) {
                 if (extent.endPosition() > from) {

@@ -15,14 +15,14 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The copies in a directory that no node runs on any more. Changes no file. Any thread may read. */
-final class OldDirectory implements AutoCloseable {
+public final class OldDirectory implements AutoCloseable {
     private final Path path;
     private final SetAsideDirectory files;
     private final Salvage salvage;
     private final long journalEnd;
     private @Nullable UUID fingerprint;
 
-    OldDirectory(Path path, UUID cluster, Consumer<String> warnings) {
+    public OldDirectory(Path path, UUID cluster, Consumer<String> warnings) {
         if (!SetAsideDirectory.holdsStore(path)) {
             throw new IllegalArgumentException(
                     path
@@ -45,7 +45,11 @@ final class OldDirectory implements AutoCloseable {
         }
     }
 
-    Path path() {
+    public SetAsideDirectory files() { return files; }
+
+    public Salvage salvage() { return salvage; }
+
+    public Path path() {
         return path;
     }
 

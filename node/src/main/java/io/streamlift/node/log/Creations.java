@@ -16,6 +16,9 @@ import java.util.TreeMap;
  */
 public record Creations(List<Creation> all) {
     public static final Creations NONE = new Creations(List.of());
+    /** Of a stream that a restore began above position 0, where no append to this cluster can have been stored. */
+    public static final Creations BY_RESTORE = new Creations(List.of(new Creation(0, 0)));
+
     public static final long ABSENT = -1;
 
     static final int MAX_KEPT = 16;

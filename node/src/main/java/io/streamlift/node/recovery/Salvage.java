@@ -156,6 +156,16 @@ public final class Salvage {
         return quorum.size() == 1 ? NodeList.EMPTY : state.record().next().filter(node -> !quorum.contains(node));
     }
 
+    /** The streams that the journal names. Some may never have been sealed. */
+    public List<StreamName> journalled() {
+        return List.copyOf(replayed.keySet());
+    }
+
+    /** The replica as of the journal's end, or null if damage hides it. */
+    public @Nullable ReplicaState stateOf(StreamName stream) {
+        return trailOf(stream).state;
+    }
+
     private Trail trailOf(StreamName stream) {
         return replayed.containsKey(stream) ? replayed.get(stream) : new Trail(stream);
     }

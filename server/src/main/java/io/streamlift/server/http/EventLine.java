@@ -53,7 +53,7 @@ public final class EventLine {
     /** Throws {@link IllegalArgumentException} with what is wrong. */
     public static Parsed read(byte[] line) {
         try {
-            return Json.parse(line, new EventLine()::readFields);
+            return Json.parseEnvelope(line, new EventLine()::readFields);
         } catch (ApiException e) {
             throw new IllegalArgumentException(String.valueOf(e.getMessage()).replace("the body", "the line"), e);
         }

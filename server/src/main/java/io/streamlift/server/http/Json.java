@@ -1,5 +1,6 @@
 package io.streamlift.server.http;
 
+import tools.jackson.core.StreamReadConstraints;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
@@ -30,6 +31,8 @@ final class Json {
             .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
             .build();
 
+    private static final JsonFactory ENVELOPES = FACTORY.rebuild().streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(StreamReadConstraints.DEFAULT_MAX_DEPTH + 1).build()).build();
+
     private static final DateTimeFormatter TIME = DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSX", Locale.ROOT)
             .withZone(ZoneOffset.UTC);
 
@@ -37,8 +40,17 @@ final class Json {
 
     /** Reads a text that holds exactly one value, or throws {@link ApiException}. */
     static <T> T parse(byte[] text, Function<JsonInput, T> reader) {
+        return parse(FACTORY, text, reader);
+    }
+
+    /** The same, for an object whose fields may each be nested as deeply as a whole text. */
+    static <T> T parseEnvelope(byte[] text, Function<JsonInput, T> reader) {
+        return parse(ENVELOPES, text, reader);
+    }
+
+    private static <T> T parse(JsonFactory factory, byte[] text, Function<JsonInput, T> reader) {
         requireUtf8(text);
-        try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), text)) {
+        try (JsonParser parser = factory.createParser(ObjectReadContext.empty(), text)) {
             if (parser.nextToken() == null) {
                 throw ApiException.malformed("the body is empty");
             }

@@ -1,5 +1,8 @@
 package io.streamlift.server.http;
 
+import io.streamlift.protocol.stream.StoredEvent;
+import io.streamlift.protocol.stream.Event;
+import io.streamlift.client.Events;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,6 +28,16 @@ class EventLineTest {
     @ValueSource(strings = {"2024-05-01T09:30:00", "2024-02-30T09:30:00Z", "01/05/2024 09:30Z"})
     void aTimeThatWouldNeedAGuessIsRefused(String time) {
         assertThatThrownBy(() -> millisOf(time)).hasMessageContaining(time);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {499, 500, 501})
+    void dataOfAnyDepthComesBack(int depth) {
+        Event event = Events.json("deep", "[".repeat(depth) + "]".repeat(depth));
+
+        byte[] line = EventLine.write("s", new StoredEvent(0, 1_000, event));
+
+        assertThat(EventLine.read(line).event().event().data()).isEqualTo(event.data());
     }
 
     private static long millisOf(String time) {

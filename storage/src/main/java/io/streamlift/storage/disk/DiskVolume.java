@@ -32,8 +32,8 @@ final class DiskVolume implements Volume, AutoCloseable {
     /** Appends are refused by the free space, so while the disk is being written that must be fresh. */
     private static final long MEASURE_FREE_NANOS = 2_000_000;
 
-    private static final String LOCK = "node.lock";
-    private static final String LIVE = "node";
+    static final String LOCK = "node.lock";
+    static final String LIVE = "node";
     private static final String SET_ASIDE = "set-aside-";
 
     /** Closing any channel to a file drops the process's lock on it, so a second attempt must not get that far. */

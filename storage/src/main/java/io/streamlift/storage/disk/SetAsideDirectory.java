@@ -1,5 +1,9 @@
 package io.streamlift.storage.disk;
 
+import java.nio.channels.FileChannel;
+import java.io.IOException;
+import io.streamlift.protocol.registry.DiskWatermark;
+import io.streamlift.storage.engine.WitnessFile;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.DamagedException;
@@ -42,6 +46,20 @@ public final class SetAsideDirectory implements AutoCloseable {
         return DiskVolume.setAsideIn(dataDirectory);
     }
 
+    /** What to {@link #open} within the data directory of a node, which must not be running. */
+    public static Path ofStoppedNode(Path dataDirectory) throws IOException {
+        Path live = dataDirectory.resolve(DiskVolume.LIVE);
+        if (!holdsStore(live)) {
+            throw new IOException(dataDirectory + " is not a node's data directory");
+        }
+        try (FileChannel lock = FileChannel.open(dataDirectory.resolve(DiskVolume.LOCK))) {
+            if (lock.tryLock(0, Long.MAX_VALUE, true) == null) {
+                throw new IOException("a node still runs on " + dataDirectory + "; stop it first");
+            }
+        }
+        return live.toRealPath();
+    }
+
     /** Whether the directory looks like one that {@link #open} is for. */
     public static boolean holdsStore(Path directory) {
         return Files.isDirectory(directory) && SealedStore.isIn(new DiskFolder(directory, false));
@@ -58,6 +76,11 @@ public final class SetAsideDirectory implements AutoCloseable {
 
     public @Nullable Identity identity() {
         return IdentityFile.load(folder);
+    }
+
+    /** How far the node had heard other nodes' journals come. */
+    public List<DiskWatermark> witnessed() {
+        return WitnessFile.readFrom(folder);
     }
 
     public States states() {

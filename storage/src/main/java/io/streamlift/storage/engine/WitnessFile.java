@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Every directory that has booted has at least one entry. An empty table therefore shows that the file has been lost.
  */
-final class WitnessFile {
+public final class WitnessFile {
     private static final Logger LOG = LoggerFactory.getLogger(WitnessFile.class);
     private static final String NAME = "witnessed";
     private static final int PAGE_BYTES = 4096;
@@ -66,6 +66,11 @@ final class WitnessFile {
                 LOG.warn("What this node had witnessed of others cannot be read: {}", e.toString());
             }
         }
+    }
+
+    /** Reads the file of a directory on which no node runs. */
+    public static List<DiskWatermark> readFrom(Folder folder) {
+        return new WitnessFile(folder, Runnable::run).all();
     }
 
     synchronized List<DiskWatermark> all() {

@@ -130,6 +130,18 @@ public final class States {
         });
     }
 
+    /** For a salvage: the next names in order, whether or not their states are intact. */
+    public List<StreamName> names(@Nullable StreamName after, int limit) {
+        return store.read(layers -> {
+            List<StreamName> page = new ArrayList<>();
+            Names names = new Names(layers, after, limit, false);
+            for (StreamName stream; page.size() < limit && (stream = names.next()) != null; ) {
+                page.add(stream);
+            }
+            return page;
+        });
+    }
+
     /**
      * As {@link ShardStorage#scanUnsettled}.
      *

@@ -80,17 +80,7 @@ class BackupTest {
                 .importEvents(0, EventBlock.timed(Events.json("$metadata", "{}"), 1_000))
                 .join();
 
-        List<String> runbook = Files.readAllLines(Path.of("../../docs/backup.md")).stream()
-                .filter(line -> line.startsWith("bin/streamlift "))
-                .toList();
-        for (String command : runbook) {
-            Cli.run(command.replace("bin/streamlift ", "")
-                            .replaceFirst(" *#.*", "")
-                            .replace("/backups", dir.toString())
-                            .replace("$OLD", source.local.addresses().getFirst())
-                            .replace("$NEW", target.local.addresses().getFirst()))
-                    .succeeded();
-        }
+        Runbook.run(command -> !command.contains("salvaged"), Map.of("/backups", dir.toString(), "$OLD", source.local.addresses().getFirst(), "$NEW", target.local.addresses().getFirst()));
 
         assertThat(under(target, "chat/")).hasSize(14).isEqualTo(under(source, "chat/"));
         assertThat(eventsOf(source, "undeleted/42")).isEqualTo(eventsOf(source, "chat/42"));

@@ -1,0 +1,91 @@
+package io.streamlift.cli.backup;
+
+import io.streamlift.backup.run.Progress;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.DiskWatermark;
+import io.streamlift.protocol.stream.StreamName;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import io.streamlift.cli.stream.OldDirectory;
+import io.streamlift.node.log.ReplicaState;
+import io.streamlift.node.recovery.Salvage;
+import io.streamlift.storage.DamagedException;
+import java.util.NavigableSet;
+
+/** The directory of a node that does not run, with a cursor over the names of its replicas. */
+final class StoppedNode {
+    private static final int NAMES_IN_PAGE = 1_000;
+
+    private final OldDirectory directory;
+    private final Progress progress;
+    private final NavigableSet<StreamName> ahead = new TreeSet<>();
+    private final int id;
+    private @Nullable StreamName lastListed;
+    private boolean moreToList;
+    private boolean listingIsDamaged;
+
+    StoppedNode(OldDirectory directory, Progress progress) {
+        this.directory = directory;
+        this.progress = progress;
+        rewind();
+        id = findId();
+        rewind();
+    }
+
+    /** The node's id, or {@link NodeList#NOBODY} if it was the last to lead none of its streams. */
+    int id() { return id; }
+
+    Salvage salvage() { return directory.salvage(); }
+
+    /** The ids of the nodes that it was a witness of. */
+    Stream<Integer> witnessed() {
+        return directory.files().witnessed().stream().map(DiskWatermark::node).filter(node -> node != NodeList.NOBODY);
+    }
+
+    /** The lowest name that has not been taken. */
+    Optional<StreamName> peek() {
+        while (moreToList && (lastListed == null || ahead.isEmpty() || ahead.first().compareTo(lastListed) > 0)) {
+            listMore();
+        }
+        return ahead.isEmpty() ? Optional.empty() : Optional.of(ahead.first());
+    }
+
+    /** Moves past a name that is no higher than {@link #peek}, and says whether the directory may hold that stream. */
+    boolean take(StreamName stream) { return ahead.remove(stream) || listingIsDamaged; }
+
+    private void rewind() {
+        ahead.clear();
+        ahead.addAll(salvage().journalled());
+        lastListed = null;
+        moreToList = true;
+    }
+
+    private void listMore() {
+        try {
+            List<StreamName> page = directory.files().states().names(lastListed, NAMES_IN_PAGE);
+            ahead.addAll(page);
+            moreToList = page.size() == NAMES_IN_PAGE;
+            lastListed = moreToList ? page.getLast() : null;
+        } catch (DamagedException | UncheckedIOException e) {
+            if (!listingIsDamaged) {
+                progress.streamFailed(directory.path().toString(), "its streams" + (lastListed == null ? "" : " after " + lastListed) + " cannot be listed, so those that it held alone are missing: " + e.getMessage());
+            }
+            moreToList = false;
+            listingIsDamaged = true;
+        }
+    }
+
+    private int findId() {
+        while (peek().isPresent()) {
+            ReplicaState state = salvage().stateOf(ahead.removeFirst());
+            if (state != null && state.ownNode() != NodeList.NOBODY) {
+                return state.ownNode();
+            }
+        }
+        return NodeList.NOBODY;
+    }
+}
