@@ -8,7 +8,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.sim.check.Append;
 import io.streamlift.sim.cluster.Backup;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
@@ -68,12 +70,14 @@ class ExpiryTest {
         requireLateByAtMost(ofMillis(200));
     }
 
-    @Test
-    void norRestartsOfTheOtherNodes() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norRestartsOfTheOtherNodes(boolean onlyOneRuns) {
+        c.stop();
         for (int round = 0; round < 10; round++) {
-            for (SimNode node : List.of(b, c)) {
+            for (SimNode node : onlyOneRuns ? List.of(b) : List.of(c, b)) {
                 node.stop();
-                startAfter(ofSeconds(5), node);
+                startAfter(ofMillis(5_130), node);
             }
         }
 
@@ -117,6 +121,28 @@ class ExpiryTest {
         a.start();
 
         requireLateByAtMost(ofSeconds(11));
+    }
+
+    @Test
+    void anEventIsNotLateByAnOutageFromBeforeItWasStored() {
+        stream.moveAndAwaitSettled("a", "b");
+        b.stop();
+        c.stop();
+        cluster.runFor(ofMillis(10_100));
+        cluster.registry().stop();
+        cluster.runFor(ofMinutes(5));
+        cluster.registry().start();
+        b.start();
+        cluster.runUntil(b::isServing);
+        // A client would back off until the clock has given the outage up.
+        Append append = stream.prepare(1, "at the first chance");
+        while (!(cluster.await(a.door().append(stream, append, true)) instanceof Response.Appended)) {
+            cluster.runFor(ofMillis(10));
+        }
+
+        cluster.runFor(AGE.plusSeconds(1));
+
+        assertThat(stream.readAll()).isEmpty();
     }
 
     @Test
