@@ -98,7 +98,8 @@ public final class Restore {
         try {
             long from = existed ? endOfSameHistory(generation, target, stream) : target.saved.firstPosition();
             if (!existed && target.saved.extents().isEmpty()) {
-                // Its nodes store the record only once they are asked for the stream, and must not depend on the registry for it.
+                // Its nodes store the record only once they are asked for the stream, and must not depend on the
+                // registry for it.
                 pacer.stateOf(stream);
             }
             restoreMetadata(target, existed);

@@ -24,7 +24,12 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "backup",
         header = "Back streams up while they serve, check a backup, or restore one.",
-        subcommands = {BackupCommand.Create.class, BackupCommand.Verify.class, BackupCommand.RestoreCommand.class, SalvageCommand.class})
+        subcommands = {
+            BackupCommand.Create.class,
+            BackupCommand.Verify.class,
+            BackupCommand.RestoreCommand.class,
+            SalvageCommand.class
+        })
 public final class BackupCommand {
     /** Gives a command the options that choose among a backup's parts and generations. */
     static final class Choice {

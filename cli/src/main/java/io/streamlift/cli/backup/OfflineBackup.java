@@ -1,12 +1,15 @@
 package io.streamlift.cli.backup;
 
-import io.streamlift.node.log.Point;
 import io.streamlift.backup.format.Extent;
 import io.streamlift.backup.format.GenerationWriter;
 import io.streamlift.backup.format.SavedStream;
 import io.streamlift.backup.format.SegmentWriter;
 import io.streamlift.backup.run.Progress;
 import io.streamlift.backup.run.Workers;
+import io.streamlift.node.log.Point;
+import io.streamlift.node.log.ReplicaState;
+import io.streamlift.node.recovery.RecoveryPlan;
+import io.streamlift.node.recovery.Salvage;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -17,14 +20,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import io.streamlift.node.log.ReplicaState;
-import io.streamlift.node.recovery.RecoveryPlan;
-import io.streamlift.node.recovery.Salvage;
 
 /**
  * Writes a backup from the directories of a cluster's stopped nodes, with no registry. An append or a deletion is acknowledged only once a
@@ -51,17 +50,23 @@ final class OfflineBackup {
     void writeTo(GenerationWriter writer) {
         AtomicInteger segments = new AtomicInteger();
         try (Workers workers = new Workers(SEGMENTS_AT_ONCE)) {
-            Stream.iterate(next(), Optional::isPresent, _ -> next()).map(Optional::orElseThrow).gather(Gatherers.windowFixed(STREAMS_IN_SEGMENT)).forEach(streams -> {
-                int number = segments.getAndIncrement();
-                workers.start(() -> writer.writeSegment(number, segment -> save(streams, segment)));
-            });
+            Stream.iterate(next(), Optional::isPresent, _ -> next())
+                    .map(Optional::orElseThrow)
+                    .gather(Gatherers.windowFixed(STREAMS_IN_SEGMENT))
+                    .forEach(streams -> {
+                        int number = segments.getAndIncrement();
+                        workers.start(() -> writer.writeSegment(number, segment -> save(streams, segment)));
+                    });
         }
         reportMissingNodes();
     }
 
     private Optional<Found> next() {
-        return nodes.stream().flatMap(node -> node.peek().stream()).min(Comparator.naturalOrder())
-                .map(stream -> new Found(stream, nodes.stream().filter(node -> node.take(stream)).toList()));
+        return nodes.stream()
+                .flatMap(node -> node.peek().stream())
+                .min(Comparator.naturalOrder())
+                .map(stream -> new Found(
+                        stream, nodes.stream().filter(node -> node.take(stream)).toList()));
     }
 
     private void save(List<Found> streams, SegmentWriter segment) {
@@ -81,22 +86,50 @@ final class OfflineBackup {
     }
 
     private SavedStream save(Found found, SegmentWriter segment) {
-        List<ReplicaState> states = found.holders.stream().flatMap(node -> Stream.ofNullable(node.salvage().stateOf(found.stream))).toList();
-        StreamRecord record = states.stream().map(ReplicaState::record).max(Comparator.comparingInt(StreamRecord::epoch)).orElse(StreamRecord.NONE);
+        List<ReplicaState> states = found.holders.stream()
+                .flatMap(node -> Stream.ofNullable(node.salvage().stateOf(found.stream)))
+                .toList();
+        StreamRecord record = states.stream()
+                .map(ReplicaState::record)
+                .max(Comparator.comparingInt(StreamRecord::epoch))
+                .orElse(StreamRecord.NONE);
         if (!record.exists()) {
-            return new SavedStream(found.stream, 1, Retention.EVERYTHING, 0, List.of(), null, "damage hides which of its events had been deleted, so none is saved");
+            return new SavedStream(
+                    found.stream,
+                    1,
+                    Retention.EVERYTHING,
+                    0,
+                    List.of(),
+                    null,
+                    "damage hides which of its events had been deleted, so none is saved");
         }
         int recoveryEpoch = record.recovery().epoch();
         if (record.retention().deleted()) {
-            return new SavedStream(found.stream, record.factor(), record.retention(), recoveryEpoch, List.of(), null, "");
+            return new SavedStream(
+                    found.stream, record.factor(), record.retention(), recoveryEpoch, List.of(), null, "");
         }
-        RecoveryPlan<StoppedNode> plan = RecoveryPlan.of(record, found.holders.stream().flatMap(node -> node.salvage().copiesOf(found.stream, node, Salvage.PART_BYTES).stream()).toList());
+        RecoveryPlan<StoppedNode> plan = RecoveryPlan.of(
+                record,
+                found.holders.stream()
+                        .flatMap(node -> node.salvage().copiesOf(found.stream, node, Salvage.PART_BYTES).stream())
+                        .toList());
         long first = Math.max(plan.firstPosition(), Math.min(plan.end(), expiredBelow(states, record)));
-        return new SavedStream(found.stream, record.factor(), record.retention().from(first), recoveryEpoch, copy(plan, first, segment), null, problemOf(found, record, plan));
+        return new SavedStream(
+                found.stream,
+                record.factor(),
+                record.retention().from(first),
+                recoveryEpoch,
+                copy(plan, first, segment),
+                null,
+                problemOf(found, record, plan));
     }
 
     private static long expiredBelow(List<ReplicaState> states, StreamRecord record) {
-        return states.stream().filter(state -> state.copyEpoch() == record.epoch()).mapToLong(ReplicaState::expiredInOwnLog).max().orElse(0);
+        return states.stream()
+                .filter(state -> state.copyEpoch() == record.epoch())
+                .mapToLong(ReplicaState::expiredInOwnLog)
+                .max()
+                .orElse(0);
     }
 
     private List<Extent> copy(RecoveryPlan<StoppedNode> plan, long firstKept, SegmentWriter segment) {
@@ -113,12 +146,18 @@ final class OfflineBackup {
     }
 
     private String problemOf(Found found, StreamRecord record, RecoveryPlan<StoppedNode> plan) {
-        long unidentified = found.holders.stream().filter(node -> node.id() == NodeList.NOBODY && isMember(node.salvage().stateOf(found.stream), record)).count();
+        long unidentified = found.holders.stream()
+                .filter(node ->
+                        node.id() == NodeList.NOBODY && isMember(node.salvage().stateOf(found.stream), record))
+                .count();
         // A move may have been promoted without the old quorum's hearing of it.
         if (lacksMajority(record.quorum(), unidentified) || lacksMajority(record.next(), 0)) {
             return "the directories of most of its nodes are missing, and may have later events or deletions";
         }
-        return plan.isDamaged() ? "damage may hide events; those from position " + plan.firstPosition() + " and below " + plan.end() + " are saved" : "";
+        return plan.isDamaged()
+                ? "damage may hide events; those from position " + plan.firstPosition() + " and below " + plan.end()
+                        + " are saved"
+                : "";
     }
 
     private boolean lacksMajority(NodeList quorum, long unidentifiedMembers) {
@@ -127,12 +166,22 @@ final class OfflineBackup {
 
     /** Only a member has a copy in use under a settled record. */
     private static boolean isMember(@Nullable ReplicaState state, StreamRecord record) {
-        return state != null && !record.isMoving() && state.copyEpoch() == record.epoch() && !state.log().last().equals(Point.START);
+        return state != null
+                && !record.isMoving()
+                && state.copyEpoch() == record.epoch()
+                && !state.log().last().equals(Point.START);
     }
 
     /** A node has witnesses if it has led a stream at factor 1, which no other directory would show. */
     private void reportMissingNodes() {
-        nodes.stream().flatMap(StoppedNode::witnessed).filter(id -> !presentIds.contains(id)).distinct().sorted()
-            .forEach(id -> progress.streamFailed("the node with id " + id, "no directory is known to be its own. Unless it had been drained or retired, the streams that it held alone are missing"));
+        nodes.stream()
+                .flatMap(StoppedNode::witnessed)
+                .filter(id -> !presentIds.contains(id))
+                .distinct()
+                .sorted()
+                .forEach(
+                        id -> progress.streamFailed(
+                                "the node with id " + id,
+                                "no directory is known to be its own. Unless it had been drained or retired, the streams that it held alone are missing"));
     }
 }

@@ -5,6 +5,9 @@ import io.streamlift.backup.format.GenerationWriter;
 import io.streamlift.backup.format.Part;
 import io.streamlift.backup.format.Source;
 import io.streamlift.cli.session.Output;
+import io.streamlift.cli.stream.OldDirectory;
+import io.streamlift.storage.Identity;
+import io.streamlift.storage.disk.SetAsideDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,20 +18,25 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
-import io.streamlift.cli.stream.OldDirectory;
-import io.streamlift.storage.Identity;
-import io.streamlift.storage.disk.SetAsideDirectory;
 
-@Command(name = "salvage", header = "Make a backup from stopped nodes' directories, when the registry is lost.",
-        description = "Give the data directory of every node. They are only read. Restore the backup into a new cluster. Exits 1 if a node's directory is missing, or a stream may lack events; all that there is is still saved.")
+@Command(
+        name = "salvage",
+        header = "Make a backup from stopped nodes' directories, when the registry is lost.",
+        description =
+                "Give the data directory of every node. They are only read. Restore the backup into a new cluster. Exits 1 if a node's directory is missing, or a stream may lack events; all that there is is still saved.")
 final class SalvageCommand implements Callable<Integer> {
     @Parameters(index = "0", paramLabel = "PATH", description = "The backup's directory.")
     Path path;
 
-    @Parameters(index = "1..*", arity = "1..*", paramLabel = "DATA_DIR", description = "A node's --data-dir, or a copy of it.")
+    @Parameters(
+            index = "1..*",
+            arity = "1..*",
+            paramLabel = "DATA_DIR",
+            description = "A node's --data-dir, or a copy of it.")
     List<Path> dataDirectories;
 
-    @Mixin Output output;
+    @Mixin
+    Output output;
 
     @Override
     public Integer call() throws IOException {
@@ -45,7 +53,12 @@ final class SalvageCommand implements Callable<Integer> {
         try (ProgressReport report = new ProgressReport(output);
                 GenerationWriter writer = new BackupDirectory(path).begin(Part.WHOLE, new Source(cluster, ""))) {
             stores.stream().distinct().forEach(store -> opened.add(new OldDirectory(store, cluster, output::warn)));
-            new OfflineBackup(opened.stream().map(each -> new StoppedNode(each, report.progress())).toList(), report.progress()).writeTo(writer);
+            new OfflineBackup(
+                            opened.stream()
+                                    .map(each -> new StoppedNode(each, report.progress()))
+                                    .toList(),
+                            report.progress())
+                    .writeTo(writer);
             writer.finish(begunMillis);
             return report.finish("Salvaged");
         } finally {
@@ -55,7 +68,9 @@ final class SalvageCommand implements Callable<Integer> {
 
     private static UUID clusterOf(Path store) {
         try (SetAsideDirectory files = SetAsideDirectory.open(store)) {
-            return Optional.ofNullable(files.identity()).map(Identity::cluster).orElseThrow(() -> new IllegalArgumentException(store + " has never joined a cluster"));
+            return Optional.ofNullable(files.identity())
+                    .map(Identity::cluster)
+                    .orElseThrow(() -> new IllegalArgumentException(store + " has never joined a cluster"));
         }
     }
 }

@@ -1,20 +1,20 @@
 package io.streamlift.cli.backup;
 
 import io.streamlift.backup.run.Progress;
+import io.streamlift.cli.stream.OldDirectory;
+import io.streamlift.node.log.ReplicaState;
+import io.streamlift.node.recovery.Salvage;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.storage.DamagedException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import io.streamlift.cli.stream.OldDirectory;
-import io.streamlift.node.log.ReplicaState;
-import io.streamlift.node.recovery.Salvage;
-import io.streamlift.storage.DamagedException;
-import java.util.NavigableSet;
 
 /** The directory of a node that does not run, with a cursor over the names of its replicas. */
 final class StoppedNode {
@@ -37,9 +37,13 @@ final class StoppedNode {
     }
 
     /** The node's id, or {@link NodeList#NOBODY} if it was the last to lead none of its streams. */
-    int id() { return id; }
+    int id() {
+        return id;
+    }
 
-    Salvage salvage() { return directory.salvage(); }
+    Salvage salvage() {
+        return directory.salvage();
+    }
 
     /** The ids of the nodes that it was a witness of. */
     Stream<Integer> witnessed() {
@@ -48,14 +52,17 @@ final class StoppedNode {
 
     /** The lowest name that has not been taken. */
     Optional<StreamName> peek() {
-        while (moreToList && (lastListed == null || ahead.isEmpty() || ahead.first().compareTo(lastListed) > 0)) {
+        while (moreToList
+                && (lastListed == null || ahead.isEmpty() || ahead.first().compareTo(lastListed) > 0)) {
             listMore();
         }
         return ahead.isEmpty() ? Optional.empty() : Optional.of(ahead.first());
     }
 
     /** Moves past a name that is no higher than {@link #peek}, and says whether the directory may hold that stream. */
-    boolean take(StreamName stream) { return ahead.remove(stream) || listingIsDamaged; }
+    boolean take(StreamName stream) {
+        return ahead.remove(stream) || listingIsDamaged;
+    }
 
     private void rewind() {
         ahead.clear();
@@ -72,7 +79,10 @@ final class StoppedNode {
             lastListed = moreToList ? page.getLast() : null;
         } catch (DamagedException | UncheckedIOException e) {
             if (!listingIsDamaged) {
-                progress.streamFailed(directory.path().toString(), "its streams" + (lastListed == null ? "" : " after " + lastListed) + " cannot be listed, so those that it held alone are missing: " + e.getMessage());
+                progress.streamFailed(
+                        directory.path().toString(),
+                        "its streams" + (lastListed == null ? "" : " after " + lastListed)
+                                + " cannot be listed, so those that it held alone are missing: " + e.getMessage());
             }
             moreToList = false;
             listingIsDamaged = true;

@@ -45,9 +45,13 @@ public final class OldDirectory implements AutoCloseable {
         }
     }
 
-    public SetAsideDirectory files() { return files; }
+    public SetAsideDirectory files() {
+        return files;
+    }
 
-    public Salvage salvage() { return salvage; }
+    public Salvage salvage() {
+        return salvage;
+    }
 
     public Path path() {
         return path;

@@ -1,11 +1,11 @@
 package io.streamlift.server.http;
 
-import io.streamlift.protocol.stream.StoredEvent;
-import io.streamlift.protocol.stream.Event;
-import io.streamlift.client.Events;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.streamlift.client.Events;
+import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.StoredEvent;
 import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -1,14 +1,12 @@
 package io.streamlift.storage.disk;
 
-import java.nio.channels.FileChannel;
-import java.io.IOException;
 import io.streamlift.protocol.registry.DiskWatermark;
-import io.streamlift.storage.engine.WitnessFile;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.Identity;
 import io.streamlift.storage.engine.IdentityFile;
+import io.streamlift.storage.engine.WitnessFile;
 import io.streamlift.storage.file.Folder;
 import io.streamlift.storage.journal.Geometry;
 import io.streamlift.storage.journal.JournalSalvage;
@@ -18,6 +16,8 @@ import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.sealed.States;
 import io.streamlift.storage.table.StoreSizes;
 import io.streamlift.storage.table.UnreadableException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

@@ -80,7 +80,15 @@ class BackupTest {
                 .importEvents(0, EventBlock.timed(Events.json("$metadata", "{}"), 1_000))
                 .join();
 
-        Runbook.run(command -> !command.contains("salvaged"), Map.of("/backups", dir.toString(), "$OLD", source.local.addresses().getFirst(), "$NEW", target.local.addresses().getFirst()));
+        Runbook.run(
+                command -> !command.contains("salvaged"),
+                Map.of(
+                        "/backups",
+                        dir.toString(),
+                        "$OLD",
+                        source.local.addresses().getFirst(),
+                        "$NEW",
+                        target.local.addresses().getFirst()));
 
         assertThat(under(target, "chat/")).hasSize(14).isEqualTo(under(source, "chat/"));
         assertThat(eventsOf(source, "undeleted/42")).isEqualTo(eventsOf(source, "chat/42"));

@@ -1,17 +1,18 @@
 package io.streamlift.system;
 
+import static io.streamlift.system.StreamContents.fill;
+import static io.streamlift.system.StreamContents.under;
+import static io.streamlift.system.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.streamlift.client.AppendResult;
+import io.streamlift.local.LocalProcess;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.streamlift.system.StreamContents.fill;
-import static io.streamlift.system.StreamContents.under;
-import static io.streamlift.system.TestCluster.eventually;
-import io.streamlift.local.LocalProcess;
 
 class LostRegistryTest {
     @TempDir
@@ -22,7 +23,8 @@ class LostRegistryTest {
         try (TestCluster old = new TestCluster("lost-registry", 4)) {
             List<LocalProcess> nodes = old.local.nodes();
             old.appendToEach(TestCluster.names("many/", 1_500));
-            for (String stream : List.of("three/grown", "three/truncated", "three/gone", "moved/truncated", "moved/gone")) {
+            for (String stream :
+                    List.of("three/grown", "three/truncated", "three/gone", "moved/truncated", "moved/gone")) {
                 fill(old, stream, 30, 50_000);
             }
             old.wave("many/", 4);
@@ -35,34 +37,54 @@ class LostRegistryTest {
             nodes.getFirst().stop();
             fill(old, "three/grown", 5, 50);
             for (String prefix : List.of("three/", "moved/")) {
-                old.client.retention(prefix + "truncated").truncateAndLimit(4, 3_600_000, 100).join();
+                old.client
+                        .retention(prefix + "truncated")
+                        .truncateAndLimit(4, 3_600_000, 100)
+                        .join();
                 old.client.retention(prefix + "gone").deleteForGood().join();
             }
             old.appendToEach(TestCluster.names("many/", 100));
-            old.cli("wave start --prefix moved/truncated --factor 2 --onto node-2,node-4 --cap 0.01").succeeded();
-            eventually("a move has begun", () -> !old.blocking.describe("moved/truncated").next().isEmpty());
+            old.cli("wave start --prefix moved/truncated --factor 2 --onto node-2,node-4 --cap 0.01")
+                    .succeeded();
+            eventually(
+                    "a move has begun",
+                    () -> !old.blocking.describe("moved/truncated").next().isEmpty());
             List<String> prefixes = List.of("many/", "three/", "moved/");
-            List<Map<String, List<String>>> before = prefixes.stream().map(prefix -> under(old, prefix)).toList();
+            List<Map<String, List<String>>> before =
+                    prefixes.stream().map(prefix -> under(old, prefix)).toList();
             old.local.kill(old.local.processes());
             old.local.registry().forEach(LocalProcess::wipe);
 
             try (TestCluster fresh = new TestCluster("after-lost-registry", 4)) {
-                Runbook.run(command -> command.contains("salvaged"), Map.of("/backups", dir.toString(), "/mnt", old.local.dir().toString(), "$NEW", fresh.local.addresses().getFirst() + " --timeout 90"));
+                Runbook.run(
+                        command -> command.contains("salvaged"),
+                        Map.of(
+                                "/backups",
+                                dir.toString(),
+                                "/mnt",
+                                old.local.dir().toString(),
+                                "$NEW",
+                                fresh.local.addresses().getFirst() + " --timeout 90"));
 
-                assertThat(prefixes.stream().map(prefix -> under(fresh, prefix))).isEqualTo(before);
+                assertThat(prefixes.stream().map(prefix -> under(fresh, prefix)))
+                        .isEqualTo(before);
                 for (String gone : List.of("three/gone", "moved/gone")) {
-                    assertThat(fresh.blocking.append(gone, TestCluster.oneEvent())).isInstanceOf(AppendResult.Deleted.class);
+                    assertThat(fresh.blocking.append(gone, TestCluster.oneEvent()))
+                            .isInstanceOf(AppendResult.Deleted.class);
                 }
             }
 
             Cli withoutOne = salvage(nodes.subList(0, 3));
             withoutOne.failedSaying("no directory is known to be its own");
-            assertThat(withoutOne.err()).contains("moved/truncated: the directories of most").doesNotContain("three/", "many/");
+            assertThat(withoutOne.err())
+                    .contains("moved/truncated: the directories of most")
+                    .doesNotContain("three/", "many/");
             salvage(List.of(nodes.get(0), nodes.get(3))).failedSaying("three/grown: the directories of most");
         }
     }
 
     private Cli salvage(List<LocalProcess> nodes) {
-        return Cli.run("backup salvage " + dir.resolve("partial") + nodes.stream().map(node -> " " + node.dataDir()).collect(Collectors.joining()));
+        return Cli.run("backup salvage " + dir.resolve("partial")
+                + nodes.stream().map(node -> " " + node.dataDir()).collect(Collectors.joining()));
     }
 }

@@ -1,12 +1,13 @@
 package io.streamlift.system;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Runs the commands in the manual's page on backups. */
 final class Runbook {
@@ -14,7 +15,10 @@ final class Runbook {
 
     /** Each chosen command must succeed, once the keys in it have been replaced by their values. */
     static void run(Predicate<String> chosen, Map<String, String> replacements) throws IOException {
-        List<String> commands = Files.readAllLines(Path.of("../../docs/backup.md")).stream().filter(line -> line.startsWith("bin/streamlift ")).filter(chosen).toList();
+        List<String> commands = Files.readAllLines(Path.of("../../docs/backup.md")).stream()
+                .filter(line -> line.startsWith("bin/streamlift "))
+                .filter(chosen)
+                .toList();
         assertThat(commands).isNotEmpty();
         for (String command : commands) {
             String line = command.replace("bin/streamlift ", "");

@@ -69,7 +69,10 @@ class ImportTest {
 
         assertThat(importAt(cluster, FIRST + 2, imported.get(1))).as("a retry").isInstanceOf(Response.Appended.class);
         assertThat(importAt(cluster, FIRST + 2, imported.get(2))).isInstanceOf(Response.WrongPosition.class);
-        assertThat(cluster.client().callUnchecked((core, to) -> core.append(STREAM, 0, event(9, 0), TIMEOUT_MILLIS, to))).as("an append that expects no stream").isInstanceOf(Response.WrongPosition.class);
+        assertThat(cluster.client()
+                        .callUnchecked((core, to) -> core.append(STREAM, 0, event(9, 0), TIMEOUT_MILLIS, to)))
+                .as("an append that expects no stream")
+                .isInstanceOf(Response.WrongPosition.class);
         Response.Page page = read(cluster, STREAM);
         assertThat(page.firstPosition()).isEqualTo(FIRST);
         assertThat(page.events().bytes()).isEqualTo(EventBlock.concat(imported).bytes());
