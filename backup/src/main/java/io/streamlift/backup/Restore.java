@@ -160,7 +160,9 @@ public final class Restore {
                 retention.firstPosition() <= saved.firstPosition()
                         || saved.extents().isEmpty(),
                 "and its events below position " + retention.firstPosition() + " have been deleted");
-        if (end < saved.nextPosition() || end == saved.firstPosition()) {
+        boolean hidesSaved = state.firstPosition() > saved.firstPosition()
+                && !saved.extents().isEmpty();
+        if (end < saved.nextPosition() || end == saved.firstPosition() || hidesSaved) {
             requireExisting(
                     end >= saved.firstPosition()
                             && retention.from(saved.firstPosition()).equals(saved.retention())

@@ -174,6 +174,15 @@ class BackupTest {
     }
 
     @Test
+    void eventsThatALaterLimitHidesAreNotReportedAsRestored() {
+        fill(source, "hidden/1", 3, 50);
+        backUp("hidden/");
+        source.client.retention("hidden/1").limit(0, 1).join();
+
+        source.cli("backup restore " + dir).failedSaying("hidden/1: it exists already, with another retention");
+    }
+
+    @Test
     void damageToAnyFileIsNamed() throws IOException {
         fill(source, "damaged/1", 5, 50);
         verify().failedSaying("there is no backup");
