@@ -47,3 +47,15 @@ wave takes a tenth of one, and it is one rate for the whole cluster.
 The first baseline was the median of the seconds' percentiles, and was learnt again only after ten slow seconds in a row. On a host that stole a quarter of the processor,
 noise alone passed it so often that a backup stayed at its floor of 3 MiB/s for 38 s, and appends gained nothing. The baseline is now the upper quartile, and is learnt again
 after any ten seconds near the floor. Under such noise in a unit test, the mean rate went from 5.5 to over 50 of a possible 100 MiB/s.
+
+That run was `hearthline.json` at scale 0.003, with 1,650 appends a second, on four cores. It cannot tell whether pacing keeps a wave's limits, since the 99th percentile
+followed the stolen time more than the backup. It was not repeated with the new baseline.
+
+| backup | MiB/s | append p99 before, during (ms) | the load generator's lag p99 before, during (ms) | stolen before, during |
+|---|---|---|---|---|
+| paced | 39 | 43, 26 | 12, 5 | 10%, 8% |
+| unpaced | 70 to 91 | 72, 61 | 21, 15 | 45%, 28% |
+| paced | 3 | 30, 32 | 7, 10 | 25%, 27% |
+| unpaced | 82 to 90 | 64, 132 | 10, 8 | 32%, 20% |
+| paced | 17 | 25, 38 | 5, 8 | 16%, 15% |
+| unpaced | 101 to 109 | 44, 53 | 11, 10 | 28%, 18% |
