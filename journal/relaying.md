@@ -25,7 +25,7 @@ In `PartialPartitionTest`, the slowest append with its read and delivery took 0.
 of appends into the cut as it began, took 1.6 and 0.99 s. Stolen processor time was not recorded.
 
 On a saturated machine that test once took 2.19 s, and it was not only the load. Tails had fled to a follower that was cut off from the leader too, which held them for a second as it does after a failover.
-The client now takes such tails back when it reaches their leader through a relay (`PartialCutTest.tailsDoNotStayWithAFollowerThatIsCutOffFromTheLeaderToo`).
+Taking only the tails back left 1.99 s, since that follower also holds appends and reads while it asks for pre-votes. The client now takes them all back when it reaches their leader through a relay (`PartialCutTest`).
 
 One caller at factor 1, over TLS, took these medians in four alternating pairs. The machine was saturated and 29% of its processor time was stolen, so they show only that the relay adds no large cost.
 

@@ -278,6 +278,11 @@ final class Dispatcher {
         backoff.removeAll().forEach(pause -> dispatch(pause.call()));
     }
 
+    /** See {@link Router#firstChoice}. */
+    int firstChoice(StreamCall call) {
+        return router.firstChoice(call);
+    }
+
     boolean isConnecting() {
         return !closed && !holdingOff;
     }

@@ -160,9 +160,9 @@ final class Links {
         }
     }
 
-    /** The node was only cut off. A member that is cut off from it too would hold its tails for a second, awaiting an election. */
-    void recallTailsOf(int node) {
-        List.copyOf(all).forEach(link -> link.releaseTailsOf(node));
+    /** The node was only cut off. A member that is cut off from it too would hold its calls for a second or more, awaiting an election. */
+    void recallCallsOf(int node) {
+        List.copyOf(all).forEach(link -> link.releaseCallsOf(node));
     }
 
     /** See {@link PathFinder#recommend}. */

@@ -20,6 +20,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A caller or a node that is cut off from only some others. */
@@ -72,6 +73,32 @@ class PartialCutTest {
         cluster.runFor(Duration.ofMillis(100));
 
         assertThat(tails).map(SimTail::nextPosition).containsOnly(2L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"b,20", "b,40", "c,20", "c,40"})
+    void aFollowerThatLosesTheLeaderTooAddsLittleDelay(String follower, int clientsRound) {
+        List<SimStream> streams =
+                Stream.generate(() -> cluster.createStreamOn("a")).limit(12).toList();
+        streams.forEach(each -> each.moveAndAwaitSettled("a", "b", "c"));
+        List<SimTail> tails = streams.stream().map(each -> each.subscribe(0)).toList();
+        for (int round = 1; round <= 60; round++) {
+            if (round == 20 || round == 40) {
+                cluster.cut(
+                        round == clientsRound
+                                ? cluster.client().endpoint()
+                                : cluster.node(follower).endpoint(),
+                        a.endpoint());
+            }
+            long began = cluster.world().nowNanos();
+            long end = round;
+            streams.stream().map(each -> each.append("next")).toList().forEach(cluster::await);
+            cluster.runUntil(() -> tails.stream().allMatch(tail -> tail.nextPosition() == end));
+            assertThat(Duration.ofNanos(cluster.world().nowNanos() - began))
+                    .as("round %d", round)
+                    .isLessThan(Duration.ofMillis(1_300));
+            cluster.runFor(Duration.ofMillis(50));
+        }
     }
 
     @Test
