@@ -39,6 +39,7 @@ The limit of 128 is about 3 KB. No measurement says how many a stream collects i
 - **Every frame should carry a timer to the clock.** That took a lock across loops for each frame. Pongs, which come every 150 ms, are enough.
 - **A peer's first answer can anchor its timer.** It is anchored at the last confirmed reading, which is up to half a second stale, so each restart of a peer would lose that much. A second round 20 ms after the first removes it.
   That was not enough where only one peer runs: the clock gave up the lag before the second round, 0.45 s for each restart. A peer's first second now gives up nothing.
+- **The guard on stale changes can demand a peer's pong.** A node that reached only the registry then refused every HTTP deletion. The registry now passes a peer's timer on, which takes up to 1.5 s.
 - **Ten seeds are enough.** With 120, 22 of 480 runs were late by 1 to 4 s beyond the bound, for that reason and two more. An event that was stored just after an outage, before the clock had given that outage up, was late by all of it; `UnconfirmedBirths` now dates it again.
   And the bound itself lacked the up to 10 s that a crash loses while the registry is down.
 
@@ -46,16 +47,18 @@ The limit of 128 is about 3 KB. No measurement says how many a stream collects i
 
 - **A reading in each journal batch**, for a restart during an outage of the registry. Batches are recycled and an idle node writes none. The identity file is saved instead, every 10 s and only during such an outage.
 - **The report inside the heartbeat.** Heartbeats are logged, so it would take a second kind of them for good, and a node with a stalled disk sends none. The report is a request of its own, twice a second, and costs the registry constant time.
+- **Starting the clock from the time of day at the upgrade.** It starts from the last time that the registry heard, since the first release stored no expiry position. If nodes outlived the registry, what expired meanwhile shows again, so the upgrade demands an order.
+  The time of day would cover that, and delete events if it is wrong.
 
 ## Scenarios that failed with the change
 
-Eight scenarios failed on the first form, and none because of time. Taking the pings out had changed what their seeds mean, and each relied on luck to reach its case. Their assertions are as they were.
+Eight scenarios failed on the first form, and none because of time. Taking the pings out had changed what their seeds mean, and each relied on luck to reach its case. Their assertions are as they were. On the first release, the old forms of `BadTargetsTest` and `StatusTest` fail 13 and 7 of 30 seeds; both are kept as they were, since their own seeds pass again.
 
 | scenario | cause | failures in 30 seeds, before and after |
 |---|---|---|
 | `UnopposedTest`, two cases | Its one attempt at an append met a stale lookup, and was redirected. | 4, 0 |
 | `ChangeInDoubtTest` | The same, for its second change. | 6, 0 |
 | `LeftCopiesTest`, two cases | Five random flips need not hit both events. | 8 and 13, 0 |
-| `BadTargetsTest` | The "slow" disk took 95 to 380 ms, and the limit is 300. | 15, 0 |
-| `StatusTest` | It sampled one moment, at which queued flushes had made peers miss the node. | 7, 0 |
+| `BadTargetsTest` | The "slow" disk took 95 to 380 ms, and the limit is 300. | 15; 0 for an added case of 370 to 380 ms |
+| `StatusTest` | It sampled one moment, at which queued flushes had made peers miss the node. | 7, unchanged |
 | `SalvageTest` | The flip hit the first chunk, so the damaged copy went on in place, and refuses appends while ids that it cannot read are recent. That is the documented rule. | 6, unchanged |
