@@ -97,6 +97,11 @@ public final class Restore {
         Transfer stream = client.transfer(target.wanted.stream());
         try {
             long from = existed ? endOfSameHistory(generation, target, stream) : target.saved.firstPosition();
+            if (!existed && target.saved.extents().isEmpty()) {
+                // Its nodes store the record only once they are asked for the stream, and must not depend on the
+                // registry for it.
+                pacer.stateOf(stream);
+            }
             restoreMetadata(target, existed);
             for (Extent extent : target.saved.extents()) {
                 if (extent.endPosition() > from) {
@@ -155,7 +160,9 @@ public final class Restore {
                 retention.firstPosition() <= saved.firstPosition()
                         || saved.extents().isEmpty(),
                 "and its events below position " + retention.firstPosition() + " have been deleted");
-        if (end < saved.nextPosition() || end == saved.firstPosition()) {
+        boolean hidesSaved = state.firstPosition() > saved.firstPosition()
+                && !saved.extents().isEmpty();
+        if (end < saved.nextPosition() || end == saved.firstPosition() || hidesSaved) {
             requireExisting(
                     end >= saved.firstPosition()
                             && retention.from(saved.firstPosition()).equals(saved.retention())
