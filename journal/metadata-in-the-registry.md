@@ -29,6 +29,10 @@ The registry sized its commands on the rule that a change is under 1 KiB. A thou
 One step is still separate: after a deletion for good, the client empties `name$$`, and answers "unknown" if it cannot. gRPC shows no metadata from the moment of the deletion either way.
 A set that the first release left half made stays so until the next.
 
+At first a retry of one of that release's sets was applied again, and could delete events, because the registry has no receipt for it. A set with no receipt now looks for its id among the last 1,000 events of `name$$`.
+A retry that is found there changes nothing. It gets its first answer, or "unknown" if the set may be half made, since that cannot be told from limits that another API has lifted.
+The price is that every set on a stream that has a `name$$` reads it, and so needs its nodes. That read has not been timed.
+
 ## Cost
 
 A get now needs the registry, and a subscription to `$$name` polls it. These are medians in ms of 100 calls, one at a time, from the stock Node.js client. The two builds took turns three times, each with three nodes and three registry

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * the first set, which carries its revision on.
  */
 public final class MetadataAccess {
+    /** How many of the last sets in {@code name$$} are searched for a retry's id. */
+    private static final int OLD_SETS_SEARCHED = 1_000;
+
     private final StreamliftClient client;
     private final String stream;
 
@@ -105,6 +108,11 @@ public final class MetadataAccess {
                 .thenApply(last -> last.stream().findFirst());
     }
 
+    /** The last sets that the first release made, newest first. The registry has no receipts for them. */
+    CompletableFuture<List<StoredEvent>> oldSets(RegistryReply.Metadata known) {
+        return readOldStream(known, StreamliftClient.END, OLD_SETS_SEARCHED, true);
+    }
+
     private CompletableFuture<List<StoredEvent>> revisionsIn(
             RegistryReply.Metadata known, long from, int limit, boolean backward) {
         StreamMetadata latest = known.latest();
@@ -113,6 +121,11 @@ public final class MetadataAccess {
                     backward ? from == StreamliftClient.END || from >= latest.revision() : from <= latest.revision();
             return completedFuture(inRange ? List.of(latest.asEvent()) : List.of());
         }
+        return readOldStream(known, from, limit, backward);
+    }
+
+    private CompletableFuture<List<StoredEvent>> readOldStream(
+            RegistryReply.Metadata known, long from, int limit, boolean backward) {
         if (known.deleted() || !known.hasOldStream()) {
             return completedFuture(List.of());
         }

@@ -9,7 +9,9 @@ import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.MetadataReceipt;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamMetadata;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -54,21 +56,27 @@ final class MetadataSet {
                 .thenCompose(kept -> steps.client()
                         .metadata(stream)
                         .ask(wanted.event().id())
-                        .thenCompose(known -> decide(kept.epoch(), known)));
+                        .thenCompose(known -> decide(kept, known)));
     }
 
-    private CompletableFuture<Long> decide(int epoch, RegistryReply.Metadata known) {
+    private CompletableFuture<Long> decide(Kept kept, RegistryReply.Metadata known) {
         if (known.receipt() != null) {
-            return repeat(epoch, known.receipt());
+            return repeat(kept.epoch(), known.receipt());
         }
         if (known.deleted()) {
             throw new StreamliftException(ErrorCode.DELETED, "the stream has been deleted for good");
         }
-        return steps.client()
-                .metadata(stream)
-                .latestOf(known)
-                .thenCompose(latest ->
-                        propose(epoch, latest.map(last -> last.position() + 1).orElse(0L)));
+        StreamMetadata latest = known.latest();
+        return steps.client().metadata(stream).oldSets(known).thenCompose(oldSets -> {
+            long lastOldRevision = oldSets.isEmpty() ? -1 : oldSets.getFirst().position();
+            long revision = latest == null ? lastOldRevision : latest.revision();
+            for (StoredEvent old : oldSets) {
+                if (old.event().id().equals(wanted.event().id())) {
+                    return completedFuture(repeatOld(kept, old, old.position() < revision));
+                }
+            }
+            return propose(kept.epoch(), revision + 1);
+        });
     }
 
     private CompletableFuture<Long> propose(int epoch, long nextRevision) {
@@ -93,14 +101,36 @@ final class MetadataSet {
     /** The registry has made the set. If the leader has not heard, any change makes it learn, and so puts the limits in force. */
     private CompletableFuture<Long> repeat(int leadersEpoch, MetadataReceipt receipt) {
         if (receipt.checksum() != StreamMetadata.checksumOf(wanted.event())) {
-            throw new StreamliftException(
-                    ErrorCode.INVALID, "that event id was used for other metadata of this stream");
+            throw idReused();
         }
         if (leadersEpoch >= receipt.epoch()) {
             return completedFuture(receipt.revision());
         }
         inDoubt = true;
         return steps.client().retention(stream).truncateBefore(0).thenApply(kept -> receipt.revision());
+    }
+
+    /**
+     * Answers a retry of a set that the first release stored. That release applied the limits in a second step, which may have
+     * failed. If they are not in force, a later change may also have lifted them, so applying them could delete events.
+     */
+    private long repeatOld(Kept kept, StoredEvent old, boolean replaced) {
+        if (!Arrays.equals(old.event().data(), wanted.event().data())) {
+            throw idReused();
+        }
+        var promised = new RetentionChange(
+                Math.min(change.before(), kept.nextPosition()), replaced ? null : change.limits(), false);
+        if (!promised.isMetBy(kept.retention())) {
+            inDoubt = true;
+            throw new StreamliftException(
+                    ErrorCode.UNKNOWN,
+                    "the metadata was stored before the upgrade, but its limits are not in force; set it with a new event id");
+        }
+        return old.position();
+    }
+
+    private static StreamliftException idReused() {
+        return new StreamliftException(ErrorCode.INVALID, "that event id was used for other metadata of this stream");
     }
 
     /** Only "unknown" may be said while a proposal is in doubt, and it is said of nothing else. */

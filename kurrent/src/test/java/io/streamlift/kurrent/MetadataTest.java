@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.streamlift.client.Events;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.StreamliftException;
 import io.streamlift.kurrent.Streams.Outcome;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
@@ -22,6 +23,7 @@ import io.streamlift.protocol.stream.StreamMetadata;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +54,9 @@ class MetadataTest {
 
     /** The last event of {@code s$$}, if the first release has left one. */
     private volatile @Nullable Event old;
+
+    /** The events before that one. */
+    private volatile List<Event> older = List.of();
 
     MetadataTest() throws IOException {}
 
@@ -171,6 +176,50 @@ class MetadataTest {
     }
 
     @Test
+    void aRetryOfASetThatTheFirstReleaseMadeGetsItsFirstAnswerAndSetsNoLimitAgain() {
+        Event first = counting(1);
+        old = first;
+        set(ANY, counting(200));
+        int epoch = record.epoch();
+
+        assertThat(set(ANY, first)).isEqualTo(new Outcome(true, OLD_REVISION + 1));
+        assertThat(set(OLD_REVISION, first)).isEqualTo(new Outcome(true, OLD_REVISION + 1));
+        var other = new Event(
+                first.id(), first.type(), first.metadata(), counting(2).data(), true);
+        assertThatThrownBy(() -> set(ANY, other)).hasMessageContaining("other metadata");
+
+        assertThat(record.epoch()).isEqualTo(epoch);
+    }
+
+    @Test
+    void soDoesOneThatTheFirstReleaseReplacedToo() {
+        Event first = counting(1);
+        Event second = counting(200);
+        older = List.of(first);
+        old = second;
+        client.retention("s").limit(0, 200).join();
+        int epoch = record.epoch();
+
+        assertThat(set(ANY, first)).isEqualTo(new Outcome(true, OLD_REVISION));
+        assertThat(set(ANY, second)).isEqualTo(new Outcome(true, OLD_REVISION + 1));
+
+        assertThat(record.epoch()).isEqualTo(epoch);
+    }
+
+    @Test
+    void aRetryOfTheFirstReleasesLastSetEndsUnknownIfItsLimitsAreNotInForce() {
+        Event last = counting(1);
+        old = last;
+
+        assertThatThrownBy(() -> client.metadata("s").set(ANY, last, 0, 0, 1).join())
+                .cause()
+                .isInstanceOfSatisfying(
+                        StreamliftException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNKNOWN));
+
+        assertThat(record.epoch()).isEqualTo(1);
+    }
+
+    @Test
     void aDeletionForGoodThroughAnyApiEmptiesTheOldStreamToo() {
         old = counting(3);
 
@@ -222,8 +271,7 @@ class MetadataTest {
                                 receipts.get(get.id()),
                                 last != null,
                                 record.retention().deleted()));
-            case Request.Read _
-            when last != null -> new Response.Page(request.id(), OLD_REVISION, EventBlock.of(List.of(last)));
+            case Request.Read read when last != null -> endOfOldStream(read, last);
             case Request.Retain retain when retain.stream().holdsMetadata() -> answerForOldStream(retain);
             case Request.Retain retain
             when retain.onlyAsks() -> new Response.Retained(retain.id(), leadersRecord, 0, END);
@@ -231,6 +279,15 @@ class MetadataTest {
                 mishaps.isEmpty() ? make(retain) : mishaps.remove().apply(retain);
             default -> new Response.Failure(request.id(), ErrorCode.INVALID, "unexpected: " + request);
         };
+    }
+
+    private Response endOfOldStream(Request.Read read, Event last) {
+        List<Event> events = new ArrayList<>(read.limit() > older.size() ? older : List.of());
+        events.add(last);
+        return new Response.Page(
+                read.id(),
+                OLD_REVISION + 1 - events.size(),
+                EventBlock.of(read.from() == StreamliftClient.END ? events : List.of()));
     }
 
     private Response answerForOldStream(Request.Retain retain) {

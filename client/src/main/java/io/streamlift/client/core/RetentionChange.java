@@ -51,7 +51,7 @@ public record RetentionChange(
     /** Either may be {@link Retention#UNLIMITED}. */
     public record Limits(long maxAgeMillis, long maxCount) {}
 
-    boolean isMetBy(Retention retention) {
+    public boolean isMetBy(Retention retention) {
         return applyTo(retention).equals(retention);
     }
 
