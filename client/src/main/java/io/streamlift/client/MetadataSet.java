@@ -68,7 +68,7 @@ final class MetadataSet {
         }
         StreamMetadata latest = known.latest();
         return steps.client().metadata(stream).oldSets(known).thenCompose(oldSets -> {
-            long lastOldRevision = oldSets.isEmpty() ? -1 : oldSets.getFirst().position();
+            long lastOldRevision = oldSets.isEmpty() ? -1 : oldSets.get(0).position();
             long revision = latest == null ? lastOldRevision : latest.revision();
             for (StoredEvent old : oldSets) {
                 if (old.event().id().equals(wanted.event().id())) {
