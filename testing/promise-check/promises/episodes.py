@@ -24,6 +24,7 @@ class Operator:
         self.steady = load.streams["steady"] + load.streams["quiet"]
         self.waving, self.only_three, self.onto_allowed, self.upsets, self.repairing = True, False, True, 0, False
         self.goals, self.reached, self.ids, self.id_may_change, self.name, self.serial = {}, {}, {}, set(), "start", 0
+        self.slowest_post_seconds = 0
 
     # Waves
 
@@ -271,7 +272,10 @@ class Operator:
         return f"{group}/s"
 
     async def post(self, stream, data, seconds=20, via=None, **more):
-        return await self.c.ask("POST", path(stream, "/events"), {"events": [{"data": data} | more]}, seconds, via)
+        began = now()
+        answer = await self.c.ask("POST", path(stream, "/events"), {"events": [{"data": data} | more]}, seconds, via)
+        self.slowest_post_seconds = max(self.slowest_post_seconds, now() - began)
+        return answer
 
     async def get(self, stream, seconds=20):
         reply = (await self.c.ask("GET", path(stream, "/events"), seconds=seconds))[1]

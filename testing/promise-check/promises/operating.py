@@ -5,6 +5,9 @@ from cluster import HERE, SetUpFailed, now, run
 from episodes import carve_out, episode
 from load import path
 
+SLOW_APPEND_SECONDS = 0.1    # the console warns of a p99 above this
+CONSOLE_WINDOW_SECONDS = 10  # over which it takes that p99
+
 
 async def fill(o, stream, marker, kib):
     for _ in range(0, kib, 256):
@@ -153,6 +156,10 @@ async def monitoring(o):
                       'cluster_streams{factor="1"}': 1, 'cluster_streams{factor="3"}': 1}
             o.finding(49, {name: got.get(name) for name in wanted} == wanted, f"{what}, the metrics are { {name: got.get(name) for name in wanted} }")
             text = await page(watcher)
+            if healthy and "Append p99 is" in text:
+                o.finding(49, o.slowest_post_seconds > SLOW_APPEND_SECONDS, f"the console calls appends slow, and the slowest took {o.slowest_post_seconds:.3f} s")
+                await sleep(CONSOLE_WINDOW_SECONDS)
+                text = await page(watcher)
             o.finding(49, ("All is well" in text) == bool(healthy) and ("stream is unreachable" in text) == bool(waiting), f"{what}, the console says {re.sub('<.*?>', ' ', text)[:300]}")
 
         async def appends():
