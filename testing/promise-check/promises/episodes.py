@@ -838,6 +838,9 @@ async def old_disk_at_factor_1(o):
             o.finding((24, 63), status != 200 or events != ["base"], f"{stream} acknowledged its second event, {node} came back on an older disk, and the stream now reads {events}")
             shutil.rmtree(true_disk)
         else:
+            if status == 200:
+                said = "".join(open(node.log, errors="replace").readlines()[-10:])
+                o.finding((24, 63), "is old" in said, f"{node} did not serve on an older disk, but did not call it old: {node.last_words()}")
             shutil.rmtree(await node.swap_disk(true_disk))
 
 
