@@ -312,7 +312,8 @@ class Stream:
             if e["t"] == "tail":
                 continue
             if e["via"] != "java" and "api" not in e and not verdict.absent(e["via"], e["t0"] - 0.1, e["t1"] + 0.5):
-                seconds, limit = verdict.took(e["t0"], e["t1"]), 10 if e["t"] == "change" else 2
+                exchanges = itertools.pairwise([e["t0"], *e.get("resent", ()), e["t1"]])
+                seconds, limit = max(verdict.took(*each) for each in exchanges), 10 if e["t"] == "change" else 2
                 self.hold((34, 12) if moving and e["t"] == "append" else 34, seconds <= limit + SLACK, f"a running node took over {limit} s to answer an HTTP {e['t']}", e, {"seconds": round(seconds, 2)})
                 self.hold(35, e.get("wire") not in ("broken", "unsent"), "a running node broke a connection", e)
             if e["t"] in ("append", "read"):

@@ -243,8 +243,8 @@ class Server(Host):
         headers = {"Host": self.ip, "Content-Length": len(data), "Authorization": token and f"Bearer {token}"} | (headers or {})
         return "".join([f"{method} {path} HTTP/1.1\r\n", *(f"{name}: {value}\r\n" for name, value in headers.items() if value is not None), "\r\n"]).encode() + data
 
-    async def http(self, method, path, body=None, timeout=6, headers=None, as_text=False):
-        """As `once`. A change that is refused for want of a condition is sent with it, and again after each conflict, all within the timeout."""
+    async def http(self, method, path, body=None, timeout=6, headers=None, as_text=False, on_resend=lambda: None):
+        """As `once`. A change that is refused for want of a condition is sent with it, and again after each conflict until the timeout has passed."""
         deadline = now() + timeout
         status, reply = await self.once(method, path, body, timeout, headers, as_text)
         if as_text or status != 400 or reply.get("error") != "condition_required":
@@ -254,7 +254,8 @@ class Server(Host):
                 conflict, request = "wrong_epoch", (path, body | {"expected_epoch": reply["epoch"]})
             else:
                 conflict, request = "wrong_position", (f"{path}{'&' if '?' in path else '?'}expected_position={reply['next_position']}", body)
-            status, reply = await self.once(method, *request, deadline - now(), headers)
+            on_resend()
+            status, reply = await self.once(method, *request, timeout, headers)
             if reply.get("error") != conflict:
                 return status, reply
         return "unsent", {}

@@ -133,7 +133,7 @@ class Load:
             else:
                 entry["first"], entry["next"] = map(int, rest.split())
         else:
-            status, reply = await self.cluster.named[entry["via"]].http(method, url, body, timeout)
+            status, reply = await self.cluster.named[entry["via"]].http(method, url, body, timeout, on_resend=lambda: entry.setdefault("resent", []).append(now()))
             entry |= outcome(status, reply) | {name: reply[f"{name}_position"] for name in ("first", "next") if f"{name}_position" in reply}
             if status == 200 and entry["t"] == "read":
                 entry |= {"ev": [seen(stored) for stored in reply["events"]], "more": reply.get("more", False)}
