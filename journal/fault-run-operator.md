@@ -84,3 +84,17 @@ played once in half an hour, where it used to be played five times. With that de
   emptied it before the survey began. The records are now asked for at once.
 - Seed 451, with true power loss, failed because the run's own reader of server-sent events waited for ever for the headers of a machine that had lost power. It had an idle timeout only for the body.
   It now applies the same timeout to the headers, and only against other machines. What it checks is unchanged. Someone who had not written the change reviewed it, and the seed then passed.
+
+## Empty streams, refused starts, and four extended runs
+
+The operator now repeats a recovery with `--allow-empty` if a lost stream still lists a running node, and retires by force a destroyed disk that the registry keeps only for lost streams.
+No whole extended run has passed since. All four had seed 80115 and 800 requests a second, on four cores of a saturated machine, where a whole run needs over 75 minutes.
+
+| run | result |
+|---|---|
+| Whole, before relaying and vouching were merged | Stopped by hand in the 23rd of 65 episodes, with every expectation met. Its record was cut off, so it has no verdict. |
+| 19 chosen episodes | Failed RECOVERY in its first: nodes stayed backlogged for three minutes. Just afterwards that step took the older build 93 s and this one 147 s, with 21% and 39% of the cores stolen. The older had needed 19 s earlier. |
+| The same again | Failed RECOVERY and RECORD in its eighth. A paused node was resumed and stopped cleanly, by a signal that the run did not record and whose sender was not found. P1 to P8 held. |
+| Six of the episodes not yet played | Failed RECOVERY in the last, `kill_everything`: nodes stayed backlogged, with 13% stolen. Its read-back was cut off. |
+
+A regression has not been ruled out. That needs a whole run on idle cores.
