@@ -19,6 +19,7 @@ import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.json.JsonFactory;
 
 /** JSON in and out, token by token. No tree is built, so no number in an event is ever rounded. */
@@ -30,6 +31,12 @@ final class Json {
             .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
             .build();
 
+    private static final JsonFactory ENVELOPES = FACTORY.rebuild()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNestingDepth(StreamReadConstraints.DEFAULT_MAX_DEPTH + 1)
+                    .build())
+            .build();
+
     private static final DateTimeFormatter TIME = DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSX", Locale.ROOT)
             .withZone(ZoneOffset.UTC);
 
@@ -37,8 +44,17 @@ final class Json {
 
     /** Reads a text that holds exactly one value, or throws {@link ApiException}. */
     static <T> T parse(byte[] text, Function<JsonInput, T> reader) {
+        return parse(FACTORY, text, reader);
+    }
+
+    /** The same, for an object whose fields may each be nested as deeply as a whole text. */
+    static <T> T parseEnvelope(byte[] text, Function<JsonInput, T> reader) {
+        return parse(ENVELOPES, text, reader);
+    }
+
+    private static <T> T parse(JsonFactory factory, byte[] text, Function<JsonInput, T> reader) {
         requireUtf8(text);
-        try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), text)) {
+        try (JsonParser parser = factory.createParser(ObjectReadContext.empty(), text)) {
             if (parser.nextToken() == null) {
                 throw ApiException.malformed("the body is empty");
             }

@@ -85,8 +85,19 @@ class BadTargetsTest {
         stream.appendAndAwaitAck("served under both quorums");
     }
 
+    /** Its flushes take 95 to 380 ms. A joint ballot that meets only quick ones promotes it, so this depends on the seed. */
     @Test
     void oneThatIsTooSlowForAJointBallot() {
+        usual.disk().slowTo(ofMillis(380));
+        var traffic = new Traffic(cluster, stream, ofMillis(20));
+
+        awaitWaveThatAvoidsTheUsualNode(2);
+        traffic.finishWithNothingLost();
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void oneThatIsAlwaysTooSlowForAJointBallot() {
         usual.disk().slowTo(ofMillis(370), ofMillis(380));
         var traffic = new Traffic(cluster, stream, ofMillis(20));
 
