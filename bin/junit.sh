@@ -13,16 +13,17 @@ test_classes() {
     sort -k1,1nr -k3 | cut -d' ' -f2-
 }
 
-# launch NAME MODULE ARGUMENT... runs one JVM in the module's directory. Its output is shown only if it fails.
+# launch NAME MODULE HEAP_GIB ARGUMENT... runs one JVM in the module's directory. Its output is shown only if it fails.
+# Left alone, each would grow to a quarter of the machine's memory before it collected much.
 launch() {
   local name=$1 module=$root/$2 began=$SECONDS
   mkdir -p "$reports/$name"
   # A build only replays a fuzz test's inputs, so Jazzer need not instrument anything.
-  if (cd "$module" && "$JAVA_HOME/bin/java" -ea --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
+  if (cd "$module" && "$JAVA_HOME/bin/java" -ea "-Xmx$3g" --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
     -Djazzer.hooks=false "-Dstreamlift.version=$(sed -n 's|^  <version>\(.*\)</version>|\1|p' "$root/pom.xml")" \
     -cp "$module/target/test-classes:$module/target/classes:$(cat target/test-classpath)" \
     org.junit.platform.console.ConsoleLauncher execute --disable-banner --disable-ansi-colors --details=summary \
-    --fail-if-no-tests --reports-dir "$reports/$name" "${@:3}") </dev/null >"$reports/$name/output.log" 2>&1 &&
+    --fail-if-no-tests --reports-dir "$reports/$name" "${@:4}") </dev/null >"$reports/$name/output.log" 2>&1 &&
     [ -f "$reports/$name/TEST-junit-jupiter.xml" ]; then
     [ $((SECONDS - began)) -lt $slow_seconds ] || echo "passed $name in $((SECONDS - began)) s"
   else
@@ -40,7 +41,7 @@ each_in_its_own_jvm() {
   local module class
   while read -r module class _; do
     while [ "$(jobs -rp | wc -l)" -ge "$1" ]; do sleep 0.2; done
-    launch "$class" "$module" --select-class "$class" &
+    launch "$class" "$module" 4 --select-class "$class" &
   done
   wait
 }
@@ -50,7 +51,7 @@ each_in_its_own_jvm() {
 all_in_one_jvm() {
   local class selected=() parallel=junit.jupiter.execution.parallel
   while read -r _ class _; do selected+=(--select-class "$class"); done
-  launch "${1##*/}" "$1" "${selected[@]}" --config "$parallel.enabled=true" --config "$parallel.mode.default=concurrent" \
+  launch "${1##*/}" "$1" $((4 + $2 / 2)) "${selected[@]}" --config "$parallel.enabled=true" --config "$parallel.mode.default=concurrent" \
     --config "$parallel.config.strategy=fixed" --config "$parallel.config.fixed.parallelism=$2" \
     --config "$parallel.config.fixed.max-pool-size=$2"
 }
