@@ -79,6 +79,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 
 - [Checking the rules with a model](model.md)
 - [Making the simulator able to fail](simulator.md)
+- [Running the tests side by side](quick-tests.md)
 - [Planted bugs, and a second look at the checker](planted-bugs.md)
 - [Closing the gaps that the review found](stricter-checks.md)
 - [Checking the promises from outside](fault-runs.md)
