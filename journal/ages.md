@@ -43,6 +43,31 @@ The limit of 128 is about 3 KB. No measurement says how many a stream collects i
 - **Ten seeds are enough.** With 120, 22 of 480 runs were late by 1 to 4 s beyond the bound, for that reason and two more. An event that was stored just after an outage, before the clock had given that outage up, was late by all of it; `UnconfirmedBirths` now dates it again.
   And the bound itself lacked the up to 10 s that a crash loses while the registry is down.
 
+## On 32 cores, with the other changes
+
+`bin/streamlift bench` ran on a 32-core machine that ran nothing else, the two commits in turn. Times are in ms. `4c841a88` has every other change since the first release too,
+so this does not show what ages gain by themselves. That comparison, `95f6715d` against `47e3779c`, was not run on this machine.
+
+| | target | first release, `fc342921` | `4c841a88` |
+|---|---|---|---|
+| the wave, s | | 43.8, 42.2, 44.3 | 45.0, 39.9, 47.2 |
+| streams upgraded a second | 10,000 | 4,563; 4,735; 4,515 | **4,442; 5,015; 4,239** |
+| append p50 before the wave | | 5.92, 3.42, 3.25 | 2.86, 2.80, 2.59 |
+| p99 before it | | 18.8, 11.1, 10.0 | 6.8, 7.6, 8.4 |
+| p99 during it | 8 | 29.7, 22.5, 32.8 | **16.0, 19.8, 16.8** |
+| p99.9 during it | 100 | 64.0, 51.5, 69.1 | 33.3, 49.2, 50.7 |
+| slowest append during it | 2,000 | 176, 136, 97 | 91, 139, 114 |
+| p99 after it (B) | | 8.3, 9.5, 8.8 | 4.3, 7.5, 13.5 |
+| p99.9 after it | | 13.5, 19.6, 17.7 | 8.1, 62.7, 75.3 |
+| slowest append after it | | 22, 60, 28 | 48, 88, 88 |
+| failed operations | 0 | 0, 0, 0 | 0, 0, 0 |
+| appends per server CPU-second, after the wave | | 1,574; 1,551; 1,583 | 2,228; 2,084; 2,303 |
+| stolen processor time over the whole run, % | | 8.1, 0.4, 0.1 | 2.3, 0.6, 0.1 |
+| the load generator's lag p99 in the wave | | 3.6, 3.3, 3.2 | 3.1, 3.1, 2.7 |
+
+Before the wave the servers used 8.7, 8.9 and 8.6 cores, against 12.9, 11.0 and 11.2 in the first release. The wave is no faster.
+The p99.9 after it was three to four times the first release's in two runs, while the load generator's lag p99 was about 1 ms. The cause was not looked for.
+
 ## Decided against
 
 - **A reading in each journal batch**, for a restart during an outage of the registry. Batches are recycled and an idle node writes none. The identity file is saved instead, every 10 s and only during such an outage.

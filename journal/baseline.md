@@ -17,3 +17,72 @@ of which 4,000 go to one stream. Every check held, and no append failed.
 **Read these with care.** The wave's rate differs twofold between runs of the same code, and here it happened to alternate, so an alternating
 comparison would have shown a gain of 1.8 that does not exist. The cause was not looked for. Appends per CPU-second is low because at this rate
 nearly every turn of a loop carries one message and pays for a wake-up, a packet and a flush; it says little about the cost at saturation.
+
+The comparisons below describe the commits that they name, and times are in ms. The current one is in [performance.md](../docs/performance.md#a-wave-of-200000-streams).
+
+## Against the baseline
+
+`bin/streamlift bench`, the two commits in turn, three runs each, in the order run: 8 nodes, 20,000 appends/s, a wave of 200,000 streams. The baseline's first run had a busier host.
+
+| | baseline, `c4d59fe` | `1dc18a0` |
+|---|---|---|
+| append p99 during the wave | 33.3, 24.7, 23.7 | 5.6, 5.7, 5.9 |
+| p99.9 in it | 67, 70, 53 | 12, 16, 34 |
+| slowest append in it | 289, 281, 108 | 45, 71, 62 |
+| append p99 before it | 3.7, 3.3, 3.3 | 3.5, 3.4, 3.4 |
+| append p99 after it | 9.7, 12.1, 12.5 | 3.2, 3.4, 2.8 |
+| streams upgraded a second | 4,983; 5,644; 5,948 | 4,027; 3,067; 3,414 |
+| appends per server CPU-second | 1,693; 2,000; 1,985 | 2,495; 2,395; 2,548 |
+
+**The p99 in a wave is a quarter of the baseline's, and the wave is two fifths slower.** The pacer gives way to appends. The p99 is 0.3 to 1.1 ms over the limit of B + 2.
+
+One run of `c79d66c`, on another such machine whose p99 before the wave was only 1.1, moved 14,900 streams/s at a p99 of 4.1 (B 1.4). The baseline was not run beside it, so it shows how much the pace depends on the machine, and no gain.
+
+## What the statuses and the limits cost
+
+`bin/streamlift bench` again, before and after [the statuses](statuses.md) and [the limits](../docs/limits.md) were added, in turn. The host was busy during the first three runs: the first two on the left, and the first on the right.
+
+| | `4a5402f` | `0cc2cb9` |
+|---|---|---|
+| append p99 during the wave | 19.2, 8.0, 6.0 | 25.9, 5.6, 5.7 |
+| append p99 before it | 6.0, 4.3, 3.8 | 9.3, 3.9, 3.7 |
+| streams upgraded a second | 3,129; 1,832; 2,522 | 5,544; 2,545; 2,863 |
+| appends per server CPU-second | 2,377; 2,494; 2,526 | 2,257; 2,500; 2,472 |
+
+The runs differ more among themselves than the commits do. Appends per CPU-second may have fallen by 1 or 2%.
+
+## What the fixes of correctness cost
+
+`bin/streamlift bench` on a quiet 32-core machine, in turn. Most of the difference is presumably the [witnesses](../docs/architecture.md#witnesses-at-factor-1) of streams at factor 1. Times are in ms.
+
+| | `90fe847` | `63a2d17` |
+|---|---|---|
+| append p50 before the wave, at factor 1 | 1.11, 1.10, 1.06 | 2.34, 2.22, 2.26 |
+| its p99 | 3.9, 3.7, 3.4 | 5.8, 5.3, 5.2 |
+| append p99 during the wave | 9.2, 7.3, 6.5 | 11.6, 11.6, 11.5 |
+| append p50 after it, at factor 3 | 1.42, 1.53, 1.34 | 1.51, 1.59, 1.68 |
+| streams upgraded a second | 4,508; 5,488; 4,207 | 3,730; 4,942; 4,662 |
+| appends per server CPU-second | 2,431; 2,367; 2,539 | 2,415; 2,207; 2,179 |
+
+The same again with nearly all the fixes, among them the [check of the time](bugs/woken-machine-stamps-early.md) before each append:
+
+| | `90fe847` | `146cc852` |
+|---|---|---|
+| append p50 before the wave, at factor 1 | 1.02, 1.08, 1.09 | 3.23, 3.02, 3.34 |
+| its p99 | 3.5, 3.8, 3.5 | 10.6, 7.4, 11.1 |
+| the servers' cores meanwhile | 3.9, 4.0, 3.9 | 10.8, 10.7, 10.8 |
+| append p99 during the wave | 9.0, 10.9, 6.8 | 21.4, 19.3, 23.6 |
+| append p50 after it, at factor 3 | 1.50, 2.40, 1.42 | 2.35, 2.43, 2.48 |
+| streams upgraded a second | 4,112; 4,401; 6,504 | 4,412; 5,773; 5,145 |
+| appends per server CPU-second | 2,398; 2,401; 2,323 | 1,609; 1,557; 1,603 |
+
+Each [entry](bugs/README.md) gives its cost, and these are the largest:
+
+- A node takes [about 10 million random ids](bugs/id-from-the-middle-of-a-bulk-append.md) in 240 s with a heap of 600 MiB, and then refuses that import for a while.
+- Every append takes [one more round trip between nodes](bugs/woken-machine-stamps-early.md), and in a cluster of over three nodes it asks up to five.
+- A gRPC `Append` takes [two more round trips](bugs/cancelled-append-is-stored-in-part.md), and a change of limits [one more election](bugs/tighter-limit-lands-late.md).
+- A node keeps [more of its disk free](bugs/rewritten-states-fill-the-disk.md): 198 MiB instead of 87, with 127 MiB of states.
+- In a cluster of one node, each read [waits for the registry](bugs/displaced-lone-node-reads.md).
+- A recovery that has lost the ids of deleted events [waits](../docs/operations.md#when-something-fails) until four minutes after the loss.
+
+The wire's version went from 4 to 8, the format of a node's directory from 3 to 4, and that of a registry member's from 1 to 5. An older one is refused, and left untouched.

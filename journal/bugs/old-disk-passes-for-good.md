@@ -14,7 +14,7 @@ A stream whose disk is exposed says "lost". Its events are gone unless some copy
 **Tests.** `WitnessesTest`, `LateAbortTest`, `WitnessFileTest`, and the model's "witnessed" runs, of which three weakenings fail. The simulator now excuses an unnoticed rollback only if the disk of a witness was harmed too.
 
 **Cost.**
-- An append at factor 1 takes two flushes in a row and a round trip, and a read takes a round trip. Each batch causes a flush on up to three peers. The median append [went from 1.1 to 2.3 ms](../../docs/performance.md#what-the-fixes-of-correctness-cost).
+- An append at factor 1 takes two flushes in a row and a round trip, and a read takes a round trip. Each batch causes a flush on up to three peers. The median append [went from 1.1 to 2.3 ms](../baseline.md#what-the-fixes-of-correctness-cost).
 - In a cluster of one node each append [and read](displaced-lone-node-reads.md) waits for a commit of the registry, which makes one every 15 ms at most, and they stop while it is down. So do appends and reads on a node that reaches nobody.
 - After a reboot, a node with such streams waits for witnesses that died together with it. A restart of the process alone [does not](restart-beside-a-dead-peer.md).
 - More disks are found to be old. One whose last frame was damaged used to pass for one with a torn write. Now all its streams at factor 1 are lost until they are recovered from it.

@@ -18,7 +18,7 @@ A peer that takes over 250 ms to answer is now waited for only if it is ahead, o
 
 **Cost.** Nothing in a cluster of up to three nodes. In a larger one, each turn with an append pings half of the nodes and one more, up to five, where it pinged two, and waits for the slowest but one of them.
 When most nodes fall silent at once, appends wait for 0.6 s, once.
-It was timed only [together with all other fixes](../../docs/performance.md#what-the-fixes-of-correctness-cost).
+It was timed only [together with all other fixes](../baseline.md#what-the-fixes-of-correctness-cost).
 
 **Not covered.** If the guests' network returns more than 0.6 s after they do, or all other nodes are over 250 ms away, they still stamp early (`ClockIssues`).
 
