@@ -258,7 +258,7 @@ class Server(Host):
             status, reply = await self.once(method, *request, timeout, headers)
             if reply.get("error") != conflict:
                 return status, reply
-        return "unsent", {}
+        return 503, {"error": "refused", "message": "the check gave up, since every attempt was refused for its condition"}
 
     async def once(self, method, path, body=None, timeout=6, headers=None, as_text=False):
         """Returns the status and the JSON. The status is "unsent" or "silent" if there was no answer, and "broken" if the connection broke."""
