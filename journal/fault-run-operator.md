@@ -97,4 +97,5 @@ No whole extended run has passed since. All four had seed 80115 and 800 requests
 | The same again | Failed RECOVERY and RECORD in its eighth. A paused node was resumed and stopped cleanly, by a signal that the run did not record and whose sender was not found. P1 to P8 held. |
 | Six of the episodes not yet played | Failed RECOVERY in the last, `kill_everything`: nodes stayed backlogged, with 13% stolen. Its read-back was cut off. |
 
-A regression has not been ruled out. That needs a whole run on idle cores.
+On sixteen idle cores, with 2% stolen, a minute of `kill_everything` with the same seed and rate passed. That points to the saturated cores, but only a whole run can rule out a regression.
+A secured run there (seed 270108, 2,000 requests a second) played eight episodes in twelve minutes, and was stopped for lack of time, with no verdict. Two of them took over four minutes each, which is how long a recovery may now wait, so a whole run needs well over an hour on any machine.
