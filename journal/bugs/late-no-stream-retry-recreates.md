@@ -12,6 +12,9 @@ A retry within two minutes is recognised, and so is one that names a revision.
 The first is noted only when its event is freed, so a stream that keeps everything pays nothing. The digest covers the data too, since an application that derives ids from its entity may create the stream again under the same id.
 The retry ends "unknown" and not "stored", because the same bytes may be meant as a new append. The list also lets a rival be told of a conflict, which replaced a search of up to 32 deleted positions.
 
-**Not covered.** A retry from more than 16 lives ago is still stored anew. So is one from a life that began under the first release, unless that was at position 0 and had not been freed by the upgrade.
+**Lives that began under the first release** have no note. So before a replica first frees anything, it notes its oldest event and the first that its record keeps. Those are where such a life can still be seen to begin.
+
+**What is left is in the fault model.** Each remaining case needs a request that is over four minutes late. Beyond 16 lives, any other bound only moves the limit, and a filter of fixed size would in the end answer "unknown" to every new writer.
+What the first release freed is gone. A backup could carry the 16 digests, but not those of lives that began after it, so retries must end before a restore in any case, and that was not built.
 
 **Test.** `NoStreamRetryTest`.

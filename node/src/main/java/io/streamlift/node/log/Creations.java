@@ -5,6 +5,7 @@ import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /**
  * The appends that created a stream, at position 0 or after all its events had been deleted. They outlast their events,
@@ -48,6 +49,22 @@ public record Creations(List<Creation> all) {
     /** Whether the very first is among them, and with it all that followed. */
     public boolean isComplete() {
         return !all.isEmpty() && all.getFirst().position == 0;
+    }
+
+    /**
+     * The positions of stored events that may have created the stream with no note. They are the oldest, and the first that
+     * the record keeps, since the first release took no notes. There are none once the oldest, or an earlier one, is noted.
+     */
+    public List<Long> unnoted(long floor, long firstPosition, long end) {
+        if (all.size() == MAX_KEPT || (!all.isEmpty() && all.getFirst().position <= floor)) {
+            return List.of();
+        }
+        // The oldest comes last, since its note ends the search.
+        return LongStream.of(firstPosition, floor)
+                .filter(position -> position >= floor && position < end)
+                .distinct()
+                .boxed()
+                .toList();
     }
 
     /** Where this append created the stream, or {@link #ABSENT}. */

@@ -79,6 +79,21 @@ class NoStreamRetryTest {
         assertThat(expectingNoStream(stream.prepare(3, "new"))).isCompletedWithValue(new Outcome(true, 4));
     }
 
+    /** A truncation leaves what the first release did after a deletion: a life whose first append nobody has noted. */
+    @Test
+    void aLifeThatBeganUnderTheFirstReleaseIsNotBroughtBack() {
+        stream.appendAndAwaitAck("earlier life");
+        Append unnoted = stream.prepare(1, "deleted");
+        cluster.await(stream.send(unnoted));
+        stream.retainAndAwait(new RetentionChange(1, null, false));
+        cluster.runFor(ofMinutes(6));
+        stream.retainAndAwait(new RetentionChange(Request.END, null, false));
+        cluster.runFor(ofMinutes(6));
+
+        assertThat(expectingNoStream(unnoted)).as("a retry ends unknown").isCompletedExceptionally();
+        assertThat(stream.readAll()).isEmpty();
+    }
+
     @Test
     void newDataUnderTheIdOfADeletedEventIsNotAcknowledged() {
         Event old = createAndDelete(0).events().getFirst();
