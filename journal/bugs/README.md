@@ -222,6 +222,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A stream said "deleted", and went on acknowledging appends that later vanished](deleted-stream-takes-appends.md)
 - [A stream that was deleted for good answered "lost" once its nodes were retired](deleted-stream-says-lost.md)
 - [A late retry of a gRPC "no stream" append brings its deleted event back](late-no-stream-retry-recreates.md)
+- [A restored stream whose events had all expired counted as deleted](restored-stream-counts-as-deleted.md)
 - [A read of history waited for a stalled disk without a deadline](read-waits-for-a-stalled-disk.md)
 - [A recovery brought a stream back empty, unasked, from the copy that a move had just begun](recovery-takes-an-unfinished-copy.md)
 - [The client's backlog starved itself after a long outage, and held up later calls](backlog-starves-itself.md)

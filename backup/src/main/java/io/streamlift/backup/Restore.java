@@ -18,12 +18,14 @@ import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.NewStream;
+import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Gatherers;
 
 /**
@@ -33,6 +35,12 @@ import java.util.stream.Gatherers;
 public final class Restore {
     /** Most streams are short, and wait for an election and a few flushes. */
     private static final int STREAMS_AT_ONCE = 1_024;
+
+    /**
+     * Takes the place of the last event of a stream whose events had all expired. With no event above its first position, the
+     * stream would count as deleted. Nobody is shown this one, since it is older than any event that an age limit has taken.
+     */
+    private static final Event EXPIRED = new Event(new UUID(0, 0), "$expired", new byte[0], new byte[0], false);
 
     /**
      * Which streams to restore, and how.
@@ -78,11 +86,18 @@ public final class Restore {
                 saved.requireUpToDate();
             }
             int factor = options.factor == 0 ? saved.factor() : options.factor;
-            return Optional.of(new Target(saved, new NewStream(StreamName.of(name), factor, saved.retention())));
+            return Optional.of(new Target(saved, new NewStream(StreamName.of(name), factor, retentionFor(saved))));
         } catch (IllegalArgumentException | BackupException e) {
             progress.streamFailed(name, e.getMessage());
             return Optional.empty();
         }
+    }
+
+    private static Retention retentionFor(SavedStream saved) {
+        Retention kept = saved.retention();
+        return saved.hasOnlyExpired()
+                ? new Retention(kept.firstPosition() - 1, kept.maxAgeMillis(), kept.maxCount(), false)
+                : kept;
     }
 
     private void start(Generation generation, List<Target> batch, Workers workers) {
@@ -96,6 +111,9 @@ public final class Restore {
     private void restore(Generation generation, Target target, boolean existed) {
         Transfer stream = client.transfer(target.wanted.stream());
         try {
+            if (target.saved.hasOnlyExpired()) {
+                restoreExpired(target, stream);
+            }
             long from = existed ? endOfSameHistory(generation, target, stream) : target.saved.firstPosition();
             if (!existed && target.saved.extents().isEmpty()) {
                 // Its nodes store the record only once they are asked for the stream, and must not depend on the
@@ -123,6 +141,15 @@ public final class Restore {
             }
         } catch (BackupException e) {
             progress.streamFailed(target.wanted.stream().toString(), e.getMessage());
+        }
+    }
+
+    /** Only into a stream that is still as a restore creates it. */
+    private void restoreExpired(Target target, Transfer stream) {
+        Retention wanted = target.wanted.retention();
+        Response.Retained state = pacer.stateOf(stream);
+        if (state.record().retention().equals(wanted) && state.nextPosition() == wanted.firstPosition()) {
+            await(stream.importEvents(wanted.firstPosition(), EventBlock.timed(EXPIRED, 1)));
         }
     }
 

@@ -27,6 +27,7 @@ final class StreamBackup {
     private final SavedStream earlier;
     private final List<Extent> extents = new ArrayList<>();
     private Retention retention;
+    private long deletedBelow;
     private int recoveryEpoch;
     private volatile @Nullable StreamMetadata metadata;
     private String problem = "";
@@ -41,12 +42,14 @@ final class StreamBackup {
                         listed.stream(),
                         record.factor(),
                         record.retention(),
+                        record.retention().firstPosition(),
                         record.recovery().epoch(),
                         List.of(),
                         null,
                         "");
         extents.addAll(this.earlier.extents());
         retention = this.earlier.retention();
+        deletedBelow = record.retention().firstPosition();
         metadata = this.earlier.metadata();
         recoveryEpoch = this.earlier.recoveryEpoch();
         keep(record.retention().from(this.earlier.firstPosition()));
@@ -61,6 +64,7 @@ final class StreamBackup {
                 listed.stream(),
                 listed.record().factor(),
                 retention,
+                deletedBelow,
                 recoveryEpoch,
                 List.copyOf(extents),
                 retention.deleted() ? null : metadata,
@@ -130,6 +134,7 @@ final class StreamBackup {
             extents.clear();
             recoveryEpoch = epoch;
         }
+        deletedBelow = state.record().retention().firstPosition();
         keep(state.record().retention().from(state.firstPosition()));
         return state.nextPosition();
     }

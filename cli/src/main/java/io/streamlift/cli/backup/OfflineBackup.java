@@ -100,6 +100,7 @@ final class OfflineBackup {
                     1,
                     Retention.EVERYTHING,
                     0,
+                    0,
                     List.of(),
                     null,
                     "damage hides which of its events had been deleted, so none is saved");
@@ -107,7 +108,14 @@ final class OfflineBackup {
         int recoveryEpoch = record.recovery().epoch();
         if (record.retention().deleted()) {
             return new SavedStream(
-                    found.stream, record.factor(), record.retention(), recoveryEpoch, List.of(), null, "");
+                    found.stream,
+                    record.factor(),
+                    record.retention(),
+                    record.retention().firstPosition(),
+                    recoveryEpoch,
+                    List.of(),
+                    null,
+                    "");
         }
         RecoveryPlan<StoppedNode> plan = RecoveryPlan.of(
                 record,
@@ -119,6 +127,7 @@ final class OfflineBackup {
                 found.stream,
                 record.factor(),
                 record.retention().from(first),
+                record.retention().firstPosition(),
                 recoveryEpoch,
                 copy(plan, first, segment),
                 null,

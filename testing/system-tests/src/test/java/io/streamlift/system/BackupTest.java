@@ -183,6 +183,32 @@ class BackupTest {
     }
 
     @Test
+    void aStreamWhoseEventsHaveAllExpiredStillExists() {
+        for (String stream : List.of("expired/all", "expired/deleted")) {
+            source.client.retention(stream).limit(3_600_000, 0).join();
+            for (int position = 0; position < 3; position++) {
+                source.client
+                        .transfer(StreamName.of(stream))
+                        .importEvents(position, EventBlock.timed(Events.json("old", "{}"), 1_000))
+                        .join();
+            }
+        }
+        source.client.retention("expired/deleted").delete().join();
+        assertThat(backUp("expired/")).isZero();
+
+        restore("").succeeded();
+        restore("").succeeded();
+
+        assertThat(under(target, "expired/")).isEqualTo(under(source, "expired/"));
+        assertThat(target.blocking.append("expired/deleted", StreamliftClient.STREAM_EXISTS, TestCluster.oneEvent()))
+                .isInstanceOf(AppendResult.WrongPosition.class);
+        assertThat(target.blocking.append("expired/all", StreamliftClient.STREAM_EXISTS, TestCluster.oneEvent()))
+                .isEqualTo(new AppendResult.Appended(3, 4));
+        target.client.retention("expired/all").limit(0, 0).join();
+        assertThat(eventsOf(target, "expired/all")).as("with the limit lifted").hasSize(1);
+    }
+
+    @Test
     void damageToAnyFileIsNamed() throws IOException {
         fill(source, "damaged/1", 5, 50);
         verify().failedSaying("there is no backup");
