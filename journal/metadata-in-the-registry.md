@@ -31,7 +31,8 @@ A set that the first release left half made stays so until the next.
 
 At first a retry of one of that release's sets was applied again, and could delete events, because the registry has no receipt for it. A set with no receipt now looks for its id among the last 1,000 events of `name$$`.
 A retry that is found there changes nothing. It gets its first answer, or "unknown" if the set may be half made, since that cannot be told from limits that another API has lifted.
-The price is that every set on a stream that has a `name$$` reads it, and so needs its nodes. That read has not been timed.
+At first every set on a stream that has a `name$$` therefore needed its nodes, for ever. Only the first set must, since its revision follows from there. A set that names the latest revision cannot be such a retry, and reads nothing.
+One that names none is owed its first answer for four minutes, and the upgrade restarts every node. So a node that has run for that long waits a second at most for `name$$`, and then goes on. That trusts no time of day.
 
 ## Cost
 

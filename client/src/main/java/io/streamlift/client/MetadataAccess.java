@@ -9,6 +9,7 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamMetadata;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -28,10 +29,24 @@ public final class MetadataAccess {
 
     private final StreamliftClient client;
     private final String stream;
+    private final Duration sinceUpgrade;
 
     MetadataAccess(StreamliftClient client, String stream) {
+        this(client, stream, Duration.ZERO);
+    }
+
+    private MetadataAccess(StreamliftClient client, String stream, Duration sinceUpgrade) {
         this.client = client;
         this.stream = stream;
+        this.sinceUpgrade = sinceUpgrade;
+    }
+
+    /**
+     * For a caller that knows that the first release has been stopped for at least this long. After four minutes no retry of
+     * that release's sets is owed an answer, so a set goes on without {@code name$$} if that cannot be read.
+     */
+    public MetadataAccess sinceUpgrade(Duration atLeast) {
+        return new MetadataAccess(client, stream, atLeast);
     }
 
     /** Empty if none has been set, or the stream has been deleted for good. */
@@ -60,7 +75,12 @@ public final class MetadataAccess {
         }
         var change = new RetentionChange(truncateBefore, new RetentionChange.Limits(maxAgeMillis, maxCount), false);
         return new MetadataSet(
-                        client, stream, expected, new StreamMetadata(0, System.currentTimeMillis(), event), change)
+                        client,
+                        stream,
+                        expected,
+                        new StreamMetadata(0, System.currentTimeMillis(), event),
+                        change,
+                        sinceUpgrade)
                 .run();
     }
 
@@ -68,7 +88,12 @@ public final class MetadataAccess {
     public CompletableFuture<Long> restore(StoredEvent saved) {
         var metadata = new StreamMetadata(saved.position(), saved.timeMillis(), saved.event());
         return new MetadataSet(
-                        client, stream, StreamliftClient.ANY_POSITION, metadata, new RetentionChange(0, null, false))
+                        client,
+                        stream,
+                        StreamliftClient.ANY_POSITION,
+                        metadata,
+                        new RetentionChange(0, null, false),
+                        sinceUpgrade)
                 .run();
     }
 

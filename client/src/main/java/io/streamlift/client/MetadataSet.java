@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.Retention;
@@ -11,7 +12,9 @@ import io.streamlift.protocol.registry.MetadataReceipt;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamMetadata;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -20,17 +23,27 @@ import java.util.concurrent.CompletableFuture;
  * was read still holds if the change is made.
  */
 final class MetadataSet {
+    private static final long MAX_OPTIONAL_SEARCH_MILLIS = 1_000;
+
     private final Steps steps;
     private final String stream;
     private final long expected;
     private final StreamMetadata wanted;
     private final RetentionChange change;
+    private final Duration sinceUpgrade;
 
     /** Whether some proposal may have been made, or may yet be. */
     private volatile boolean inDoubt;
 
     /** The revision of {@code wanted} is the lowest that it may get. */
-    MetadataSet(StreamliftClient client, String stream, long expected, StreamMetadata wanted, RetentionChange change) {
+    MetadataSet(
+            StreamliftClient client,
+            String stream,
+            long expected,
+            StreamMetadata wanted,
+            RetentionChange change,
+            Duration sinceUpgrade) {
+        this.sinceUpgrade = sinceUpgrade;
         this.steps = new Steps(client);
         this.stream = stream;
         this.expected = expected;
@@ -67,7 +80,7 @@ final class MetadataSet {
             throw new StreamliftException(ErrorCode.DELETED, "the stream has been deleted for good");
         }
         StreamMetadata latest = known.latest();
-        return steps.client().metadata(stream).oldSets(known).thenCompose(oldSets -> {
+        return oldSetsToSearch(known).thenCompose(oldSets -> {
             long lastOldRevision = oldSets.isEmpty() ? -1 : oldSets.get(0).position();
             long revision = latest == null ? lastOldRevision : latest.revision();
             for (StoredEvent old : oldSets) {
@@ -77,6 +90,25 @@ final class MetadataSet {
             }
             return propose(kept.epoch(), revision + 1);
         });
+    }
+
+    /** The first set needs {@code name$$} for its revision. A later one needs it only if it may be a retry of a set in there. */
+    private CompletableFuture<List<StoredEvent>> oldSetsToSearch(RegistryReply.Metadata known) {
+        StreamMetadata latest = known.latest();
+        if (latest != null && expected > latest.revision() && expected != Request.STREAM_EXISTS) {
+            return completedFuture(List.of());
+        }
+        boolean namesNoRevision = expected == Request.ANY_POSITION || expected == Request.STREAM_EXISTS;
+        StreamliftClient client = steps.client();
+        if (latest == null || !namesNoRevision || sinceUpgrade.toMillis() < Limits.ID_MEMORY_MILLIS) {
+            return client.metadata(stream).oldSets(known);
+        }
+        // Nothing is promised to so late a retry, but it is still recognised if that is possible.
+        long patienceMillis = Math.min(1 + client.deadline().toMillis() / 4, MAX_OPTIONAL_SEARCH_MILLIS);
+        return client.withDeadline(Duration.ofMillis(patienceMillis))
+                .metadata(stream)
+                .oldSets(known)
+                .exceptionally(unavailable -> List.of());
     }
 
     private CompletableFuture<Long> propose(int epoch, long nextRevision) {

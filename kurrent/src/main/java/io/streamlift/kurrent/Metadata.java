@@ -7,6 +7,8 @@ import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StreamMetadata;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.core.JacksonException;
@@ -42,6 +44,17 @@ record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
     /** Answers once the limits are in force. */
     static CompletableFuture<Streams.Outcome> set(
             Streams streams, String stream, Expectation expected, List<Event> events) {
+        // The upgrade restarts every node.
+        return set(
+                streams,
+                stream,
+                expected,
+                events,
+                Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime()));
+    }
+
+    static CompletableFuture<Streams.Outcome> set(
+            Streams streams, String stream, Expectation expected, List<Event> events, Duration sinceUpgrade) {
         streams.require(Right.ADMIN, stream);
         if (events.size() != 1) {
             throw Problem.malformed("metadata is set with one event");
@@ -54,6 +67,7 @@ record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
         Metadata wanted = parse(event.data());
         return streams.client()
                 .metadata(stream)
+                .sinceUpgrade(sinceUpgrade)
                 .set(expected.nextPosition(), event, wanted.truncateBefore, wanted.maxAgeMillis, wanted.maxCount)
                 .thenApply(revision -> new Streams.Outcome(true, revision + 1))
                 .exceptionally(failure -> {

@@ -58,6 +58,8 @@ class MetadataTest {
     /** The events before that one. */
     private volatile List<Event> older = List.of();
 
+    private volatile boolean oldIsLost;
+
     MetadataTest() throws IOException {}
 
     @AfterEach
@@ -220,6 +222,37 @@ class MetadataTest {
     }
 
     @Test
+    void aSetThatNamesTheLatestRevisionDoesNotNeedTheOldStream() {
+        old = counting(1);
+        set(ANY, counting(2));
+        oldIsLost = true;
+
+        assertThat(set(OLD_REVISION + 2, counting(3))).isEqualTo(new Outcome(true, OLD_REVISION + 3));
+    }
+
+    @Test
+    void oneThatNamesNoRevisionNeedsItOnlyWhileItMayBeARetryFromBeforeTheUpgrade() {
+        Event first = counting(1);
+        old = first;
+        set(ANY, counting(2));
+        assertThat(setAnyAfter(Duration.ofDays(1), first)).isEqualTo(new Outcome(true, OLD_REVISION + 1));
+        oldIsLost = true;
+
+        assertThatThrownBy(() -> setAnyAfter(Duration.ofMinutes(3), first)).hasMessageContaining("lost");
+        assertThat(record.retention().maxCount()).isEqualTo(2);
+        assertThat(setAnyAfter(Duration.ofMinutes(4), counting(3))).isEqualTo(new Outcome(true, OLD_REVISION + 3));
+    }
+
+    @Test
+    void theFirstSetAlwaysNeedsItSinceNothingElseKnowsTheRevision() {
+        old = counting(1);
+        oldIsLost = true;
+
+        assertThatThrownBy(() -> setAnyAfter(Duration.ofDays(1), counting(2))).hasMessageContaining("lost");
+        assertThat(record.epoch()).isEqualTo(1);
+    }
+
+    @Test
     void aDeletionForGoodThroughAnyApiEmptiesTheOldStreamToo() {
         old = counting(3);
 
@@ -251,6 +284,11 @@ class MetadataTest {
                 .join();
     }
 
+    private Outcome setAnyAfter(Duration sinceUpgrade, Event event) {
+        return Metadata.set(node.streams(), "s", new Expectation(ANY), List.of(event), sinceUpgrade)
+                .join();
+    }
+
     private Optional<StoredEvent> get() {
         return node.streams().read("s$$", StreamliftClient.END, 1, true).join().stream()
                 .findFirst();
@@ -271,6 +309,7 @@ class MetadataTest {
                                 receipts.get(get.id()),
                                 last != null,
                                 record.retention().deleted()));
+            case Request.Read read when oldIsLost -> new Response.Failure(read.id(), ErrorCode.LOST, "it is lost");
             case Request.Read read when last != null -> endOfOldStream(read, last);
             case Request.Retain retain when retain.stream().holdsMetadata() -> answerForOldStream(retain);
             case Request.Retain retain
