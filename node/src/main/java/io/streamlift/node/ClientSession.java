@@ -6,6 +6,7 @@ import io.streamlift.node.replica.Prefetcher;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.shard.Shard;
 import io.streamlift.node.shard.Shards;
+import io.streamlift.node.stats.Timing;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
@@ -48,6 +49,7 @@ public final class ClientSession {
             return;
         }
         Shards shards = running.shards();
+        long readNanos = shards.home().host.nanoTime();
         List<List<Received>> byShard = new ArrayList<>(callers.length);
         for (int i = 0; i < callers.length; i++) {
             byShard.add(new ArrayList<>());
@@ -67,7 +69,7 @@ public final class ClientSession {
             Shard shard = shards.get(i);
             List<Received> share = byShard.get(i);
             if (!share.isEmpty()) {
-                shard.context().host.execute(() -> serve(shard, share, arrivedNanos));
+                shard.context().host.execute(() -> serve(shard, share, arrivedNanos, readNanos));
             }
         }
     }
@@ -80,7 +82,7 @@ public final class ClientSession {
         }
     }
 
-    private void serve(Shard shard, List<Received> requests, long arrivedNanos) {
+    private void serve(Shard shard, List<Received> requests, long arrivedNanos, long readNanos) {
         ShardContext context = shard.context();
         Caller caller = callerOn(shard);
         Prefetcher prefetcher = context.cache.prefetcher();
@@ -105,6 +107,9 @@ public final class ClientSession {
             if (refusal != null) {
                 caller.send(refusal);
                 continue;
+            }
+            if (request instanceof Request.Append) {
+                context.stats.record(Timing.APPEND_QUEUE, nowNanos - readNanos);
             }
             switch (request) {
                 case Request.ForStream about -> shard.serve(caller, about);

@@ -288,7 +288,7 @@ public final class NodeServer {
         stats.put("grpc_held_bytes", kurrent.heldBytes());
         stats.put("disk_used_bytes", storage.storage().usedBytes());
         stats.put("disk_free_bytes", storage.storage().freeBytes());
-        return new NodeMetrics(stats, node.stats().appends());
+        return new NodeMetrics(stats, node.stats());
     }
 
     private final class Outcome implements Node.Listener {

@@ -117,6 +117,7 @@ public final class JournalWriter {
         worstWaitNanos = Math.max(worstWaitNanos, waitNanos);
         lastWaitNanos = waitNanos;
         flushTimes.accept(waitNanos);
+        stats.flushed(batch.submittedNanos, batch.submittedNanos + waitNanos);
         batch.waiters.forEach(Runnable::run);
     }
 

@@ -37,7 +37,7 @@ public final class ActivityMeter {
     private Reading read(long nowMillis) {
         return new Reading(
                 nowMillis,
-                stats.appends(),
+                stats.latencies(Timing.APPEND_DURATION),
                 stats.sum(Stat.REQUESTS_OVERLOADED) + stats.sum(Stat.REQUESTS_TIMED_OUT),
                 stats.sum(Stat.COPIED_BYTES));
     }

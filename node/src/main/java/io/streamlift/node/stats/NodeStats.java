@@ -16,11 +16,15 @@ public record NodeStats(List<Stats> shards) {
         return sums;
     }
 
-    /** From when a shard took each append up until it answered, or gave up. Their sum is {@link Stat#APPEND_NANOS}. */
-    public Latencies appends() {
+    /** A copy of the running totals. */
+    public Latencies latencies(Timing timing) {
         Latencies all = new Latencies();
-        shards.forEach(shard -> all.add(shard.appends));
+        shards.forEach(shard -> all.add(shard.latencies(timing)));
         return all;
+    }
+
+    public long sumNanos(Timing timing) {
+        return shards.stream().mapToLong(shard -> shard.sumNanos(timing)).sum();
     }
 
     long sum(Stat stat) {

@@ -7,7 +7,6 @@ public enum Stat {
     APPENDS,
     APPENDS_REPEATED,
     APPENDS_CONFLICTED,
-    APPEND_NANOS,
     READS,
 
     DELIVERIES,

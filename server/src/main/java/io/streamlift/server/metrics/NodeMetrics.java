@@ -2,7 +2,8 @@ package io.streamlift.server.metrics;
 
 import static java.util.Objects.requireNonNull;
 
-import io.streamlift.protocol.registry.Latencies;
+import io.streamlift.node.stats.NodeStats;
+import io.streamlift.node.stats.Timing;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -10,6 +11,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryUsage;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
@@ -21,34 +23,28 @@ import java.util.stream.Stream;
  *
  * @param values by name; that of a counter ends in {@code _total}
  */
-public record NodeMetrics(Map<String, Long> values, Latencies appends) {
-    private static final String APPEND_NANOS = "append_nanos_total";
+public record NodeMetrics(Map<String, Long> values, NodeStats timings) {
     private static final Path PROCESS_STATUS = Path.of("/proc/self/status");
     private static final Properties HELP = loadHelp();
 
     /** Of a node that has not started to serve. */
     public static NodeMetrics none() {
-        return new NodeMetrics(Map.of(), new Latencies());
+        return new NodeMetrics(Map.of(), new NodeStats(List.of()));
     }
 
     public NodeMetrics with(Map<String, Long> more) {
         Map<String, Long> all = new TreeMap<>(values);
         all.putAll(more);
-        return new NodeMetrics(all, appends);
+        return new NodeMetrics(all, timings);
     }
 
     public byte[] text() {
         Exposition out = new Exposition();
-        out.histogram(
-                "streamlift_append_duration_seconds",
-                "From when this node, as leader, took an append up until it answered or gave up. Without the network to the client.",
-                appends,
-                values.getOrDefault(APPEND_NANOS, 0L));
-        values.forEach((name, value) -> {
-            if (!name.equals(APPEND_NANOS)) {
-                out.value("streamlift_" + name, helpOf(name), value);
-            }
-        });
+        for (Timing timing : Timing.values()) {
+            String name = timing.label() + "_seconds";
+            out.histogram("streamlift_" + name, helpOf(name), timings.latencies(timing), timings.sumNanos(timing));
+        }
+        values.forEach((name, value) -> out.value("streamlift_" + name, helpOf(name), value));
         addProcess(out);
         return out.bytes();
     }

@@ -125,6 +125,7 @@ public final class HtmlReport {
             page.append("<details><summary>").append(escape(span.name())).append("</summary>");
             table(Summary.groups(span));
             table(Summary.processes(span));
+            table(Summary.waits(span));
             page.append("</details>\n");
         }
     }

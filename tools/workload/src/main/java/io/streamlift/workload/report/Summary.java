@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,6 +24,7 @@ public final class Summary {
     public static String text(Recording recording) {
         return Stream.of(
                         List.of(align(spans(recording))),
+                        List.of(align(worstWaits(recording))),
                         waves(recording),
                         failovers(recording),
                         slowest(recording),
@@ -173,6 +175,47 @@ public final class Summary {
                         Words.bytes(process.diskBytes()),
                         Words.bytes(process.bytesCopied()))));
         return rows;
+    }
+
+    static List<List<String>> waits(Span span) {
+        List<List<String>> rows = new ArrayList<>();
+        rows.add(Stream.concat(Stream.of("p50, p99, p99.9 in ms"), Wait.NAMES.stream())
+                .toList());
+        for (ProcessUse process : span.processes()) {
+            if (!process.waits().isEmpty()) {
+                Stream<String> cells = Wait.NAMES.stream()
+                        .map(process.waits()::get)
+                        .map(wait -> wait == null
+                                ? "-"
+                                : Words.format("%.1f, %.1f, %.1f", wait.p50(), wait.p99(), wait.p999()));
+                rows.add(Stream.concat(Stream.of(process.name()), cells).toList());
+            }
+        }
+        return rows;
+    }
+
+    /** For each of the nodes' own histograms, the highest p99 and p99.9 of any node. */
+    private static List<List<String>> worstWaits(Recording recording) {
+        List<List<String>> rows = new ArrayList<>();
+        rows.add(Stream.concat(
+                        Stream.of("worst node, p99/p99.9"),
+                        Wait.NAMES.stream().map(name -> name.replace("append_", "")))
+                .toList());
+        for (Span span : timedSpans(recording)) {
+            Stream<String> cells = Wait.NAMES.stream()
+                    .map(name ->
+                            Words.format("%.1f/%.1f", worst(span, name, Wait::p99), worst(span, name, Wait::p999)));
+            rows.add(Stream.concat(Stream.of(span.name()), cells).toList());
+        }
+        return rows;
+    }
+
+    private static double worst(Span span, String name, ToDoubleFunction<Wait> figure) {
+        return span.processes().stream()
+                .flatMap(process -> Stream.ofNullable(process.waits().get(name)))
+                .mapToDouble(figure)
+                .max()
+                .orElse(0);
     }
 
     private static String at(Latencies latencies, double quantile) {

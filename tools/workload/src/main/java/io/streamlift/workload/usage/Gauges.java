@@ -22,11 +22,13 @@ public final class Gauges {
     static Series.Reading of(LocalProcess process, Probe probe) {
         double cpuSeconds = process.cpuSeconds();
         boolean copies = !process.isRegistryMember() && process.isRunning();
+        String metrics = copies ? metrics(probe, process.http()) : "";
         return new Series.Reading(
                 cpuSeconds,
                 process.residentBytes(),
                 sizeOf(process.dataDir()),
-                copies ? sum(metrics(probe, process.http()), COPIED) : Double.NaN);
+                sum(metrics, COPIED),
+                WaitCounts.parse(metrics));
     }
 
     static Series.Reading of(ClusterStatus.NodeStatus node, Probe probe) {
@@ -35,7 +37,8 @@ public final class Gauges {
                 sum(metrics, "process_cpu_seconds_total"),
                 sum(metrics, "process_resident_memory_bytes"),
                 node.usedBytes(),
-                sum(metrics, COPIED));
+                sum(metrics, COPIED),
+                WaitCounts.parse(metrics));
     }
 
     /** One of a node's counters, named without its prefix and its {@code _total}. */
@@ -50,7 +53,8 @@ public final class Gauges {
                         .orElse(Duration.ZERO)
                         .toNanos()
                 / 1e9;
-        return new Series.Reading(cpuSeconds, 1024 * sum(readOrEmpty("/proc/self/status"), "VmRSS:"), 0, 0);
+        return new Series.Reading(
+                cpuSeconds, 1024 * sum(readOrEmpty("/proc/self/status"), "VmRSS:"), 0, 0, WaitCounts.NONE);
     }
 
     /** Adds up the lines of the form {@code name value} with this name, whatever its prefix and labels. */

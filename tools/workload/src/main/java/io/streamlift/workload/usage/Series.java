@@ -13,9 +13,11 @@ final class Series {
     private final List<Point> points = new ArrayList<>();
     private final Counter cpu = new Counter();
     private final Counter copied = new Counter();
+    private WaitCounts lastWaits = WaitCounts.NONE;
+    private WaitCounts totalWaits = WaitCounts.NONE;
 
     /** NaN stands for a figure that could not be had this time. */
-    record Reading(double cpuSeconds, double residentBytes, double diskBytes, double copiedBytes) {}
+    record Reading(double cpuSeconds, double residentBytes, double diskBytes, double copiedBytes, WaitCounts waits) {}
 
     private record Point(double at, Reading total) {}
 
@@ -39,13 +41,18 @@ final class Series {
 
     synchronized void add(double at, Reading reading) {
         if (points.isEmpty() || points.getLast().at < at) {
+            if (!reading.waits.isEmpty()) {
+                totalWaits = totalWaits.plus(reading.waits.since(lastWaits));
+                lastWaits = reading.waits;
+            }
             points.add(new Point(
                     at,
                     new Reading(
                             cpu.add(reading.cpuSeconds),
                             reading.residentBytes,
                             reading.diskBytes,
-                            copied.add(reading.copiedBytes))));
+                            copied.add(reading.copiedBytes),
+                            totalWaits)));
         }
     }
 
@@ -67,7 +74,8 @@ final class Series {
                 Math.round(1000 * (valueAt(end, Reading::cpuSeconds) - valueAt(start, Reading::cpuSeconds))) / 1000.0,
                 (long) resident,
                 (long) after.total.diskBytes,
-                (long) (after.total.copiedBytes - before.total.copiedBytes)));
+                (long) (after.total.copiedBytes - before.total.copiedBytes),
+                after.total.waits.since(before.total.waits).summaries()));
     }
 
     private double valueAt(double time, ToDoubleFunction<Reading> figure) {
@@ -82,7 +90,7 @@ final class Series {
         return points.reversed().stream()
                 .filter(point -> point.at <= time)
                 .findFirst()
-                .orElse(new Point(time, new Reading(0, 0, 0, 0)));
+                .orElse(new Point(time, new Reading(0, 0, 0, 0, WaitCounts.NONE)));
     }
 
     private Point after(double time) {
