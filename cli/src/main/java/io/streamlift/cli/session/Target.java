@@ -44,7 +44,7 @@ public final class Target {
 
     public Session connect() {
         LocalCluster local = dir == null ? null : LocalCluster.open(dir);
-        List<String> addresses = local != null ? local.addresses() : seeds;
+        List<String> addresses = local != null ? addressesOfRunning(local.nodes(), "node") : seeds;
         if (addresses == null || addresses.isEmpty()) {
             throw new IllegalArgumentException("say which cluster, with --dir DIR or --connect HOST:PORT");
         }
@@ -65,8 +65,20 @@ public final class Target {
             return null;
         }
         LocalCluster local = LocalCluster.open(dir);
-        return connectToRegistry(
-                local.registry().stream().map(LocalProcess::address).toList(), local.nodeCertificate());
+        return connectToRegistry(addressesOfRunning(local.registry(), "registry member"), local.nodeCertificate());
+    }
+
+    /** A stopped process is left out, since another cluster on this machine may have taken its port. */
+    private List<String> addressesOfRunning(List<LocalProcess> processes, String kind) {
+        List<String> addresses = processes.stream()
+                .filter(LocalProcess::isRunning)
+                .map(LocalProcess::address)
+                .toList();
+        if (addresses.isEmpty()) {
+            throw new IllegalStateException(
+                    "no " + kind + " of the cluster in " + dir + " is running; start it with 'cluster start'");
+        }
+        return addresses;
     }
 
     private RegistrySession connectToRegistry(List<String> members, @Nullable Path certificate) {

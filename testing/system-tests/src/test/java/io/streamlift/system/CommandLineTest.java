@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.cli.Main;
 import io.streamlift.local.LocalCluster;
+import io.streamlift.local.Ports;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -43,7 +44,8 @@ class CommandLineTest {
 
     @Test
     void anOperatorsDayFromUpToDown() throws Exception {
-        JsonNode up = Cli.runAsProcess("cluster up --nodes 3 --heap-mib 512 --loops 1 --json --dir " + dir)
+        JsonNode up = Cli.runAsProcess("cluster up --nodes 3 --heap-mib 512 --loops 1 --json --base-port "
+                        + Ports.nextBlock() + " --dir " + dir)
                 .json();
         assertThat(up.get("nodes").findValuesAsString("state")).containsExactly("serving", "serving", "serving");
         assertThat(up.get("registry").findValuesAsString("leader")).containsExactlyInAnyOrder("true", "false", "false");

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 class ReadmeTest {
     private static final Path ROOT = Path.of("../..").toAbsolutePath();
     private static final int README_BASE_PORT = 7400;
-    private static final int PORT_PAIRS = 7;
     private static final String EXPECTED = "#> ";
 
     private final String tour =
@@ -39,7 +38,7 @@ class ReadmeTest {
     void everyCommandWorksAndPrintsWhatIsShown() throws Exception {
         NodeJs.install();
         Path cluster = home.resolve("cluster");
-        int base = freePorts();
+        int base = Ports.nextBlock();
         String commands = Pattern.compile("\\b74[0-9]{2}\\b")
                 .matcher(blocks("sh"))
                 .replaceAll(port -> Integer.toString(Integer.parseInt(port.group()) - README_BASE_PORT + base))
@@ -73,21 +72,6 @@ class ReadmeTest {
                 .collect(Collectors.joining());
         assertThat(code).as("the README's " + language).isNotBlank();
         return code;
-    }
-
-    private static int freePorts() {
-        int first = Ports.nextPair();
-        int pairs = 1;
-        while (pairs < PORT_PAIRS) {
-            int next = Ports.nextPair();
-            if (next == first + 2 * pairs) {
-                pairs++;
-            } else {
-                first = next;
-                pairs = 1;
-            }
-        }
-        return first;
     }
 
     private String bash(String script) throws IOException, InterruptedException {

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 
 /**
  * Finds ports for processes that are not listening yet, or not just now, so that nothing else takes them meanwhile.
@@ -37,6 +38,11 @@ public final class Ports {
         }
     }
 
+    /** The first of 98 free ports in a row, which stay this JVM's while the processes that use them are stopped. */
+    public static synchronized int nextBlock() {
+        return claimBlock() + 2;
+    }
+
     static boolean isPairFree(int port) {
         try (var _ = listen(port);
                 var _ = listen(port + 1)) {
@@ -52,8 +58,11 @@ public final class Ports {
         for (int attempt = 0; attempt < 1000; attempt++) {
             int first = BLOCK * ThreadLocalRandom.current().nextInt(LOWEST / BLOCK, limit / BLOCK);
             try {
-                CLAIMS.add(listen(first));
-                return first;
+                // A detached cluster outlives the claim of the JVM that started it.
+                if (IntStream.range(1, BLOCK / 2).allMatch(pair -> isPairFree(first + 2 * pair))) {
+                    CLAIMS.add(listen(first));
+                    return first;
+                }
             } catch (IOException claimed) {
                 last = claimed;
             }
