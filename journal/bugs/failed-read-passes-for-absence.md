@@ -24,6 +24,8 @@ Nearly every key of a creation is absent, so confirming costs more than not batc
 | `Files.exists` on a member's note of damage, its vote marks and claims, its open log segment and a snapshot that failed its check | It answers false for any error, so a damaged directory counted as fit, or a flush was skipped. | `Files.notExists`, so the read that follows fails. |
 | A store's manifest | It was saved at any size, but only 64 MiB were read, and the store then called itself damaged. | It is read whole. |
 | History, states, ids and the journal | Nothing: a failed read is an exception, or an empty result that every caller treats as damage. | |
-| The registry mark and the list of members that a node keeps | An unreadable file is ignored, with a warning. | Kept. Every other node has the same evidence, and refusing to start would trade an outage for it. |
+| The registry mark of a node or a member | An unreadable file was ignored, with a warning. That was first kept, on the wrong guess that every other node has the same evidence. But only the node that acted on the last record may have seen it, and a member without its mark follows an old copy's log. | The start is refused. The mark is stored twice, so a flipped bit costs nothing, and the file is created by a rename, so a crash leaves no empty one. |
+| The source of a backup's part | `Files.exists` let another cluster's backup pass for a new directory. | `Files.notExists`. |
+| The list of members, the join token, the witness file and the notes in `/dev/shm` | Nothing. The first two are hints. The loss of the others withholds a proof and never grants one. | |
 
-**Tests.** `ArchitectureTest` forbids the calls that hide errors. `KeyValueStoreTest`, `DamagedSnapshotsTest`, `MemberDirectoryTest` and `ManifestFilesTest` each damage one thing.
+**Tests.** `ArchitectureTest` forbids the calls that hide errors. `KeyValueStoreTest`, `DamagedSnapshotsTest`, `MemberDirectoryTest`, `MarkFileTest` and `ManifestFilesTest` each damage one thing.

@@ -99,7 +99,7 @@ public record BackupDirectory(Path path) {
                     + " parts needs a directory of its own");
         }
         // Another machine may be creating that part just now.
-        if (Files.exists(sourceFile(part)) && !sourceOf(part).equals(source)) {
+        if (!Files.notExists(sourceFile(part)) && !sourceOf(part).equals(source)) {
             throw new BackupException(directoryOf(part) + " is a backup of " + sourceOf(part) + "; one of " + source
                     + " needs a directory of its own");
         }

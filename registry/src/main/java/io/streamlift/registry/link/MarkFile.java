@@ -6,10 +6,13 @@ import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.storage.file.Checksums;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
@@ -23,11 +26,14 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the last command of the registry that a node or member knows to be committed, as evidence against a registry that lacks it.
  * The file is overwritten in place, within one sector, so a save costs one flush and needs no free space. Any thread may use it.
+ *
+ * <p>Nobody else may have seen that command, so a file that cannot be read stops the start. It holds the mark twice, so that one flipped
+ * bit does not do that, and it gets its name only once it is whole.
  */
 public final class MarkFile {
     private static final Logger LOG = LoggerFactory.getLogger(MarkFile.class);
 
-    /** The mark, padding, and a checksum. */
+    /** One copy: the mark, padding, and a checksum. */
     private static final int BYTES = 64;
 
     private static final int CHECKED_BYTES = BYTES - Integer.BYTES;
@@ -48,11 +54,12 @@ public final class MarkFile {
     private RegistryMark saving;
     private CompletableFuture<Boolean> saved = CompletableFuture.completedFuture(true);
     private boolean queued;
+    private volatile boolean nameIsDurable;
     private volatile boolean failing;
     private volatile boolean writing;
     private volatile long writingSinceNanos;
 
-    /** Reads the file, if there is one. */
+    /** Reads the file, if there is one. Throws an {@link UncheckedIOException}, with a sentence for the operator, if it cannot. */
     public MarkFile(Path path) {
         this.path = path;
         latest = Files.notExists(path) ? RegistryMark.NONE : read(path);
@@ -91,19 +98,23 @@ public final class MarkFile {
     private boolean write(RegistryMark mark) {
         WireWriter out = new WireWriter();
         mark.write(out);
-        byte[] bytes = Arrays.copyOf(out.toByteArray(), BYTES);
+        byte[] bytes = Arrays.copyOf(out.toByteArray(), 2 * BYTES);
         Bytes.putInt(bytes, CHECKED_BYTES, Checksums.of(bytes, 0, CHECKED_BYTES));
+        System.arraycopy(bytes, 0, bytes, BYTES, BYTES);
         writingSinceNanos = System.nanoTime();
         writing = true;
-        boolean isNew = Files.notExists(path);
-        try (FileChannel file = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-            file.write(ByteBuffer.wrap(bytes), 0);
-            file.force(false);
-            if (isNew) {
+        try {
+            if (Files.notExists(path)) {
+                create(bytes);
+            } else {
+                overwrite(path, bytes);
+            }
+            if (!nameIsDurable) {
                 try (FileChannel entries =
                         FileChannel.open(path.toAbsolutePath().getParent())) {
                     entries.force(true);
                 }
+                nameIsDurable = true;
             }
             failing = false;
         } catch (IOException e) {
@@ -116,16 +127,37 @@ public final class MarkFile {
         return !failing;
     }
 
+    private void create(byte[] bytes) throws IOException {
+        Path draft = path.resolveSibling(path.getFileName() + ".tmp");
+        overwrite(draft, bytes);
+        nameIsDurable = false;
+        Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private static void overwrite(Path path, byte[] bytes) throws IOException {
+        try (FileChannel file = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            file.write(ByteBuffer.wrap(bytes), 0);
+            file.force(false);
+        }
+    }
+
+    /** The first release wrote one copy. */
     private static RegistryMark read(Path path) {
-        try {
-            byte[] bytes = Files.size(path) == BYTES ? Files.readAllBytes(path) : new byte[0];
-            if (bytes.length != BYTES || Bytes.getInt(bytes, CHECKED_BYTES) != Checksums.of(bytes, 0, CHECKED_BYTES)) {
-                throw new IOException("it fails its checksum");
+        try (InputStream in = Files.newInputStream(path)) {
+            for (int copy = 0; copy < 2; copy++) {
+                byte[] bytes = in.readNBytes(BYTES);
+                if (bytes.length == BYTES
+                        && Bytes.getInt(bytes, CHECKED_BYTES) == Checksums.of(bytes, 0, CHECKED_BYTES)) {
+                    return RegistryMark.read(new WireReader(bytes));
+                }
             }
-            return RegistryMark.read(new WireReader(bytes));
+            throw new IOException("it fails its checksum");
         } catch (IOException e) {
-            LOG.warn("Ignoring {}, which cannot be read: {}", path, e.toString());
-            return RegistryMark.NONE;
+            throw new UncheckedIOException(
+                    "cannot read " + path + " (" + e.getMessage()
+                            + "), which may be the only evidence against an old copy of"
+                            + " the registry. If no member of the registry has been started on an old copy, delete that file and start again",
+                    e);
         }
     }
 }

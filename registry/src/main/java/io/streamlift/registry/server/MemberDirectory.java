@@ -7,6 +7,7 @@ import io.streamlift.registry.wire.Peer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
@@ -48,10 +49,19 @@ final class MemberDirectory implements AutoCloseable {
     private volatile @Nullable String unfit;
     private boolean formatIsRaised;
 
-    private MemberDirectory(Path path, FileChannel lock) {
+    private MemberDirectory(Path path, String name, FileChannel lock) throws IOException {
         this.path = path;
         this.lock = lock;
-        committed = new MarkFile(path.resolve(MARK));
+        takeLock();
+        membership = Files.notExists(path.resolve(NOTE)) ? null : read(path, name);
+        if (!Files.notExists(path.resolve(UNFIT))) {
+            unfit = new String(Files.readAllBytes(path.resolve(UNFIT)), StandardCharsets.UTF_8).strip();
+        }
+        try {
+            committed = new MarkFile(path.resolve(MARK));
+        } catch (UncheckedIOException e) {
+            throw new IOException(e.getMessage(), e);
+        }
     }
 
     static MemberDirectory open(Path given, String name) throws IOException {
@@ -59,17 +69,11 @@ final class MemberDirectory implements AutoCloseable {
         if (Files.notExists(path.resolve(NOTE))) {
             requireBlank(path);
         }
-        MemberDirectory directory = new MemberDirectory(
-                path, FileChannel.open(path.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+        FileChannel lock = FileChannel.open(path.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
-            directory.takeLock();
-            directory.membership = Files.notExists(path.resolve(NOTE)) ? null : read(path, name);
-            if (!Files.notExists(path.resolve(UNFIT))) {
-                directory.unfit = new String(Files.readAllBytes(path.resolve(UNFIT)), StandardCharsets.UTF_8).strip();
-            }
-            return directory;
+            return new MemberDirectory(path, name, lock);
         } catch (IOException e) {
-            directory.close();
+            lock.close();
             throw e;
         }
     }

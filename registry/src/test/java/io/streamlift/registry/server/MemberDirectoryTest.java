@@ -26,4 +26,16 @@ class MemberDirectoryTest {
                 .isInstanceOf(IOException.class)
                 .hasMessageContaining("unfit.txt");
     }
+
+    @Test
+    void aMemberDoesNotStartWithoutKnowingWhatItHadSeenCommitted() throws IOException {
+        try (MemberDirectory directory = MemberDirectory.open(path, "r1")) {
+            directory.save(new MemberDirectory.Membership(new UUID(1, 1), "r1@1", List.of()));
+        }
+        Files.write(path.resolve("committed.mark"), new byte[128]);
+
+        assertThatThrownBy(() -> MemberDirectory.open(path, "r1"))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("committed.mark");
+    }
 }
