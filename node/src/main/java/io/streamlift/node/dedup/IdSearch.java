@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for one append's ids in the parts of the log that {@link BulkIds} suspects, each backward and a page at a time.
- * The stream takes no other append meanwhile, so the answer still holds when it comes.
+ * Once it has found one, it reads the place that the whole append would have, to tell a retry from a reuse of ids. That is
+ * how the retry of an imported append is known, since the table does not hold an import's appends one by one.
+ *
+ * <p>The stream takes no other append meanwhile, so the answer still holds when it comes.
  */
 public final class IdSearch {
     /** What a large append may have read for want of filters. Refusing it keeps the search short for small ones, which add nothing to it. */
@@ -33,6 +36,10 @@ public final class IdSearch {
     private long reached = Long.MAX_VALUE;
 
     private boolean found;
+
+    /** Once an id is found: where the append would begin, or {@link RecentIds#OVERLAPPING} if it is not stored there. */
+    private long first;
+
     private @Nullable String refusal;
     private boolean reading;
     private boolean cancelled;
@@ -66,6 +73,12 @@ public final class IdSearch {
         }
     }
 
+    /** Starts with the knowledge that some of the ids are stored, as if the append began at that position. */
+    public void startAt(long position) {
+        found(position);
+        proceed();
+    }
+
     /** Whether it is this call's search, and the log has not grown since it began. */
     public boolean holdsFor(Call other) {
         return call.equals(other) && logEnd == replica.log().last().position();
@@ -81,9 +94,10 @@ public final class IdSearch {
         return refusal;
     }
 
-    /** As {@link RecentIds#find}, which would have known a retry. */
+    /** As {@link RecentIds#find}. */
     public long result() {
-        return found ? RecentIds.OVERLAPPING : RecentIds.ABSENT;
+        // Events that were freed in the meantime have not been compared.
+        return !found ? RecentIds.ABSENT : first < replica.log().floor() ? RecentIds.OVERLAPPING : first;
     }
 
     public boolean isAbandoned() {
@@ -96,7 +110,7 @@ public final class IdSearch {
 
     private void proceed() {
         StreamLog log = replica.log();
-        while (!suspects.isEmpty() && !found) {
+        while (!suspects.isEmpty()) {
             // What lies below the floor is too old to be retried, or it would not have been freed.
             long from = Math.max(suspects.element().from(), log.floor());
             reached = Math.min(reached, suspects.element().toExclusive());
@@ -119,7 +133,10 @@ public final class IdSearch {
             return;
         }
         reading = false;
-        newestFirst.forEach(this::search);
+        boolean foundBefore = found;
+        for (int i = 0; i < newestFirst.size() && found == foundBefore && !suspects.isEmpty(); i++) {
+            search(newestFirst.get(i));
+        }
         if (newestFirst.isEmpty() && reached > replica.log().floor()) {
             shard.history.mendAt(replica, reached - 1);
             refusal = IdLoader.DAMAGED;
@@ -137,9 +154,36 @@ public final class IdSearch {
         }
         long from = Math.max(stored.firstPosition(), suspects.element().from());
         for (long position = from; position < reached; position++) {
-            int at = 2 * (int) (position - stored.firstPosition());
-            found |= wanted.find(stored.halves()[at], stored.halves()[at + 1]) != RecentIds.ABSENT;
+            int at = (int) (position - stored.firstPosition());
+            long index = wanted.find(stored.halves()[2 * at], stored.halves()[2 * at + 1]);
+            if (found && !fits(position, index, stored.continued()[at])) {
+                first = RecentIds.OVERLAPPING;
+                suspects.clear();
+                return;
+            } else if (!found && index != RecentIds.ABSENT) {
+                found(position - index);
+                return;
+            }
         }
         reached = Math.min(reached, from);
+    }
+
+    /** From here on only the append's own place is read, and the event before it. */
+    private void found(long position) {
+        found = true;
+        suspects.clear();
+        reached = Long.MAX_VALUE;
+        if (position < replica.log().floor() || position + append.count() > logEnd) {
+            first = RecentIds.OVERLAPPING;
+        } else {
+            first = position;
+            suspects.add(new BulkIds.Suspect(position - 1, position + append.count(), true));
+        }
+    }
+
+    /** A retry has the stored ids in their order, and begins and ends where appends do. */
+    private boolean fits(long position, long index, boolean continued) {
+        boolean endsAppend = position == first - 1 || position == first + append.count() - 1;
+        return (position < first || index == position - first) && !(endsAppend && continued);
     }
 }

@@ -1,5 +1,6 @@
 package io.streamlift.node.dedup;
 
+import io.streamlift.node.log.Births;
 import io.streamlift.node.replica.IdBudget;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.stream.EventBlock;
@@ -90,12 +91,20 @@ public final class RecentIds {
                 return ABSENT;
             }
             for (int slot = slotOf(hash); index[slot] != 0; slot = (slot + 1) & (index.length - 1)) {
-                int at = ENTRY_LONGS * ((index[slot] & ORDINAL_MASK) - 1);
-                if ((index[slot] & ~ORDINAL_MASK) == tagOf(hash) && entries[at] == high && entries[at + 1] == low) {
-                    return entries[at + 2];
+                if (holds(slot, high, low, hash)) {
+                    return entries[entryOf(slot) + 2];
                 }
             }
             return ABSENT;
+        }
+
+        private boolean holds(int slot, long high, long low, long hash) {
+            int at = entryOf(slot);
+            return (index[slot] & ~ORDINAL_MASK) == tagOf(hash) && entries[at] == high && entries[at + 1] == low;
+        }
+
+        private int entryOf(int slot) {
+            return ENTRY_LONGS * ((index[slot] & ORDINAL_MASK) - 1);
         }
 
         long sizeBytes() {
@@ -118,6 +127,10 @@ public final class RecentIds {
                 long hash = hash(entries[ENTRY_LONGS * ordinal], entries[ENTRY_LONGS * ordinal + 1], salt);
                 int slot = slotOf(hash);
                 while (index[slot] != 0) {
+                    // An import may repeat one id any number of times, and only the first would ever be found.
+                    if (holds(slot, entries[ENTRY_LONGS * ordinal], entries[ENTRY_LONGS * ordinal + 1], hash)) {
+                        return;
+                    }
                     slot = (slot + 1) & (index.length - 1);
                 }
                 index[slot] = tagOf(hash) | (ordinal + 1);
@@ -176,9 +189,20 @@ public final class RecentIds {
         }
     }
 
-    /** Notes the times of an import. Its ids are not remembered, since its retry is recognised by its position. */
-    public void addImport(EventBlock events) {
+    /**
+     * Remembers those of an import's events that are young enough for their writers to retry them. They count as one append,
+     * since an import may bring millions of small ones at once.
+     *
+     * @param ages their births on a clock that reads 0 now
+     */
+    public void addImport(long position, EventBlock events, Births ages, long expiryMillis) {
         latestTimeMillis = Math.max(latestTimeMillis, events.latestTimeMillis());
+        for (int i = 0, offset = 0; i < events.count(); i++, offset = events.after(offset)) {
+            if (ages.of(position + i, events.timeMillis(offset)) >= -Limits.ID_MEMORY_MILLIS) {
+                addAppend(SealedIds.of(position, events), i, events.count(), expiryMillis, false);
+                return;
+            }
+        }
     }
 
     /** Remembers the appends that were read from the log, up to a position. */
@@ -205,7 +229,17 @@ public final class RecentIds {
         return first;
     }
 
-    /** Where the log may hold ids of an append although {@link #find} says that they are {@link #ABSENT}. */
+    /** Where an append that is {@link #OVERLAPPING} would begin if it were stored whole. That may be below 0. */
+    long startOf(EventBlock append) {
+        for (int i = 0, offset = 0; ; i++, offset = append.after(offset)) {
+            long position = find(append.idHigh(offset), append.idLow(offset));
+            if (position != ABSENT) {
+                return position - i;
+            }
+        }
+    }
+
+    /** Where the log may hold ids of an append that {@link #find} does not know. */
     public List<BulkIds.Suspect> suspects(EventBlock append) {
         return bulk == null ? List.of() : bulk.suspects(append);
     }

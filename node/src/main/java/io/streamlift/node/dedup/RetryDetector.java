@@ -76,13 +76,17 @@ public final class RetryDetector {
             endSearch();
             RecentIds known = requireNonNull(ids);
             long first = known.find(events);
-            List<BulkIds.Suspect> suspects = first == RecentIds.ABSENT ? known.suspects(events) : List.of();
+            List<BulkIds.Suspect> suspects = first < 0 ? known.suspects(events) : List.of();
             if (suspects.isEmpty()) {
                 return first;
             }
             current = new IdSearch(shard, replica, call, events, suspects, progressed);
             search = current;
-            current.start();
+            if (first == RecentIds.ABSENT) {
+                current.start();
+            } else {
+                current.startAt(known.startOf(events));
+            }
         }
         if (current.isReading()) {
             return PENDING;

@@ -26,6 +26,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Streams that a restore creates at a position above 0, and fills with events that keep their own times. */
@@ -102,6 +103,48 @@ class ImportTest {
         assertThat(read(cluster, STREAM).firstPosition()).isEqualTo(FIRST + 4);
     }
 
+    /** The larger import is too large for its ids to be held one by one. Its parts of 1,000 events cut appends in two. */
+    @ParameterizedTest
+    @CsvSource({"30, false", "30, true", "30000, false", "30000, true"})
+    void aRetryOfAnAppendThatHasSinceBeenImportedGetsItsFirstAnswer(int count, boolean restarted) {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        long now = timeOfDay(cluster);
+        create(cluster, 3, Retention.UNLIMITED);
+        List<EventBlock> appends = new ArrayList<>();
+        for (int id = 0; id < count; id += 15) {
+            appends.add(appendOf(id, 1, now - 10_000));
+            appends.add(appendOf(id + 1, 14, now - 10_000));
+        }
+        EventBlock history = EventBlock.concat(appends);
+        importAt(cluster, FIRST, event(-1, now - HOUR));
+        for (int from = 0; from < count; from += 1_000) {
+            assertThat(importAt(cluster, FIRST + 1 + from, history.slice(from, Math.min(count, from + 1_000))))
+                    .isInstanceOf(Response.Appended.class);
+        }
+        if (restarted) {
+            cluster.nodes().forEach(SimNode::kill);
+            cluster.nodes().forEach(SimNode::start);
+        }
+        cluster.runFor(Duration.ofSeconds(60));
+
+        for (int id : count == 30 ? List.of(0, 15) : List.of(0, 990, 20_985, 24_990, count - 15)) {
+            assertThat(appendAnywhere(cluster, appendOf(id, 1, 0)))
+                    .isInstanceOfSatisfying(
+                            Response.Appended.class,
+                            answer -> assertThat(answer.firstPosition()).isEqualTo(FIRST + 1 + id));
+            assertThat(appendAnywhere(cluster, appendOf(id + 1, 14, 0)))
+                    .isInstanceOfSatisfying(
+                            Response.Appended.class,
+                            answer -> assertThat(answer.firstPosition()).isEqualTo(FIRST + 2 + id));
+            EventBlock mixed = EventBlock.concat(List.of(appendOf(id + 5, 1, 0), appendOf(count, 1, 0)));
+            assertThat(appendAnywhere(cluster, mixed).toString()).contains("INVALID", "used by another append");
+        }
+        assertThat(appendAnywhere(cluster, appendOf(count, 1, 0)))
+                .isInstanceOfSatisfying(
+                        Response.Appended.class,
+                        answer -> assertThat(answer.firstPosition()).isEqualTo(FIRST + 1 + count));
+    }
+
     @Test
     void anImportNeedsAPositionAndTimes() {
         var cluster = SimulatedCluster.of(1, "a");
@@ -117,6 +160,19 @@ class ImportTest {
         cluster.stream(STREAM).history().keeping().restoredWith(stream.retention());
         assertThat(cluster.registry().administer(new AdminRequest.CreateStreams(List.of(stream))))
                 .isEqualTo(new RegistryReply.Streams(List.of(), null));
+    }
+
+    private static Response appendAnywhere(SimulatedCluster cluster, EventBlock events) {
+        return cluster.client()
+                .callUnchecked((core, to) -> core.append(STREAM, Request.ANY_POSITION, events, TIMEOUT_MILLIS, to));
+    }
+
+    private static EventBlock appendOf(long firstId, int count, long timeMillis) {
+        EventBlock events = EventBlock.of(LongStream.range(firstId, firstId + count)
+                .mapToObj(id -> new Event(new UUID(1, id), "", new byte[0], new byte[0], false))
+                .toList());
+        events.stamp(timeMillis, 0);
+        return events;
     }
 
     private static long timeOfDay(SimulatedCluster cluster) {
