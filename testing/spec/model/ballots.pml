@@ -86,7 +86,7 @@ inline advanceCommit(b) {
 }
 
 /* Acks may be reordered, so the leader is given the most favourable one, even from before a rollback. */
-inline acknowledge(b, n) {
+inline acknowledgeNeeding(b, n, peers) {
 #if WITNESSES
   if
   :: n == OLD && backup == TAKEN && standsAlone(n, b) ->
@@ -102,12 +102,14 @@ inline acknowledge(b, n) {
   :: else
   fi;
   if
-  :: shared > ballot[b].match[n] -> ballot[b].match[n] = shared; ballot[b].needs[n] = needsOf(n)
-  :: shared == ballot[b].match[n] -> ballot[b].needs[n] = ballot[b].needs[n] & needsOf(n)
+  :: shared > ballot[b].match[n] -> ballot[b].match[n] = shared; ballot[b].needs[n] = peers
+  :: shared == ballot[b].match[n] -> ballot[b].needs[n] = ballot[b].needs[n] & peers
   :: else
   fi;
   advanceCommit(b)
 }
+
+inline acknowledge(b, n) { acknowledgeNeeding(b, n, needsOf(n)) }
 
 inline prove(n) {
   printf("> %c is proven\n", name(n));

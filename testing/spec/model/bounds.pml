@@ -73,6 +73,10 @@
 #define EXPIRY 0
 #endif
 
+#ifndef ROWS              /* a follower may also take an entry as a row does, without comparing logs */
+#define ROWS 0
+#endif
+
 #ifndef SLOW_FLUSH        /* a leader's own flush is a step of its own, so a crash loses entries that it has sent */
 #define SLOW_FLUSH 0
 #endif

@@ -7,6 +7,7 @@
 #include "state.pml"
 #include "rules.pml"
 #include "ballots.pml"
+#include "rows.pml"
 #include "closing.pml"
 #if EXPIRY
 #include "expiry.pml"
@@ -32,6 +33,7 @@
   :: d_step { mayAppend(me, b) -> append(b, me) } \
   :: d_step { mayAskToDelete(me, b) -> askToDelete(b, me) } \
   :: d_step { mayFollow(b, me) -> follow(b, me) } \
+  :: d_step { ROWS && rowFits(b, me) -> followBlind(b, me) } \
   :: d_step { leads(me, b) && mayDropPastAcks(b) -> ballot[b].match[OLD] = 0; ballot[b].needs[OLD] = 0 } \
   :: d_step { mayPromote(b) && ballot[b].owner == me -> promote(b) } \
   :: d_step { inDoubt(me) && ballot[b].live && ballot[b].mark && boot[me].prover != b -> beginProof(b, me) }

@@ -1,6 +1,5 @@
 package io.streamlift.node.leader;
 
-import io.streamlift.node.replication.Election;
 import io.streamlift.node.replication.LeaderTerm;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +20,13 @@ final class CheckQuorum {
     }
 
     /** Must be asked regularly. */
-    boolean isStuck(@Nullable LeaderTerm term, @Nullable Election election, boolean inDemand, long nowMillis) {
-        if (term != null && (term.isQuiet() || term.checkQuorum() != reached)) {
+    boolean isStuck(Phase phase, boolean inDemand, long nowMillis) {
+        if (phase instanceof Phase.Leading(var term) && (term.isQuiet() || term.checkQuorum() != reached)) {
             note(term, nowMillis);
         }
-        long idleMillis =
-                Math.min(nowMillis - reachedMillis, election == null ? Long.MAX_VALUE : election.idleMillis());
+        long idleMillis = Math.min(
+                nowMillis - reachedMillis,
+                phase instanceof Phase.Electing(var election) ? election.idleMillis() : Long.MAX_VALUE);
         return idleMillis > (inDemand ? STUCK_MILLIS : UNHURRIED_STUCK_MILLIS);
     }
 }

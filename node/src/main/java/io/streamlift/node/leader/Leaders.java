@@ -6,6 +6,8 @@ import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.replication.LeaderTerm;
+import io.streamlift.node.replication.LocalNode;
+import io.streamlift.node.replication.ShardNode;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.cluster.NodeList;
 import java.util.ArrayList;
@@ -19,11 +21,13 @@ public final class Leaders {
     private final ShardContext shard;
     private final TickQueue tickQueue = new TickQueue();
     private final List<Leader> toReview = new ArrayList<>();
+    final LocalNode node;
     final LeadershipCheck leadershipCheck;
     private int handoversLeft;
 
     public Leaders(ShardContext shard) {
         this.shard = shard;
+        node = new ShardNode(shard);
         leadershipCheck = new LeadershipCheck(shard);
     }
 

@@ -20,7 +20,7 @@ final class PreferredLeaderTransfer {
         if (!leader.mayHandBack()) {
             return false;
         }
-        if (!leader.isPreferredReady()) {
+        if (!Successors.isPreferredReady(shard, leader.record())) {
             return true;
         }
         if (!awaitingPacer) {
@@ -36,7 +36,7 @@ final class PreferredLeaderTransfer {
         if (leader.isOver() || !leader.mayHandBack()) {
             return;
         }
-        if (leader.isPreferredReady()) {
+        if (Successors.isPreferredReady(shard, leader.record())) {
             leader.handOver(preferred());
         } else {
             leader.attend();

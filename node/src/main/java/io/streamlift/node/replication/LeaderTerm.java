@@ -223,14 +223,9 @@ public final class LeaderTerm {
         listener.progressed();
     }
 
-    /** P1. The leader need not be among the majority, so one slow flush here holds nobody up. */
     private void advanceCommit() {
         long before = committed;
-        for (Progress member : members.all) {
-            if (member.held > committed && !holdingCommits && members.voters.carries(members.holding(member.held))) {
-                committed = member.held;
-            }
-        }
+        committed = holdingCommits ? before : members.commitPoint(before);
         if (committed > before) {
             shard.replicas.commit(replica, new Point(ballot, committed));
         }

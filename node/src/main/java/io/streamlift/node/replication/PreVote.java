@@ -3,7 +3,6 @@ package io.streamlift.node.replication;
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.cluster.NodeList;
 import java.util.HashMap;
 import java.util.Map;
@@ -25,7 +24,7 @@ public final class PreVote {
         void preVoteLost(int leader);
     }
 
-    private final ShardContext shard;
+    private final LocalNode local;
     private final Replica replica;
     private final Listener listener;
 
@@ -37,19 +36,19 @@ public final class PreVote {
 
     private long askedMillis;
 
-    public PreVote(ShardContext shard, Replica replica, Listener listener) {
-        this.shard = shard;
+    public PreVote(LocalNode local, Replica replica, Listener listener) {
+        this.local = local;
         this.replica = replica;
         this.listener = listener;
         voters = new Voters(replica.record(), false);
-        opinions.put(shard.self(), NodeList.NOBODY);
+        opinions.put(local.self(), NodeList.NOBODY);
     }
 
     public void ask() {
-        askedMillis = shard.nowMillis();
+        askedMillis = local.nowMillis();
         replica.record().quorum().stream()
                 .filter(this::isWanted)
-                .forEach(node -> shard.send(node, replica, new StreamMessage.PreVoteRequest()));
+                .forEach(node -> local.send(node, replica, new StreamMessage.PreVoteRequest()));
         decide();
     }
 
@@ -67,7 +66,7 @@ public final class PreVote {
     }
 
     public void tick() {
-        if (shard.nowMillis() - askedMillis >= RESEND_MILLIS
+        if (local.nowMillis() - askedMillis >= RESEND_MILLIS
                 && replica.record().quorum().count(this::shouldAskAgain) > 0) {
             ask();
         } else {
@@ -77,27 +76,26 @@ public final class PreVote {
 
     /** Whether a majority sees no leader, and yet the members in reach could not elect this one. */
     public boolean isHopeless() {
-        return replica.record().quorum().majority(this::agrees) && !voters.carries(voters.maskOf(shard.peers::isAlive));
+        return replica.record().quorum().majority(this::agrees) && !voters.carries(voters.maskOf(local::isAlive));
     }
 
     private boolean shouldAskAgain(int node) {
-        return isWanted(node) && shard.peers.hasEchoed(node, askedMillis);
+        return isWanted(node) && local.hasEchoed(node, askedMillis);
     }
 
     /** An unproven member is asked again: what it needs shrinks as its node compares with peers. */
     private boolean isWanted(int node) {
-        return node != shard.self() && !(agrees(node) && voters.vouchesFor(voters.maskOf(opinions::containsKey), node));
+        return node != local.self() && !(agrees(node) && voters.vouchesFor(voters.maskOf(opinions::containsKey), node));
     }
 
     private void decide() {
         NodeList quorum = replica.record().quorum();
-        voters.setNeeds(shard.self(), shard.membership.requiredPeers(replica.state()));
+        voters.setNeeds(local.self(), local.requiredPeers(replica));
         if (quorum.majority(this::agrees) && voters.carries(voters.maskOf(opinions::containsKey))) {
             listener.preVoteWon(highest);
-        } else if (quorum.all(node -> opinions.containsKey(node) || !shard.peers.isAlive(node))) {
+        } else if (quorum.all(node -> opinions.containsKey(node) || !local.isAlive(node))) {
             // If the rival seems dead from here, the others may just not have noticed yet, so we go on asking.
-            int rival =
-                    quorum.first(node -> opinions.containsValue(node) && !agrees(node) && shard.peers.isAlive(node));
+            int rival = quorum.first(node -> opinions.containsValue(node) && !agrees(node) && local.isAlive(node));
             if (rival != NodeList.NOBODY) {
                 listener.preVoteLost(rival);
             }

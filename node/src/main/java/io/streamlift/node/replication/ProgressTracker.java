@@ -4,6 +4,7 @@ import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.DiskWatermark;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +101,16 @@ public final class ProgressTracker {
             }
         }
         return null;
+    }
+
+    /** As {@link Voters#commitPoint}. */
+    long commitPoint(long committed) {
+        long[] held = new long[voters.nodes().size()];
+        Arrays.fill(held, Progress.BEFORE_MARK);
+        for (Progress member : all) {
+            held[Integer.numberOfTrailingZeros(voters.bit(member.node))] = member.held;
+        }
+        return voters.commitPoint(held, committed);
     }
 
     /** The set of those that durably hold the log up to the position. */

@@ -5,13 +5,13 @@ import io.streamlift.protocol.cluster.StreamRecord;
 import java.util.function.IntPredicate;
 
 /** Decides whether a set of members carries a ballot. A set is a mask, with one bit for each of the record's nodes. */
-final class Voters {
+public final class Voters {
     private final NodeList nodes;
     private final int quorum;
     private final int next;
     private final int[] requiredPeers;
 
-    Voters(StreamRecord record, boolean joint) {
+    public Voters(StreamRecord record, boolean joint) {
         nodes = record.nodes();
         requiredPeers = new int[nodes.size()];
         quorum = maskOf(record.quorum());
@@ -62,6 +62,24 @@ final class Voters {
     /** P1 and P5: a majority of the quorum, and under a joint ballot of the next one too, of members that count. */
     boolean carries(int set) {
         return carries(set, quorum) && (next == 0 || carries(set, next));
+    }
+
+    /**
+     * The rule for committing (P1): the furthest end that is held by members who carry the ballot, or {@code committed} if
+     * that is further. The leader need not be among them, so one slow flush there holds nobody up.
+     *
+     * @param held how far each of the record's nodes durably holds the ballot's log
+     */
+    public long commitPoint(long[] held, long committed) {
+        long point = committed;
+        for (long end : held) {
+            int set = 0;
+            for (int i = 0; i < held.length && end > point; i++) {
+                set |= held[i] >= end ? 1 << i : 0;
+            }
+            point = set != 0 && carries(set) ? end : point;
+        }
+        return point;
     }
 
     int maskOf(IntPredicate test) {

@@ -1,0 +1,55 @@
+package io.streamlift.node.leader;
+
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import java.util.function.IntPredicate;
+
+/** Chooses the member that a leader should give its stream to. Each choice is {@link NodeList#NOBODY} if there is none. */
+final class Successors {
+    private Successors() {}
+
+    /** For a node that is slow or loses packets: a member that would serve the stream better. */
+    static int fitter(ShardContext shard, StreamRecord record, IntPredicate canSucceed) {
+        return record.quorum().first(node -> canSucceed.test(node) && isReadyToRelieve(shard, node));
+    }
+
+    /** For a node whose disk is full. */
+    static int withRoom(ShardContext shard, StreamRecord record, IntPredicate canSucceed) {
+        return record.quorum().first(node -> isPeerWithRoom(shard, node) && canSucceed.test(node));
+    }
+
+    /** Whether this node's disk is full, and a majority could take appends without it. */
+    static boolean areNeededForRoom(ShardContext shard, StreamRecord record) {
+        return record.factor() > 1
+                && !shard.disk.hasRoomForAppends()
+                && record.quorum().majority(node -> isPeerWithRoom(shard, node));
+    }
+
+    /** Only the registry can end a move, so one whose leader cannot reach it goes to a member that can. */
+    static int nearRegistry(ShardContext shard, StreamRecord record, IntPredicate canSucceed) {
+        return shard.registryClient.isLongOutOfTouch()
+                ? record.quorum().first(node -> canSucceed.test(node) && shard.peers.reachesRegistry(node))
+                : NodeList.NOBODY;
+    }
+
+    /** Whether the stream's preferred leader is another node, and in a state to be given it back. */
+    static boolean isPreferredReady(ShardContext shard, StreamRecord record) {
+        int preferred = record.quorum().get(0);
+        return preferred != shard.self() && isReadyToLead(shard, preferred);
+    }
+
+    /** A full member would only pass the stream on again. */
+    private static boolean isReadyToLead(ShardContext shard, int member) {
+        return shard.peers.isFit(member) && !shard.peers.isFull(member);
+    }
+
+    private static boolean isReadyToRelieve(ShardContext shard, int member) {
+        return isReadyToLead(shard, member)
+                || (shard.peers.shouldRelieve(shard.self(), member) && !shard.peers.isFull(member));
+    }
+
+    private static boolean isPeerWithRoom(ShardContext shard, int node) {
+        return node != shard.self() && shard.peers.isAlive(node) && !shard.peers.isFull(node);
+    }
+}

@@ -1,0 +1,88 @@
+package io.streamlift.node.replication;
+
+import io.streamlift.node.log.Ballot;
+import io.streamlift.node.log.LogSlice;
+import io.streamlift.node.log.SliceNotes;
+import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.node.replica.Replica;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.stats.Stat;
+import io.streamlift.protocol.cluster.NodeList;
+
+/** The {@link LocalNode} of a running shard. */
+public record ShardNode(ShardContext shard) implements LocalNode {
+    @Override
+    public int self() {
+        return shard.self();
+    }
+
+    @Override
+    public int boot() {
+        return shard.membership.boot();
+    }
+
+    @Override
+    public long nowMillis() {
+        return shard.nowMillis();
+    }
+
+    @Override
+    public void count(Stat stat) {
+        shard.stats.count(stat);
+    }
+
+    @Override
+    public void send(int node, Replica replica, StreamMessage.Body body) {
+        shard.send(node, replica, body);
+    }
+
+    @Override
+    public boolean isAlive(int node) {
+        return shard.peers.isAlive(node);
+    }
+
+    @Override
+    public boolean hasEchoed(int node, long sentMillis) {
+        return shard.peers.hasEchoed(node, sentMillis);
+    }
+
+    @Override
+    public NodeList requiredPeers(Replica replica) {
+        return shard.membership.requiredPeers(replica.state());
+    }
+
+    @Override
+    public boolean admits(Replica replica, Ballot ballot) {
+        return JointRule.admit(shard, replica, ballot);
+    }
+
+    @Override
+    public void promise(Replica replica, Ballot ballot) {
+        shard.replicas.promise(replica, ballot);
+    }
+
+    @Override
+    public void expire(Replica replica, long position) {
+        shard.replicas.expire(replica, position);
+    }
+
+    @Override
+    public void accept(Replica replica, LogSlice slice, SliceNotes notes) {
+        shard.replicas.accept(replica, slice, notes);
+    }
+
+    @Override
+    public void afterDurable(Replica replica, Runnable task) {
+        shard.replicas.afterDurable(replica, task);
+    }
+
+    @Override
+    public boolean hasRoomForReplication() {
+        return shard.disk.hasRoomForReplication();
+    }
+
+    @Override
+    public boolean isDiskBehind(Replica replica) {
+        return shard.disk.isBehind(replica);
+    }
+}
