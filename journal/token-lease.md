@@ -27,7 +27,21 @@ Carrying each node's version in its heartbeat would have saved that node a conne
 - **A token that revokes itself** would lose its connection before the answer. Its rights end at once, and its connections on that node once the answer is sent.
 - **The end of a lease is not a revocation.** Callers are told to retry, and a tail is closed without an error, so that they go on at another node.
 
-## What is left
+## When the membership changes
 
-Nodes that are cut off count a majority by the membership that they last saw. If they were a majority, and the operator then adds or retires nodes until the rest are one, a revocation succeeds and they go on.
-Closing that needs the registry to keep each node's last membership. The security guide tells the operator to stop such nodes first.
+Nodes that are cut off count a majority by the membership that they last saw. At first, a majority could be cut off, the operator could add or retire nodes until the rest were one, and a revocation then succeeded while they went on.
+
+| option | verdict |
+|---|---|
+| End every lease some hours after the registry last confirmed it | The bound would be hours, and a long outage of the registry alone would stop the cluster. |
+| Refuse to add or retire nodes while a majority is out of reach | That is when an operator most needs to. |
+| Have the revocation reach half of every membership there has been | After enough ordinary replacements, most of an old membership is dead, and no revocation would succeed again. |
+| Close each membership, as Raft's joint consensus does | Chosen. |
+
+A node that has seen later voters gives no confirmation under earlier ones. So earlier voters are harmless once half of them have reported a later view, which heartbeats already carry, or have said farewell. A revocation counts its holders among the present
+voters, and then asks the registry whether all earlier ones are closed (`FormerMajorities`). Two more rules turned up on paper:
+
+- **Voters travel with the table.** Seven nodes, four holders, and those four are retired: the other three could learn of that and not of the revocation. So a node counts by new voters only once it has the table that was announced with them.
+- **Peers pass voters on.** Otherwise, if the registry stopped when half of the nodes had heard of a retirement, neither half would confirm the other.
+
+Nothing can tell a majority that was retired because it is dead from one that was retired while cut off, and the second cannot tell its state from an outage of the registry. There the revocation does not claim success, and names the nodes, until the operator says that they have stopped.

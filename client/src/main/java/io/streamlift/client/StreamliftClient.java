@@ -275,10 +275,10 @@ public final class StreamliftClient implements AutoCloseable {
     }
 
     /** Asks the node of that id for its tokens. Nodes use it among themselves. See {@link Request.SyncTokens}. */
-    public CompletableFuture<Response.TokensSynced> syncTokens(int node, int from, long version) {
+    public CompletableFuture<Response.TokensSynced> syncTokens(int node, int from, long version, int votersEpoch) {
         return viewThat(view -> view.node(node) != null)
                 .thenCompose(view -> call(
-                        (core, timeout, to) -> core.syncTokens(node, from, version, timeout, to),
+                        (core, timeout, to) -> core.syncTokens(node, from, version, votersEpoch, timeout, to),
                         answer -> Answers.expect(Response.TokensSynced.class, answer)));
     }
 

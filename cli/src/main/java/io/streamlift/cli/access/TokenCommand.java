@@ -111,8 +111,7 @@ public final class TokenCommand {
             output.print(Listed.of(token), "Token " + id + " (" + token.name() + ") is revoked.");
         } catch (StreamliftException e) {
             if (e.code() == ErrorCode.UNKNOWN) {
-                output.warn(
-                        "Nodes that are cut off may still accept the token. Repeat this until it succeeds, or stop them.");
+                output.warn("Nodes that are cut off may still accept the token. Repeat this until it succeeds.");
             }
             throw e;
         }

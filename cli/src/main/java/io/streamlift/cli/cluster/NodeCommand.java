@@ -283,6 +283,27 @@ public final class NodeCommand {
         }
     }
 
+    @Command(
+            name = "confirm-stopped",
+            header = "Give your word that retired nodes no longer run.",
+            description =
+                    "If most nodes were retired while they were out of reach, they could still be running and accept"
+                            + " revoked tokens, so 'token revoke' names them and does not succeed. Make sure that their"
+                            + " processes have ended, and then run this.")
+    void confirmStopped(
+            @Parameters(paramLabel = "ID", arity = "1..*", description = "The ids that 'token revoke' names.")
+                    List<Integer> ids,
+            @Mixin Target target,
+            @Mixin Output output) {
+        try (Session session = target.connect()) {
+            RegistryReply.Done done = new RegistryReply.Done(ids.stream()
+                    .map(id -> session.ask(new AdminRequest.ConfirmStopped(id), RegistryReply.Done.class)
+                            .message())
+                    .collect(Collectors.joining("\n")));
+            output.print(done, done.message());
+        }
+    }
+
     private static void askToRetire(LongFunction<RegistryReply> askGivingUp, Output output) {
         RegistryReply reply = askGivingUp.apply(0);
         if (reply instanceof RegistryReply.AtStake(long streams, String description)) {

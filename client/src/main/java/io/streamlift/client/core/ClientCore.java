@@ -162,9 +162,10 @@ public final class ClientCore {
     }
 
     /** Answers that node's {@code TokensSynced}, or {@code Failure}. */
-    public void syncTokens(int node, int from, long version, long timeoutMillis, Consumer<Response> to) {
-        dispatcher.dispatch(
-                new NodeCall(node, id -> new Request.SyncTokens(id, from, version), deadline(timeoutMillis), to));
+    public void syncTokens(
+            int node, int from, long version, int votersEpoch, long timeoutMillis, Consumer<Response> to) {
+        dispatcher.dispatch(new NodeCall(
+                node, id -> new Request.SyncTokens(id, from, version, votersEpoch), deadline(timeoutMillis), to));
     }
 
     /** Answers some node's {@code View}, or {@code Failure}. */

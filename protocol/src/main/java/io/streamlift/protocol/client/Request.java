@@ -244,8 +244,9 @@ public sealed interface Request {
      *
      * @param from the node that asks
      * @param version that of the asker's token table
+     * @param votersEpoch that of the voters by which it counts a majority
      */
-    record SyncTokens(long id, int from, long version) implements Request {}
+    record SyncTokens(long id, int from, long version, int votersEpoch) implements Request {}
 
     /** Answered by {@code Pong}; shows that the node is alive. */
     record Ping(long id) implements Request {}

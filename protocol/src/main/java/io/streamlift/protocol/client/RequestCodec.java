@@ -124,6 +124,7 @@ final class RequestCodec {
             writeHead(SYNC_TOKENS, sync, out);
             out.varint(sync.from());
             out.varint(sync.version());
+            out.varint(sync.votersEpoch());
         } else if (request instanceof Request.Deadline deadline) {
             writeHead(DEADLINE, deadline, out);
             out.varint(deadline.nodeMillis());
@@ -153,7 +154,7 @@ final class RequestCodec {
                 long from = in.varlong();
                 yield new Request.ReadCopy(id, name(id, name), from, kind == READ_COPY_WITH_NOTES);
             }
-            case SYNC_TOKENS -> new Request.SyncTokens(id, in.varint(), in.varlong());
+            case SYNC_TOKENS -> new Request.SyncTokens(id, in.varint(), in.varlong(), in.varint());
             case PING -> new Request.Ping(id);
             case DEADLINE -> new Request.Deadline(in.varlong());
             case FETCH_VIEW -> new Request.FetchView(id);

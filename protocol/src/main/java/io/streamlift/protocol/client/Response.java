@@ -1,5 +1,6 @@
 package io.streamlift.protocol.client;
 
+import io.streamlift.protocol.access.LeaseVoters;
 import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
@@ -175,10 +176,12 @@ public sealed interface Response {
      * A node's token table, and how recently it is known to have been current.
      *
      * @param tokens empty unless {@code version} is above the asker's
-     * @param ages for the registry and then for each node by its id, how long ago it had no newer table, in unsigned quarters of a
+     * @param voters none unless their epoch is above the asker's
+     * @param ages for the registry and then for each node by its id, how long ago it had no newer table or voters, in unsigned quarters of a
      *     second; 255 means longer, or never
      */
-    record TokensSynced(long id, long version, List<TokenInfo> tokens, byte[] ages) implements Response {}
+    record TokensSynced(long id, long version, List<TokenInfo> tokens, LeaseVoters voters, byte[] ages)
+            implements Response {}
 
     record Pong(long id, long viewVersion) implements Response {}
 

@@ -1,5 +1,6 @@
 package io.streamlift.protocol.client;
 
+import io.streamlift.protocol.access.LeaseVoters;
 import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
@@ -122,6 +123,7 @@ final class ResponseCodec {
             writeHead(TOKENS_SYNCED, response, out);
             out.varint(synced.version());
             out.list(synced.tokens(), TokenInfo::write);
+            synced.voters().write(out);
             out.bytes(synced.ages());
         } else if (response instanceof Response.Clock clock) {
             writeHead(CLOCK, response, out);
@@ -171,7 +173,8 @@ final class ResponseCodec {
             case RETAINED -> new Response.Retained(id, StreamRecord.read(in), in.varlong(), in.varlong(), in.bool());
             case WINDOW -> new Response.Window(in.varint(), in.varint(), in.bool());
             case DEFERRED -> new Response.Deferred(id, in.bool());
-            case TOKENS_SYNCED -> new Response.TokensSynced(id, in.varlong(), in.list(TokenInfo::read), in.bytes());
+            case TOKENS_SYNCED ->
+                new Response.TokensSynced(id, in.varlong(), in.list(TokenInfo::read), LeaseVoters.read(in), in.bytes());
             case PONG -> new Response.Pong(id, in.varlong());
             case CLOCK -> new Response.Clock(in.varlong());
             case VIEW -> new Response.View(id, ClusterView.read(in));

@@ -80,6 +80,9 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Takes a drain back, whether or not it has ended. The node gets its share in the next rebalance. Answered {@code Done}. */
     record Undrain(String node) implements Sequenced {}
 
+    /** The operator's word that the process of a retired node has ended, so that no revocation need wait for it. Answered {@code Done}. */
+    record ConfirmStopped(int node) implements AdminRequest {}
+
     /** Spreads the slots over all nodes, and starts a wave that moves streams to their slots. Answered {@code Wave}. */
     record Rebalance(UUID token, long capBytesPerSecond) implements Sequenced {}
 

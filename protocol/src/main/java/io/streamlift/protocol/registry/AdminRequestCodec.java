@@ -154,6 +154,11 @@ final class AdminRequestCodec {
             out.string(drain.node());
             out.fixed64(drain.capBytesPerSecond());
         });
+        codec.add(
+                201,
+                AdminRequest.ConfirmStopped.class,
+                in -> new AdminRequest.ConfirmStopped(in.varint()),
+                (confirm, out) -> out.varint(confirm.node()));
         codec.add(170, Undrain.class, in -> new Undrain(in.string()), (undrain, out) -> out.string(undrain.node()));
         codec.add(57, Rebalance.class, in -> new Rebalance(in.uuid(), in.fixed64()), (rebalance, out) -> {
             out.uuid(rebalance.token());

@@ -124,6 +124,7 @@ public final class NodeLifecycle {
         nodes.edit(id).downMillis = tables.globals.nowMillis;
         nodes.setState(id, NodeInfo.State.RETIRED);
         nodes.edit(id).lossViewVersion = tables.globals.viewVersion;
+        nodes.edit(id).retiredViewVersion = tables.globals.isFirstRelease() ? 0 : tables.globals.viewVersion;
         tables.drops.removeAll(id);
         waves.retired(id);
     }

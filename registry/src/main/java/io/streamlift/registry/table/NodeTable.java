@@ -146,7 +146,8 @@ public final class NodeTable {
         NodeInfo info = new NodeInfo(id, name, "", "", "", NodeInfo.State.DOWN);
         index(new NodeEntry(token, predecessor == null ? id : predecessor.seat, info));
         viewChanged();
-        return edit(id);
+        edit(id).joinedViewVersion = globals.isFirstRelease() ? 0 : globals.viewVersion;
+        return get(id);
     }
 
     public void setInfo(NodeInfo info) {

@@ -11,6 +11,7 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.stream.StreamName;
@@ -97,6 +98,9 @@ public final class Authenticator {
 
     /** Asks the registry for the node's core. The answers to heartbeats tell of revocations, and renew the lease. */
     public CompletableFuture<RegistryReply> askRegistry(RegistryRequest request) {
+        if (request instanceof NodeRequest.Heartbeat beat && beat.farewell()) {
+            tokens.resign();
+        }
         long askedMillis = tokens.nowMillis();
         return registry.apply(request).thenApply(reply -> {
             if (isSecured() && reply instanceof RegistryReply.Pulse pulse) {
@@ -178,7 +182,7 @@ public final class Authenticator {
                     caller.revokes(
                             revoke.id(),
                             registry.apply(revoke)
-                                    .thenCompose(joined::spread)
+                                    .thenCompose(reply -> joined.spread(reply, registry))
                                     .thenAccept(
                                             reply -> answers.accept(List.of(new Response.Administered(id, reply)))));
                 default -> rest.add(request);

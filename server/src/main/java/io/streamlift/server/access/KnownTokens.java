@@ -1,5 +1,6 @@
 package io.streamlift.server.access;
 
+import io.streamlift.protocol.access.LeaseVoters;
 import io.streamlift.protocol.access.Token;
 import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.client.Request;
@@ -42,6 +43,8 @@ final class KnownTokens {
     /** How long a caller waits for a fetch. A node must serve through an outage of the registry, and answer within two seconds. */
     private static final long PATIENCE_MILLIS = 1_200;
 
+    private static final long UNANNOUNCED = -1;
+
     private record Entry(String digest, Caller caller) {}
 
     /** {@code byId} is without the revoked. */
@@ -60,6 +63,9 @@ final class KnownTokens {
 
     /** Guarded by this object's lock. */
     private final TokenLease lease;
+
+    /** The highest version of the table in the answer to a heartbeat. */
+    private long announcedVersion = UNANNOUNCED;
 
     private volatile long renewedMillis = TokenLease.NEVER;
 
@@ -123,16 +129,36 @@ final class KnownTokens {
         return leaseAgeMillis() < TokenLease.MILLIS;
     }
 
-    /** Notices pauses, and the end of the lease. Takes the ids of the nodes that are not retired, in order. */
-    synchronized void tick(int self, List<Integer> members) {
+    /** Notices pauses, and the end of the lease. */
+    synchronized void tick(int self, LeaseVoters members) {
         var _ = catchUp();
         markAwake();
-        lease.setMembers(self, members);
+        see(self, members);
         reviewLease();
     }
 
-    /** Takes the version in the answer to a heartbeat that was sent at that time. */
-    void heardOf(long version, long askedMillis) {
+    /**
+     * Takes the members in this node's view. They become its voters only once it has the table that was announced with them, since
+     * a majority of them need not include any holder of an earlier revocation.
+     */
+    synchronized void see(int self, LeaseVoters members) {
+        lease.saw(self, members.epoch());
+        if (announcedVersion != UNANNOUNCED && table.version() >= announcedVersion) {
+            lease.adopt(members);
+        }
+    }
+
+    synchronized LeaseVoters voters() {
+        return lease.voters();
+    }
+
+    synchronized void resign() {
+        lease.resign();
+    }
+
+    /** Takes the version in the answer to a heartbeat that was sent at that time, before the node takes the view in it. */
+    synchronized void heardOf(long version, long askedMillis) {
+        announcedVersion = Math.max(announcedVersion, version);
         heardMillis = nowMillis();
         if (version > table.version()) {
             var _ = fetch();
@@ -150,13 +176,15 @@ final class KnownTokens {
         // After a suspension, the ages are too low until it has been noticed.
         var _ = catchUp();
         List<TokenInfo> news = table.version() > request.version() ? table.all() : List.of();
-        return new Response.TokensSynced(request.id(), table.version(), news, lease.ages(nowMillis()));
+        LeaseVoters voters = lease.voters().epoch() > request.votersEpoch() ? lease.voters() : LeaseVoters.NONE;
+        return new Response.TokensSynced(request.id(), table.version(), news, voters, lease.ages(nowMillis()));
     }
 
     /** Takes the answer to a question that was sent at that time, and says whether it renewed the lease. */
     synchronized boolean takeFromPeer(long askedMillis, Response.TokensSynced answer) {
         long before = renewedMillis;
         adopt(new RegistryReply.Tokens(answer.version(), answer.tokens()));
+        lease.adopt(answer.voters());
         lease.confirmByPeer(askedMillis, answer.ages());
         reviewLease();
         return renewedMillis > before;

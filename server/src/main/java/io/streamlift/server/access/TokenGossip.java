@@ -4,10 +4,12 @@ import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryRequest;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /**
@@ -40,8 +42,8 @@ final class TokenGossip {
 
     /** To be called several times a second, by one thread. */
     void tick() {
-        List<Integer> members = peers.members();
-        tokens.tick(peers.self(), members);
+        tokens.tick(peers.self(), peers.members());
+        List<Integer> members = peers.members().ids();
         if (tokens.isCutOff() && tokens.nowMillis() - roundMillis >= ROUND_MILLIS && members.size() > 1) {
             roundMillis = tokens.nowMillis();
             ask(source);
@@ -52,20 +54,27 @@ final class TokenGossip {
         }
     }
 
-    /** A peer that shows a newer table is asked for it, and so is the registry. */
+    /** A peer that shows a newer table is asked for it, and so is the registry. One with newer voters is asked for those. */
     Response.TokensSynced answer(Request.SyncTokens request) {
+        // The view may have changed since the last tick, and a heartbeat may have reported that.
+        tokens.see(peers.self(), peers.members());
         Response.TokensSynced answer = tokens.share(request);
         if (request.version() > answer.version()) {
             var _ = tokens.reach(request.version());
+        }
+        if (request.version() > answer.version()
+                || request.votersEpoch() > tokens.voters().epoch()) {
             ask(request.from());
         }
         return answer;
     }
 
     /** Passes on the registry's answer to a revocation, once enough nodes hold it. */
-    CompletableFuture<RegistryReply> spread(RegistryReply reply) {
+    CompletableFuture<RegistryReply> spread(
+            RegistryReply reply, Function<RegistryRequest, CompletableFuture<RegistryReply>> registry) {
         return reply instanceof RegistryReply.Tokens committed
-                ? tokens.reach(committed.version()).thenComposeAsync(_ -> new Revocation(peers, committed).spread())
+                ? tokens.reach(committed.version())
+                        .thenComposeAsync(_ -> new Revocation(peers, tokens.voters(), committed).spread(registry))
                 : CompletableFuture.completedFuture(reply);
     }
 
@@ -80,7 +89,7 @@ final class TokenGossip {
             return;
         }
         long askedMillis = tokens.nowMillis();
-        var _ = peers.sync(peer, tokens.version())
+        var _ = peers.sync(peer, tokens.version(), tokens.voters().epoch())
                 .thenAccept(answer -> {
                     if (tokens.takeFromPeer(askedMillis, answer)) {
                         source = peer;

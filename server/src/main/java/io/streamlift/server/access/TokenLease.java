@@ -1,8 +1,8 @@
 package io.streamlift.server.access;
 
+import io.streamlift.protocol.access.LeaseVoters;
 import io.streamlift.protocol.cluster.NodeList;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * The lease on a node's copy of the token table. It does no I/O, and its caller keeps it to one thread at a time.
@@ -10,6 +10,9 @@ import java.util.List;
  * <p>A <i>confirmation</i> is a moment at which the registry, or some node, had no newer table than this node has now. The lease
  * runs from the registry's latest one, or from the latest moment since which a majority of the nodes have given one. A revocation
  * succeeds only once the registry and a member of every majority hold it, so no lease on an older table can begin after that.
+ *
+ * <p>The voters change with the cluster's membership, and count as part of the table: a node that has seen later voters confirms
+ * nothing under earlier ones. The registry tells when that has left the earlier ones without a majority.
  *
  * <p>Confirmations pass from node to node as ages, so no two clocks need agree.
  */
@@ -30,7 +33,10 @@ final class TokenLease {
     private long[] confirmedMillis = {NEVER};
 
     private int self = NodeList.NOBODY;
-    private List<Integer> members = List.of();
+    private LeaseVoters voters = LeaseVoters.NONE;
+
+    /** This node gives no confirmation of its own until its voters have this epoch. */
+    private int seenEpoch;
 
     TokenLease(long startedMillis) {
         this.startedMillis = startedMillis;
@@ -41,12 +47,32 @@ final class TokenLease {
         return members - members / 2;
     }
 
-    /** Takes the ids of the nodes that are not retired, in order. */
-    void setMembers(int self, List<Integer> members) {
+    LeaseVoters voters() {
+        return voters;
+    }
+
+    /** Notes the epoch of this node's view. The registry may from now on count it as having left every earlier one. */
+    void saw(int self, int epoch) {
         this.self = self;
-        this.members = members;
+        seenEpoch = Math.max(seenEpoch, epoch);
+        makeRoomFor(self);
+    }
+
+    /** The registry counts on a node that has said farewell to confirm nothing more. */
+    void resign() {
+        seenEpoch = Integer.MAX_VALUE;
+    }
+
+    /** The caller's table must have every revocation from before those voters' epoch began. */
+    void adopt(LeaseVoters other) {
+        if (other.epoch() > voters.epoch()) {
+            voters = other;
+            other.ids().forEach(this::makeRoomFor);
+        }
+    }
+
+    private void makeRoomFor(int highest) {
         int known = confirmedMillis.length;
-        int highest = Math.max(self, members.isEmpty() ? 0 : members.getLast());
         if (highest >= known) {
             confirmedMillis = Arrays.copyOf(confirmedMillis, highest + 1);
             Arrays.fill(confirmedMillis, known, highest + 1, NEVER);
@@ -57,7 +83,7 @@ final class TokenLease {
         confirm(REGISTRY, askedMillis);
     }
 
-    /** Takes the {@link #ages} of a peer whose table is no newer than this node's. They are counted back from the question. */
+    /** Takes the {@link #ages} of a peer whose table and voters are no newer than this node's. They are counted back from the question. */
     void confirmByPeer(long askedMillis, byte[] ages) {
         for (int source = 0; source < Math.min(ages.length, confirmedMillis.length); source++) {
             int age = Byte.toUnsignedInt(ages[source]);
@@ -82,12 +108,12 @@ final class TokenLease {
     long renewedMillis(long nowMillis) {
         confirmBySelf(nowMillis);
         long byRegistry = confirmedMillis[REGISTRY];
-        long[] later = members.stream()
+        long[] later = voters.ids().stream()
                 .mapToLong(node -> confirmedMillis[node])
                 .filter(millis -> millis > byRegistry)
                 .sorted()
                 .toArray();
-        int majority = members.size() / 2 + 1;
+        int majority = voters.ids().size() / 2 + 1;
         return later.length < majority ? byRegistry : later[later.length - majority];
     }
 
@@ -96,7 +122,7 @@ final class TokenLease {
      * Its word counts again once the registry has confirmed its table.
      */
     private void confirmBySelf(long nowMillis) {
-        if (self != NodeList.NOBODY && confirmedMillis[REGISTRY] >= startedMillis) {
+        if (self != NodeList.NOBODY && voters.epoch() >= seenEpoch && confirmedMillis[REGISTRY] >= startedMillis) {
             confirm(self, nowMillis);
         }
     }

@@ -1,7 +1,7 @@
 package io.streamlift.server.access;
 
+import io.streamlift.protocol.access.LeaseVoters;
 import io.streamlift.protocol.client.Response;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The other nodes, as the holders of copies of the token table. Any thread may call. */
@@ -9,9 +9,9 @@ public interface TokenPeers {
     /** This node's id. */
     int self();
 
-    /** The ids of the nodes that are not retired, this one included, in order. */
-    List<Integer> members();
+    /** The nodes that are not retired, by this node's latest view. */
+    LeaseVoters members();
 
-    /** Sends that node a {@code SyncTokens} with this node's version. Completes, or fails, within a few seconds. */
-    CompletableFuture<Response.TokensSynced> sync(int node, long version);
+    /** Sends that node a {@code SyncTokens} with this node's versions. Completes, or fails, within a few seconds. */
+    CompletableFuture<Response.TokensSynced> sync(int node, long version, int votersEpoch);
 }

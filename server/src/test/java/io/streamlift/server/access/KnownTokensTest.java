@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.streamlift.protocol.access.Grant;
+import io.streamlift.protocol.access.LeaseVoters;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.access.Secret;
 import io.streamlift.protocol.access.Token;
@@ -192,7 +193,7 @@ class KnownTokensTest {
     }
 
     private void tick() {
-        tokens.tick(1, List.of(1, 2, 3));
+        tokens.tick(1, new LeaseVoters(3, List.of(1, 2, 3)));
     }
 
     private void pause() {

@@ -3,6 +3,7 @@ package io.streamlift.server.access;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.access.Grant;
+import io.streamlift.protocol.access.LeaseVoters;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.access.Secret;
 import io.streamlift.protocol.access.Token;
@@ -10,6 +11,7 @@ import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -18,6 +20,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,7 +33,7 @@ class TokenGossipTest {
     private final TokenInfo info = new TokenInfo(
             1, "app", List.of(new Grant(Right.READ, "")), token.secret().digest(), 0, false);
     private final List<Member> nodes = new ArrayList<>();
-    private List<Integer> ids = List.of();
+    private LeaseVoters first = LeaseVoters.NONE;
     private volatile long nowMillis;
     private volatile BiPredicate<Integer, Integer> reaches = (_, _) -> true;
     private final AtomicLong questions = new AtomicLong();
@@ -132,24 +135,65 @@ class TokenGossipTest {
         start(3);
         node(3).learn(2, info.asRevoked());
         RegistryReply committed = new RegistryReply.Tokens(2, List.of(info.asRevoked()));
+        Function<RegistryRequest, CompletableFuture<RegistryReply>> agrees =
+                _ -> CompletableFuture.completedFuture(new RegistryReply.Done(""));
 
         reaches = Integer::equals;
-        assertThat(node(3).gossip.spread(committed).join())
+        assertThat(node(3).gossip.spread(committed, agrees).join())
                 .isInstanceOfSatisfying(
                         RegistryReply.Unavailable.class,
                         answer -> assertThat(answer.reason()).contains("only 1 of 3 nodes"));
 
         reaches = (from, to) -> from != 1 && to != 1;
-        assertThat(node(3).gossip.spread(committed).join()).isEqualTo(committed);
+        assertThat(node(3).gossip.spread(committed, agrees).join()).isEqualTo(committed);
         assertThat(node(2).endings).containsExactly(Denial.Kind.UNIDENTIFIED);
     }
 
+    @Test
+    void aNodeThatHasSeenLaterVotersRenewsNothingUnderTheEarlierOnes() {
+        start(3);
+        reaches = (from, to) -> from <= 2 && to <= 2;
+        node(2).members = new LeaseVoters(5, List.of(1, 2, 3, 4, 5));
+        IntStream.of(4, 5).forEach(id -> nodes.add(new Member(id)));
+
+        run(56_000);
+
+        assertThat(nodes.subList(0, 2)).noneMatch(Member::serves);
+    }
+
+    @Test
+    void votersThatCameWithNewsOfATableAreNotCountedByWithoutIt() {
+        start(7);
+        reaches = (from, to) -> from <= 3 && to <= 3;
+        for (Member node : nodes.subList(0, 3)) {
+            node.tokens.heardOf(2, node.tokens.nowMillis());
+            node.members = new LeaseVoters(11, List.of(1, 2, 3));
+        }
+
+        run(56_000);
+
+        assertThat(nodes.subList(0, 3)).noneMatch(Member::serves);
+    }
+
+    @Test
+    void anOutageOfTheRegistryEndsNothingWhenOnlySomeNodesHaveHeardOfARetirement() {
+        start(6);
+        reaches = (from, to) -> from != 6 && to != 6;
+        nodes.subList(0, 2).forEach(node -> node.members = new LeaseVoters(7, List.of(1, 2, 3, 4, 5)));
+
+        run(120_000);
+
+        assertThat(nodes.subList(0, 5)).allMatch(node -> node.serves() && node.endings.isEmpty());
+    }
+
     private void start(int count) {
-        ids = IntStream.rangeClosed(1, count).boxed().toList();
-        for (int id : ids) {
+        first = new LeaseVoters(count, IntStream.rangeClosed(1, count).boxed().toList());
+        for (int id : first.ids()) {
             Member node = new Member(id);
             nodes.add(node);
             node.learn(1, info);
+            node.tokens.heardOf(1, node.tokens.nowMillis());
+            node.tokens.see(id, first);
             node.tokens.identify(token).join().onLostAccess(denial -> node.endings.add(denial.kind()));
         }
     }
@@ -176,6 +220,7 @@ class TokenGossipTest {
         final TokenGossip gossip;
         final List<Denial.Kind> endings = new CopyOnWriteArrayList<>();
         boolean hearsRegistry;
+        LeaseVoters members = first;
 
         /** No two monotonic clocks have the same origin. */
         Member(int id) {
@@ -190,7 +235,9 @@ class TokenGossipTest {
 
         /** As from the registry, just now. */
         void learn(long version, TokenInfo only) {
-            tokens.takeFromPeer(tokens.nowMillis(), new Response.TokensSynced(0, version, List.of(only), new byte[1]));
+            tokens.takeFromPeer(
+                    tokens.nowMillis(),
+                    new Response.TokensSynced(0, version, List.of(only), LeaseVoters.NONE, new byte[1]));
         }
 
         boolean serves() {
@@ -205,16 +252,16 @@ class TokenGossipTest {
         }
 
         @Override
-        public List<Integer> members() {
-            return ids;
+        public LeaseVoters members() {
+            return members;
         }
 
         @Override
-        public CompletableFuture<Response.TokensSynced> sync(int peer, long version) {
+        public CompletableFuture<Response.TokensSynced> sync(int peer, long version, int votersEpoch) {
             questions.incrementAndGet();
             return reaches.test(id, peer)
                     ? CompletableFuture.completedFuture(
-                            node(peer).gossip.answer(new Request.SyncTokens(1, id, version)))
+                            node(peer).gossip.answer(new Request.SyncTokens(1, id, version, votersEpoch)))
                     : CompletableFuture.failedFuture(new IllegalStateException("cut off"));
         }
     }

@@ -10,6 +10,7 @@ import io.streamlift.protocol.access.Token;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -86,6 +87,34 @@ class TokenLeaseTest {
 
         eventually("it serves again", () -> secured.status(APPEND, kept) == 200);
         assertThat(secured.status("GET /metrics", doomed)).isEqualTo(401);
+    }
+
+    @Test
+    void aRevocationIsNotReportedAsDoneWhileAFormerMajorityIsOutOfReach() throws Exception {
+        try (SecuredCluster secured = new SecuredCluster("lease-former-majority")) {
+            Token token = secured.token(new Grant(Right.READ, ""));
+            List<LocalProcess> former = List.copyOf(secured.local.nodes().subList(1, 3));
+            String connect = " --connect " + secured.node().address() + " --tls " + secured.certs("operator");
+            String revoke = "token revoke " + token.id() + connect;
+            String ids = secured.cluster.client.admin().status().join().nodes().stream()
+                    .filter(node -> !node.info().name().equals("node-1"))
+                    .map(node -> " " + node.info().id())
+                    .collect(Collectors.joining());
+
+            former.forEach(LocalProcess::pause);
+            try {
+                for (String name : List.of("node-2", "node-3")) {
+                    Cli.run("node retire " + name + " --force --accept-data-loss --timeout 90" + connect)
+                            .succeeded();
+                }
+                Cli.run(revoke + " --timeout 10").failedSaying("node confirm-stopped");
+            } finally {
+                secured.local.kill(former);
+            }
+
+            Cli.run("node confirm-stopped" + ids + connect).succeeded();
+            Cli.run(revoke + " --timeout 90").succeeded();
+        }
     }
 
     @Test
