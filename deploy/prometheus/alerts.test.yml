@@ -42,3 +42,21 @@ tests:
         exp_samples:
           - { labels: '{alertname="StreamliftRegistryUnreachable"}', value: 1 }
           - { labels: '{alertname="StreamliftAppendsSlow"}', value: 1 }
+
+  - name: A store that is not kept up is reported, and one that is busy for a while is not
+    interval: 1m
+    input_series:
+      - { series: 'streamlift_cluster_registry_up{instance="a"}', values: 1x90 }
+      - { series: 'streamlift_store_history_runs{instance="a"}', values: 110x90 }
+      - { series: 'streamlift_store_state_runs{instance="b"}', values: 20x80 110x10 }
+      - { series: 'streamlift_store_index_cache_misses_total{instance="a"}', values: 0+180000x90 }
+      - { series: 'streamlift_store_index_cache_misses_total{instance="b"}', values: 0+6000x90 }
+      - { series: 'streamlift_store_scrub_age_seconds{instance="a"}', values: 1300000x90 }
+      - { series: 'streamlift_store_scrub_age_seconds{instance="b"}', values: 1100000x90 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 90m
+        exp_samples:
+          - { labels: '{alertname="StreamliftMergesBehind", instance="a"}', value: 1 }
+          - { labels: '{alertname="StreamliftIndexCacheMisses", instance="a"}', value: 1 }
+          - { labels: '{alertname="StreamliftScrubOverdue", instance="a"}', value: 1 }

@@ -104,6 +104,29 @@ groups:
           summary: "Events on {{ $labels.instance }} failed their checksum"
           action: "Move the streams off that disk with 'streamlift node drain'."
 
+      - alert: StreamliftMergesBehind
+        expr: streamlift_store_history_runs > 100 or streamlift_store_state_runs > 100
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} unmerged runs, and refuses appends at 160"
+          action: "See whether streamlift_store_merge_backlog_bytes falls. If not, give it a faster disk or more room, or add nodes and run 'streamlift rebalance'."
+
+      - alert: StreamliftIndexCacheMisses
+        expr: rate(streamlift_store_index_cache_misses_total[10m]) > 2000
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} reads its indexes from the disk {{ $value | humanize }} times a second, which slows cold reads"
+          action: "Raise --cache-mib, and the heap with it."
+
+      - alert: StreamliftScrubOverdue
+        expr: streamlift_store_scrub_age_seconds > 14 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "The scrub on {{ $labels.instance }} has not ended a pass for {{ $value | humanizeDuration }}, so damage may lie unseen"
+          action: "Check that its disk has bandwidth to spare, and that the node stays up for more than ten minutes at a time."
+
       - alert: StreamliftCertificateExpiring
         expr: streamlift_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: { severity: ticket }

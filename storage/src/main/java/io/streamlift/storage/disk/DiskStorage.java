@@ -14,6 +14,7 @@ import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -116,6 +117,11 @@ public final class DiskStorage implements AutoCloseable {
 
     public NodeStorage storage() {
         return engine;
+    }
+
+    /** As {@link StorageEngine#metrics}. */
+    public Map<String, Long> metrics() {
+        return engine.metrics();
     }
 
     /** Drops work that has not begun, flushes the seals that were applied, and unlocks the directory. */

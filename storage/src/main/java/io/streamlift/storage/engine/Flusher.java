@@ -173,7 +173,7 @@ final class Flusher {
             watchForQuiet();
         } else if (journal.durablePosition() == seen.replayFrom()) {
             journal.shrink();
-            lane.execute(store::forgetIndexes);
+            lane.execute(store.cache()::clear);
         }
     }
 }

@@ -2,8 +2,10 @@ package io.streamlift.storage.engine;
 
 import io.streamlift.storage.journal.Journal;
 import io.streamlift.storage.sealed.SealedStore;
+import io.streamlift.storage.sealed.Tree;
 import io.streamlift.storage.upkeep.Upkeep;
 import java.time.InstantSource;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What the shards share once start-up is over. Seals pass from the sealer through the flusher to the upkeep. */
@@ -12,6 +14,7 @@ final class Running implements Flusher.Listener {
     final Sealer sealer;
     final Flusher flusher;
     final Upkeep upkeep;
+    private final SealedStore store;
     private final DiskSpaceGuard room;
     private final long retryGrowthBytes;
 
@@ -26,6 +29,7 @@ final class Running implements Flusher.Listener {
             Workers workers,
             InstantSource clock) {
         this.journal = journal;
+        this.store = store;
         retryGrowthBytes = settings.store().tableBytes() / 4;
         room = new DiskSpaceGuard(volume, store, journal::durablePosition, settings);
         flusher = new Flusher(store, journal, settings, workers, clock, this);
@@ -40,6 +44,19 @@ final class Running implements Flusher.Listener {
             makeRoom();
         }
         flusher.consider();
+    }
+
+    Map<String, Long> metrics() {
+        return Map.of(
+                "journal_position_bytes", journal.durablePosition(),
+                "store_state_runs", (long) store.runs(Tree.STATES).size(),
+                "store_history_runs", (long) store.runs(Tree.HISTORY).size(),
+                "store_merge_backlog_bytes", upkeep.backlogBytes(),
+                "store_spilled_bytes_total", store.spilledBytes(),
+                "store_merged_bytes_total", upkeep.writtenBytes(),
+                "store_index_cache_bytes", store.cache().sizeBytes(),
+                "store_index_cache_misses_total", store.cache().misses(),
+                "store_scrub_age_seconds", upkeep.scrubAgeMillis() / 1000);
     }
 
     boolean hasRoomForAppends(long backlogBytes) {

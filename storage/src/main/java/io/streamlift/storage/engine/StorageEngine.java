@@ -19,6 +19,7 @@ import io.streamlift.storage.sealed.States;
 import io.streamlift.storage.upkeep.StateRoom;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -48,7 +49,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
 
     private @Nullable SealedStore store;
     private @Nullable Recovery replayed;
-    private @Nullable Running running;
+    private volatile @Nullable Running running;
     private @Nullable WitnessFile witnessFile;
 
     /**
@@ -178,6 +179,12 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
     @Override
     public long freeBytes() {
         return volume.freeBytes();
+    }
+
+    /** The store's figures for operators, by name. There are none until a shard is open. Callable from any thread. */
+    public Map<String, Long> metrics() {
+        Running now = running;
+        return now == null ? Map.of() : now.metrics();
     }
 
     /** For inspecting a directory on which no shard runs. */

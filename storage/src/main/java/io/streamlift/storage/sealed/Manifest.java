@@ -16,13 +16,9 @@ import java.util.List;
  * @param sequence rises with each change
  */
 record Manifest(long sequence, Progress progress, Runs states, Runs history) {
-    /**
-     * One tree.
-     *
-     * @param scrubbedBelow the present scrub has checked the tables with lower numbers
-     */
-    record Runs(List<SortedRun> newestFirst, long scrubbedBelow) {
-        static final Runs NONE = new Runs(List.of(), 0);
+    /** One tree. */
+    record Runs(List<SortedRun> newestFirst, ScrubProgress scrub) {
+        static final Runs NONE = new Runs(List.of(), ScrubProgress.NONE);
 
         Runs {
             newestFirst =
@@ -30,7 +26,7 @@ record Manifest(long sequence, Progress progress, Runs states, Runs history) {
         }
 
         Runs with(List<SortedRun> runs) {
-            return new Runs(runs, scrubbedBelow);
+            return new Runs(runs, scrub);
         }
 
         Runs under(List<Table> newest) {
@@ -48,23 +44,28 @@ record Manifest(long sequence, Progress progress, Runs states, Runs history) {
         }
 
         private static Runs read(WireReader in, TableFiles files) {
-            return new Runs(in.list(from -> SortedRun.read(from, files)), in.varlong());
+            return new Runs(in.list(from -> SortedRun.read(from, files)), new ScrubProgress(in.varlong(), 0));
+        }
+
+        /** The first release wrote no time. */
+        private Runs readScrubTime(WireReader in) {
+            return in.hasMore() ? new Runs(newestFirst, new ScrubProgress(scrub.checkedBelow(), in.fixed64())) : this;
         }
 
         private void write(WireWriter out) {
             out.list(newestFirst, SortedRun::write);
-            out.varint(scrubbedBelow);
+            out.varint(scrub.checkedBelow());
         }
     }
 
     static Manifest decode(byte[] bytes, TableFiles stateFiles, TableFiles historyFiles) {
         try {
             WireReader in = new WireReader(bytes);
-            return new Manifest(
-                    in.fixed64(),
-                    new Progress(in.fixed64(), in.varlong(), in.varlong()),
-                    Runs.read(in, stateFiles),
-                    Runs.read(in, historyFiles));
+            long sequence = in.fixed64();
+            var progress = new Progress(in.fixed64(), in.varlong(), in.varlong());
+            Runs states = Runs.read(in, stateFiles);
+            Runs history = Runs.read(in, historyFiles);
+            return new Manifest(sequence, progress, states.readScrubTime(in), history.readScrubTime(in));
         } catch (MalformedException e) {
             throw new DamagedException("the store's manifest is malformed", e);
         }
@@ -78,6 +79,8 @@ record Manifest(long sequence, Progress progress, Runs states, Runs history) {
         out.varint(progress.journalEnd());
         states.write(out);
         history.write(out);
+        out.fixed64(states.scrub().endedAtMillis());
+        out.fixed64(history.scrub().endedAtMillis());
         return out.toByteArray();
     }
 

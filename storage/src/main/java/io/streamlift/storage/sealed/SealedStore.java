@@ -31,6 +31,7 @@ public final class SealedStore implements AutoCloseable {
     private final AtomicLong stateBytesSealed = new AtomicLong();
     private final AtomicLong historyBytesSealed = new AtomicLong();
     private final AtomicLong spillsWithCuts = new AtomicLong();
+    private final AtomicLong spilledBytes = new AtomicLong();
 
     /** Also the lock that is held while the manifest changes, and is written. */
     private final ManifestFiles manifestFiles;
@@ -185,14 +186,13 @@ public final class SealedStore implements AutoCloseable {
         }
     }
 
-    /** The tables with lower numbers have been checked by the present scrub, even if that was before a restart. */
-    public long scrubbedBelow(Tree tree) {
-        return manifest.of(tree).scrubbedBelow();
+    public ScrubProgress scrub(Tree tree) {
+        return manifest.of(tree).scrub();
     }
 
-    public void setScrubbedBelow(Tree tree, long number) {
+    public void setScrub(Tree tree, ScrubProgress scrub) {
         synchronized (manifestFiles) {
-            commit(manifest.next(tree, new Manifest.Runs(runs(tree), number)), false);
+            commit(manifest.next(tree, new Manifest.Runs(runs(tree), scrub)), false);
         }
     }
 
@@ -206,9 +206,13 @@ public final class SealedStore implements AutoCloseable {
         return spillsWithCuts.get();
     }
 
-    /** Frees the memory of cached indexes. */
-    public void forgetIndexes() {
-        cache.clear();
+    public IndexCache cache() {
+        return cache;
+    }
+
+    /** The size of the tables that spills have written since the store was opened. */
+    public long spilledBytes() {
+        return spilledBytes.get();
     }
 
     @Override
@@ -241,6 +245,7 @@ public final class SealedStore implements AutoCloseable {
             if (history.stream().anyMatch(table -> table.info().flagged() > 0)) {
                 spillsWithCuts.incrementAndGet();
             }
+            spilledBytes.addAndGet(new SortedRun(states).storedBytes() + new SortedRun(history).storedBytes());
             stateFiles.retire(List.of());
             historyFiles.retire(List.of());
         }

@@ -22,9 +22,19 @@ public final class IndexCache {
     private final long limitBytes;
     private final ArrayDeque<Resident> clock = new ArrayDeque<>();
     private long sizeBytes;
+    private long misses;
 
     public IndexCache(long limitBytes) {
         this.limitBytes = limitBytes;
+    }
+
+    public synchronized long sizeBytes() {
+        return sizeBytes;
+    }
+
+    /** How many parts have had to be read from the disk. */
+    public synchronized long misses() {
+        return misses;
     }
 
     /** Forgets everything, for a node that has gone quiet. */
@@ -35,6 +45,7 @@ public final class IndexCache {
     }
 
     synchronized void add(Table table, Part part, Runnable forget) {
+        misses++;
         clock.add(new Resident(table, part, forget));
         sizeBytes += OVERHEAD_BYTES + part.sizeBytes();
         for (int chances = clock.size(); sizeBytes > limitBytes; chances--) {

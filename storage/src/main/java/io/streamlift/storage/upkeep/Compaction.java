@@ -115,6 +115,14 @@ final class Compaction {
         return passedBytes;
     }
 
+    long remainingBytes() {
+        return Math.max(0, CompactionPolicy.bytesOf(inputs) - passedBytes);
+    }
+
+    long writtenBytes() {
+        return writer.storedBytes();
+    }
+
     /** The chunk that could not be read, if the last step ended at one. The merge cannot go on. */
     @Nullable
     Entry obstacle() {

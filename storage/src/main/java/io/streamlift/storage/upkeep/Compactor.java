@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -110,6 +111,11 @@ final class Compactor {
     private boolean running;
     private boolean awaitingRoom;
     private int holds;
+    private volatile long backlogBytes;
+    private final AtomicLong writtenBytes = new AtomicLong();
+
+    /** The size of the next merge, if that is due and could not be started. */
+    private long waitingBytes;
 
     /** Set once a crowded tree has had no room for any merge, and until it is no longer crowded. */
     private volatile boolean starved;
@@ -141,6 +147,16 @@ final class Compactor {
     /** Callable from any thread. A crowded tree always has a merge running, or about to, unless it is starved. */
     boolean isCrowded() {
         return hasRuns(CROWDED);
+    }
+
+    /** What the merges that are under way or due have yet to read. Callable from any thread. */
+    long backlogBytes() {
+        return backlogBytes;
+    }
+
+    /** Callable from any thread. */
+    long writtenBytes() {
+        return writtenBytes.get();
     }
 
     /** Callable from any thread. */
@@ -201,6 +217,8 @@ final class Compactor {
     private void step() {
         boolean deleted = store.files(tree)
                 .deleteSome((long) DELETED_PIECES * store.sizes().pieceBytes());
+        backlogBytes = waitingBytes
+                + jobs.stream().mapToLong(job -> job.merge.remainingBytes()).sum();
         List<Job> ready = jobs.stream().filter(Job::mayStep).toList();
         Urgent awaited = urgent;
         if (ready.isEmpty() && !deleted) {
@@ -217,7 +235,10 @@ final class Compactor {
         if (!ready.isEmpty() && !(deleted && awaited != null)) {
             Job job = ready.stream().filter(Job::isBehind).findFirst().orElse(ready.getFirst());
             jobs.remove(job);
-            if (job.merge.step(job.isBehind() && hasRuns(BEHIND))) {
+            long before = job.merge.writtenBytes();
+            boolean finished = job.merge.step(job.isBehind() && hasRuns(BEHIND));
+            writtenBytes.addAndGet(job.merge.writtenBytes() - before);
+            if (finished) {
                 plan();
                 listener.merged(store.spillsWithCuts() != job.cutsAtStart);
             } else if (job.merge.obstacle() != null) {
@@ -292,11 +313,11 @@ final class Compactor {
                 start(store.runs(tree), null);
             }
         }
-        for (List<SortedRun> chosen = choose();
-                !isHeldBack() && jobs.size() < MAX_MERGES && !chosen.isEmpty();
-                chosen = choose()) {
+        List<SortedRun> chosen = choose();
+        for (; !isHeldBack() && jobs.size() < MAX_MERGES && !chosen.isEmpty(); chosen = choose()) {
             start(chosen, null);
         }
+        waitingBytes = CompactionPolicy.bytesOf(chosen);
         toRewrite.removeIf(Table::isRetired);
         if (!toRewrite.isEmpty() && jobs.stream().noneMatch(job -> job.merge.isRewrite())) {
             planRewrite();

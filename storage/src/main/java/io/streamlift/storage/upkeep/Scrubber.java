@@ -1,14 +1,17 @@
 package io.streamlift.storage.upkeep;
 
 import io.streamlift.storage.sealed.History;
+import io.streamlift.storage.sealed.ScrubProgress;
 import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.sealed.States;
 import io.streamlift.storage.sealed.Tree;
 import io.streamlift.storage.table.Entry;
 import io.streamlift.storage.table.Kind;
 import io.streamlift.storage.table.MergedCursor;
+import io.streamlift.storage.table.SortedRun;
 import io.streamlift.storage.table.Table;
 import io.streamlift.storage.task.Lane;
+import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -23,8 +26,11 @@ import org.slf4j.LoggerFactory;
 final class Scrubber {
     private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
 
-    /** With pieces of 256 KiB this is 4 MiB a second: a terabyte in three days. */
-    private static final long REST_MILLIS = 64;
+    /** A store that is small enough is read this slowly: 4 MiB a second, with pieces of 256 KiB. */
+    private static final long LONGEST_REST_MILLIS = 64;
+
+    /** The rests take at most this share of the longest pass. The remainder is for reading, and for waiting behind other work. */
+    private static final double RESTING_SHARE = 0.5;
 
     private final SealedStore store;
     private final Tree tree;
@@ -32,12 +38,24 @@ final class Scrubber {
     private final Findings findings;
     private final Lane lane;
     private final UpkeepTimes times;
+    private final InstantSource clock;
     /** Tables written since a pass began wait for the next, or it might never end. */
     private long passEnd;
 
     private boolean needsRewrite;
 
-    Scrubber(SealedStore store, Tree tree, Compactor merger, Findings findings, Lane lane, UpkeepTimes times) {
+    /** The part of a millisecond that the last rests fell short by. */
+    private double owedMillis;
+
+    Scrubber(
+            SealedStore store,
+            Tree tree,
+            Compactor merger,
+            Findings findings,
+            Lane lane,
+            UpkeepTimes times,
+            InstantSource clock) {
+        this.clock = clock;
         this.store = store;
         this.tree = tree;
         this.merger = merger;
@@ -50,13 +68,19 @@ final class Scrubber {
         lane.after(times.firstScrubMillis(), this::beginPass);
     }
 
+    /** The time since the last pass ended, or else since the first began. Callable from any thread. */
+    long ageMillis() {
+        long endedAtMillis = store.scrub(tree).endedAtMillis();
+        return endedAtMillis == 0 || store.runs(tree).isEmpty() ? 0 : Math.max(0, clock.millis() - endedAtMillis);
+    }
+
     private void beginPass() {
         passEnd = tables().mapToLong(table -> table.info().number() + 1).max().orElse(0);
         nextTable();
     }
 
     private void nextTable() {
-        long from = store.scrubbedBelow(tree);
+        long from = store.scrub(tree).checkedBelow();
         Table next = tables().filter(
                         table -> table.info().number() >= from && table.info().number() < passEnd)
                 .min(Comparator.comparingLong(table -> table.info().number()))
@@ -74,14 +98,29 @@ final class Scrubber {
 
     private void scrub(Table table, TableWalk walk) {
         if (!walk.step(this::check)) {
-            lane.after(REST_MILLIS, () -> scrub(table, walk));
+            lane.after(restMillis(), () -> scrub(table, walk));
             return;
         }
         if (needsRewrite) {
             merger.rewrite(table);
         }
-        store.setScrubbedBelow(tree, table.info().number() + 1);
-        lane.after(REST_MILLIS, this::nextTable);
+        long endedAtMillis = store.scrub(tree).endedAtMillis();
+        store.setScrub(
+                tree,
+                new ScrubProgress(table.info().number() + 1, endedAtMillis == 0 ? clock.millis() : endedAtMillis));
+        lane.after(restMillis(), this::nextTable);
+    }
+
+    /** The larger the tree, the shorter the rest after each piece. */
+    private long restMillis() {
+        List<SortedRun> runs = store.runs(tree);
+        long pieces = 1
+                + CompactionPolicy.bytesOf(runs) / store.sizes().pieceBytes()
+                + runs.stream().mapToLong(run -> run.tables().size()).sum();
+        owedMillis += Math.min(LONGEST_REST_MILLIS, RESTING_SHARE * times.longestScrubMillis() / pieces);
+        long rest = (long) owedMillis;
+        owedMillis -= rest;
+        return rest;
     }
 
     private int check(Entry entry, boolean needed, MergedCursor cursor) {
@@ -102,8 +141,8 @@ final class Scrubber {
     }
 
     private void endPass() {
-        if (store.scrubbedBelow(tree) > 0) {
-            store.setScrubbedBelow(tree, 0);
+        if (store.scrub(tree).checkedBelow() > 0) {
+            store.setScrub(tree, new ScrubProgress(0, clock.millis()));
         }
         if (tree == Tree.STATES) {
             // States hold events too, so a replaced one must not stay for good either.

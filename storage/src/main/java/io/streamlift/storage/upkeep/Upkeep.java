@@ -63,8 +63,8 @@ public final class Upkeep {
                 store, Tree.HISTORY, historyLane, clock, findings, spareBytes, stateRoom::bytes, this::historyMerged);
         tidier = new StateTidier(store, stateMerger, stateLane, times.reclaimMillis());
         reclaimer = new Reclaimer(store, historyMerger, historyLane, times.reclaimMillis());
-        stateScrubber = new Scrubber(store, Tree.STATES, stateMerger, findings, stateLane, times);
-        historyScrubber = new Scrubber(store, Tree.HISTORY, historyMerger, findings, historyLane, times);
+        stateScrubber = new Scrubber(store, Tree.STATES, stateMerger, findings, stateLane, times, clock);
+        historyScrubber = new Scrubber(store, Tree.HISTORY, historyMerger, findings, historyLane, times, clock);
     }
 
     /**
@@ -99,6 +99,21 @@ public final class Upkeep {
         historyLane.execute(() -> findings.reportTo(listener));
         stateScrubber.start();
         historyScrubber.start();
+    }
+
+    /** What the merges that are under way or due have yet to read. */
+    public long backlogBytes() {
+        return stateMerger.backlogBytes() + historyMerger.backlogBytes();
+    }
+
+    /** What merges and rewrites have written since the start. */
+    public long writtenBytes() {
+        return stateMerger.writtenBytes() + historyMerger.writtenBytes();
+    }
+
+    /** The time since a pass of the scrub last ended, in the tree where that is longer. */
+    public long scrubAgeMillis() {
+        return Math.max(stateScrubber.ageMillis(), historyScrubber.ageMillis());
     }
 
     /** Whether merging has fallen so far behind that no more runs should be added. */

@@ -42,8 +42,8 @@ class DiskStorageTest {
     private static final StreamName ORDERS = StreamName.of("orders");
     private static final long MEMORY_BYTES = 32 << 20;
     private static final EngineSettings STANDARD = EngineSettings.standard(MEMORY_BYTES);
-    private static final EngineSettings EAGER =
-            new EngineSettings(Geometry.STANDARD, STANDARD.store(), new UpkeepTimes(20, 20, 20), 8 << 20, 20, 20, 0);
+    private static final EngineSettings EAGER = new EngineSettings(
+            Geometry.STANDARD, STANDARD.store(), new UpkeepTimes(20, 20, 20, 600_000), 8 << 20, 20, 20, 0);
 
     private final ExecutorService loop = Executors.newSingleThreadExecutor();
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
@@ -101,8 +101,8 @@ class DiskStorageTest {
 
     @Test
     void readersAlwaysFindEverythingWhileTablesAreMergedUnderThem() throws Exception {
-        ShardStorage shard = start(
-                new EngineSettings(Geometry.STANDARD, StoreSizes.TINY, new UpkeepTimes(5, 5, 5), 1 << 20, 5, 5, 0));
+        ShardStorage shard = start(new EngineSettings(
+                Geometry.STANDARD, StoreSizes.TINY, new UpkeepTimes(5, 5, 5, 600_000), 1 << 20, 5, 5, 0));
         loop.execute(() -> shard.scrub(range -> failure.complete(new AssertionError(range))));
         List<StreamName> streams = streams(20);
         for (int round = 0; round < 60; round++) {

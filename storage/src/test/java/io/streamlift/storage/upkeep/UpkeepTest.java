@@ -93,6 +93,20 @@ class UpkeepTest {
     }
 
     @Test
+    void theBacklogCountsMergesThatAreHeldBackAndEndsWithThem() {
+        importing = true;
+        IntStream.range(0, 20).forEach(this::addToTenStreams);
+        tasks.drain();
+        long historyBytes = CompactionPolicy.bytesOf(store.runs(Tree.HISTORY));
+        assertThat(upkeep.backlogBytes()).isGreaterThanOrEqualTo(historyBytes);
+
+        tasks.idle();
+
+        assertThat(upkeep.backlogBytes()).isZero();
+        assertThat(upkeep.writtenBytes()).isGreaterThan(historyBytes / 2);
+    }
+
+    @Test
     void aStoreThatIsCrowdedSaysSoAndRecovers() {
         for (int round = 0; round < 50; round++) {
             addToTenStreams(round);
