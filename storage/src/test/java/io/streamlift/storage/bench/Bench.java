@@ -5,13 +5,16 @@ import io.streamlift.storage.NodeStorage;
 import io.streamlift.storage.Samples;
 import io.streamlift.storage.ShardStorage;
 import io.streamlift.storage.disk.DiskStorage;
+import io.streamlift.storage.engine.Volume;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** One opened store with one shard, whose loop is the calling thread, and the meters around it. Linux only. */
@@ -25,7 +28,11 @@ final class Bench implements AutoCloseable {
     private int out;
 
     Bench(Path directory) {
-        disk = DiskStorage.open(directory, MEMORY_BYTES, 2, error -> {
+        this(directory, UnaryOperator.identity());
+    }
+
+    Bench(Path directory, UnaryOperator<Volume> wrapper) {
+        disk = DiskStorage.open(directory, MEMORY_BYTES, 2, wrapper, error -> {
             System.err.println(error);
             Runtime.getRuntime().halt(1);
         });
@@ -41,6 +48,17 @@ final class Bench implements AutoCloseable {
         awaitBelow(window);
         out++;
         call.run();
+    }
+
+    /** Runs the callbacks that have come, for a caller that makes its calls directly. */
+    void runCallbacks() {
+        for (Runnable callback; (callback = inbox.poll()) != null; ) {
+            callback.run();
+        }
+    }
+
+    Map<String, Long> metrics() {
+        return disk.metrics();
     }
 
     void finish() throws InterruptedException {
