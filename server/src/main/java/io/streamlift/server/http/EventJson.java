@@ -47,7 +47,8 @@ final class EventJson {
                 id == null ? UUID.randomUUID() : id, type, metadata == null ? NO_METADATA : metadata, data, json);
     }
 
-    static void write(StoredEvent stored, JsonGenerator out) {
+    /** Says whether the data was shown as JSON. */
+    static boolean write(StoredEvent stored, JsonGenerator out) {
         Event event = stored.event();
         out.writeNumberProperty("position", stored.position());
         out.writeStringProperty("id", event.id().toString());
@@ -64,6 +65,7 @@ final class EventJson {
             writeContent("data", event.data(), null, out);
         }
         writeContent("data", event.data(), data, out);
+        return data != null;
     }
 
     private static void writeContent(String name, byte[] content, byte @Nullable [] json, JsonGenerator out) {

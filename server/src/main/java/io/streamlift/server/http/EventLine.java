@@ -6,16 +6,20 @@ import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
+import java.nio.charset.StandardCharsets;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.Locale;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** One line of an export or an import: an event as the HTTP API shows it, with the name of its stream. */
+/** One line of an export or an import: an event as the HTTP API shows it, with the name of its stream, and with whatever else
+ * it takes to get the event back exactly. */
 public final class EventLine {
     /** ISO 8601, with the zone as Z, +02, +0200 or +02:00. */
     private static final DateTimeFormatter TIME = new DateTimeFormatterBuilder()
@@ -25,6 +29,8 @@ public final class EventLine {
             .appendOffset("+HH", "Z")
             .toFormatter(Locale.ROOT)
             .withResolverStyle(ResolverStyle.STRICT);
+
+    private static final byte[] NULL = "null".getBytes(StandardCharsets.UTF_8);
 
     private @Nullable StreamName stream;
     private long position = Request.ANY_POSITION;
@@ -36,6 +42,7 @@ public final class EventLine {
     private byte @Nullable [] exactMetadata;
     private byte @Nullable [] json;
     private byte @Nullable [] exactData;
+    private @Nullable Boolean markedAsJson;
 
     /** A line that has been read. Its position is {@link Request#ANY_POSITION} if it has none. */
     public record Parsed(StreamName stream, StoredEvent event, boolean hasId) {}
@@ -43,10 +50,18 @@ public final class EventLine {
     private EventLine() {}
 
     /** Without the line break. */
-    public static byte[] write(String stream, StoredEvent event) {
+    public static byte[] write(String stream, StoredEvent stored) {
+        Event event = stored.event();
         return Json.object(out -> {
             out.writeStringProperty("stream", stream);
-            EventJson.write(event, out);
+            boolean dataIsShown = EventJson.write(stored, out);
+            if (event.json() && !dataIsShown) {
+                out.writeBooleanProperty("json", true);
+            }
+            // A field that is null counts as absent.
+            if (Arrays.equals(event.metadata(), NULL)) {
+                out.writeStringProperty("metadata_base64", Base64.getEncoder().encodeToString(NULL));
+            }
         });
     }
 
@@ -70,7 +85,11 @@ public final class EventLine {
         if (stream == null || timeMillis == 0 || data == null) {
             throw ApiException.malformed("an event needs stream, time, and data or data_base64");
         }
-        Event event = new Event(id, type, exactMetadata != null ? exactMetadata : metadata, data, json != null);
+        boolean isJson = markedAsJson != null ? markedAsJson : json != null;
+        if (json != null && !isJson) {
+            throw ApiException.malformed("data is always JSON; give data_base64 for other bytes");
+        }
+        Event event = new Event(id, type, exactMetadata != null ? exactMetadata : metadata, data, isJson);
         return new Parsed(stream, new StoredEvent(position, timeMillis, event), hasId);
     }
 
@@ -88,6 +107,7 @@ public final class EventLine {
             case "metadata_base64" -> exactMetadata = in.base64();
             case "data" -> json = in.anyValue();
             case "data_base64" -> exactData = in.base64();
+            case "json" -> markedAsJson = in.bool();
             default -> throw in.unknownField();
         }
     }

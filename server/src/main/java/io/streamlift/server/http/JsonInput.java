@@ -64,6 +64,13 @@ record JsonInput(JsonParser parser) {
         return ApiRequest.number(parser.currentName(), parser.getString(), least, most);
     }
 
+    boolean bool() {
+        if (parser.currentToken() != JsonToken.VALUE_TRUE) {
+            require(JsonToken.VALUE_FALSE, "true or false");
+        }
+        return parser.getBooleanValue();
+    }
+
     byte[] base64() {
         try {
             return Base64.getDecoder().decode(string());
