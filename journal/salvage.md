@@ -17,3 +17,16 @@ The simulator salvages in about one seed in eight. The model does not include it
 
 **Limits.** Each part costs
 one registry read and one flush, shared among 64 streams at a time; its speed on a large disk has not been measured.
+
+## Knowing that no directory is missing
+
+`backup salvage` has no registry to tell it who the nodes were. It asked for every node that had had a witness, and knew a directory's node only from a stream that it had led last.
+So it exited 1 with everything saved, for a node whose streams had all moved away, and for ever after any node had been retired.
+
+| way | why not, or why |
+|---|---|
+| An option that names nodes to ignore | The operator would have to know, with the registry gone, which ids had been retired. |
+| Note every node that the view shows as retired | A node that was retired by force may have the only copy of its lost streams. The salvage would exit 0 without them, and the new cluster would give their positions out again. |
+| **The identity file has the node's id, and the nodes that were retired with nothing lost** | A witness asks for the cluster's status when it sees one of its nodes retired, and again for as long as streams stay lost. |
+
+A directory that the first release ran last has neither, and is judged as before.

@@ -1,5 +1,6 @@
 package io.streamlift.storage;
 
+import io.streamlift.protocol.cluster.NodeList;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -12,11 +13,25 @@ import org.jspecify.annotations.Nullable;
  * @param registryPosition the highest the node had seen when this was saved
  * @param nothingToTrim true only while no node runs on the directory, and no replica in it has limits left to apply
  * @param clockMillis a reading of the node's age clock in that boot, or 0
+ * @param node the node's id, for a salvage with no registry. It is {@link NodeList#NOBODY} until the first boot under this release
+ * @param vacated for the same: of the nodes that this one has been a witness of, those that were retired with no stream lost
  */
 public record Identity(
-        UUID token, @Nullable UUID cluster, int boot, long registryPosition, boolean nothingToTrim, long clockMillis) {
-    /** Before the clock has been read. */
+        UUID token,
+        @Nullable UUID cluster,
+        int boot,
+        long registryPosition,
+        boolean nothingToTrim,
+        long clockMillis,
+        int node,
+        NodeList vacated) {
+    /** Before a boot has been granted. */
     public Identity(UUID token, @Nullable UUID cluster, int boot, long registryPosition, boolean nothingToTrim) {
-        this(token, cluster, boot, registryPosition, nothingToTrim, 0);
+        this(token, cluster, boot, registryPosition, nothingToTrim, 0, NodeList.NOBODY, NodeList.EMPTY);
+    }
+
+    /** What the directory holds from the start of a boot, until the node first saves it. */
+    public Identity booted(UUID cluster, int node, int boot) {
+        return new Identity(token, cluster, boot, registryPosition, false, 0, node, vacated);
     }
 }

@@ -179,10 +179,10 @@ final class OfflineBackup {
                 .flatMap(StoppedNode::witnessed)
                 .filter(id -> !presentIds.contains(id))
                 .distinct()
+                .filter(id -> nodes.stream().noneMatch(node -> node.knowsVacated(id)))
                 .sorted()
-                .forEach(
-                        id -> progress.streamFailed(
-                                "the node with id " + id,
-                                "no directory is known to be its own. Unless it had been drained or retired, the streams that it held alone are missing"));
+                .forEach(id -> progress.streamFailed(
+                        "the node with id " + id,
+                        "no directory is known to be its own. Any streams that it held alone are missing"));
     }
 }

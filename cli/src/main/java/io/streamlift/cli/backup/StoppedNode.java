@@ -8,6 +8,7 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.DamagedException;
+import io.streamlift.storage.Identity;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.NavigableSet;
@@ -32,11 +33,15 @@ final class StoppedNode {
         this.directory = directory;
         this.progress = progress;
         rewind();
-        id = findId();
+        id = directory
+                .identity()
+                .map(Identity::node)
+                .filter(node -> node != NodeList.NOBODY)
+                .orElseGet(this::findId);
         rewind();
     }
 
-    /** The node's id, or {@link NodeList#NOBODY} if it was the last to lead none of its streams. */
+    /** The node's id, or {@link NodeList#NOBODY} if its identity is damaged or the first release's, and it was the last to lead none of its streams. */
     int id() {
         return id;
     }
@@ -48,6 +53,14 @@ final class StoppedNode {
     /** The ids of the nodes that it was a witness of. */
     Stream<Integer> witnessed() {
         return directory.files().witnessed().stream().map(DiskWatermark::node).filter(node -> node != NodeList.NOBODY);
+    }
+
+    /** Whether it knew that the node had been retired with no stream lost. */
+    boolean knowsVacated(int node) {
+        return directory
+                .identity()
+                .filter(identity -> identity.vacated().contains(node))
+                .isPresent();
     }
 
     /** The lowest name that has not been taken. */

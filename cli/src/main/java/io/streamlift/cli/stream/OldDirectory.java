@@ -10,6 +10,7 @@ import io.streamlift.storage.Identity;
 import io.streamlift.storage.disk.SetAsideDirectory;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,7 @@ public final class OldDirectory implements AutoCloseable {
     private final SetAsideDirectory files;
     private final Salvage salvage;
     private final long journalEnd;
-    private @Nullable UUID fingerprint;
+    private @Nullable Identity identity;
 
     public OldDirectory(Path path, UUID cluster, Consumer<String> warnings) {
         if (!SetAsideDirectory.holdsStore(path)) {
@@ -53,6 +54,11 @@ public final class OldDirectory implements AutoCloseable {
         return salvage;
     }
 
+    /** Empty if it is damaged. */
+    public Optional<Identity> identity() {
+        return Optional.ofNullable(identity);
+    }
+
     public Path path() {
         return path;
     }
@@ -63,7 +69,7 @@ public final class OldDirectory implements AutoCloseable {
 
     /** Whether it is known to be that node's. It is not if its identity is damaged. */
     boolean isOf(NodeStatus node) {
-        return node.directory().equals(fingerprint);
+        return identity != null && node.directory().equals(NodeStatus.fingerprintOf(identity.token()));
     }
 
     /** Whether it ended in the midst of a move, whatever became of that, and is not known to be a member's. */
@@ -87,9 +93,8 @@ public final class OldDirectory implements AutoCloseable {
     private void requireCluster(UUID cluster, Consumer<String> warnings) {
         UUID own;
         try {
-            Identity identity = files.identity();
+            identity = files.identity();
             own = identity == null ? null : identity.cluster();
-            fingerprint = identity == null ? null : NodeStatus.fingerprintOf(identity.token());
         } catch (DamagedException e) {
             own = null;
         }

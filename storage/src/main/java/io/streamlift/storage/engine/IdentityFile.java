@@ -1,5 +1,6 @@
 package io.streamlift.storage.engine;
 
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.UnsupportedFormatException;
@@ -27,7 +28,7 @@ public final class IdentityFile {
 
     private static final int FIRST_RELEASED_FORMAT = 4;
 
-    static final int MAX_BYTES = 256;
+    static final int MAX_BYTES = 1 << 20;
 
     private IdentityFile() {}
 
@@ -74,9 +75,9 @@ public final class IdentityFile {
         out.varint(identity.boot());
         out.varint(identity.registryPosition());
         out.bool(identity.nothingToTrim());
-        if (identity.clockMillis() > 0) {
-            out.varint(identity.clockMillis());
-        }
+        out.varint(identity.clockMillis());
+        out.varint(identity.node());
+        identity.vacated().write(out);
         out.fixed32(Checksums.of(out.array(), 0, out.size()));
         return out.toByteArray();
     }
@@ -92,14 +93,16 @@ public final class IdentityFile {
             throw new UnsupportedFormatException("the data directory has format " + format);
         }
         try {
-            // The first release wrote no last field.
+            // The first release wrote none of the last three fields.
             return new Identity(
                     in.uuid(),
                     in.bool() ? in.uuid() : null,
                     in.varint(),
                     in.varlong(),
                     in.bool(),
-                    in.hasMore() ? in.varlong() : 0);
+                    in.hasMore() ? in.varlong() : 0,
+                    in.hasMore() ? in.varint() : NodeList.NOBODY,
+                    in.hasMore() ? NodeList.read(in) : NodeList.EMPTY);
         } catch (MalformedException e) {
             throw new DamagedException("the identity file is malformed", e);
         }

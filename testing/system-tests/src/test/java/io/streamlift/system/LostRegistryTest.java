@@ -3,14 +3,17 @@ package io.streamlift.system;
 import static io.streamlift.system.StreamContents.fill;
 import static io.streamlift.system.StreamContents.under;
 import static io.streamlift.system.TestCluster.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.AppendResult;
 import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.registry.ClusterStatus;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.assertj.core.util.Files;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -81,6 +84,59 @@ class LostRegistryTest {
                     .doesNotContain("three/", "many/");
             salvage(List.of(nodes.get(0), nodes.get(3))).failedSaying("three/grown: the directories of most");
         }
+    }
+
+    @Test
+    void aNodeThatLeadsNothingIsNotMissed() throws Exception {
+        try (TestCluster old = new TestCluster("lost-registry-followers", 3)) {
+            fill(old, "only", 3, 50);
+            for (LocalProcess node : old.local.nodes()) {
+                old.wave("only", 1, node.name());
+                fill(old, "only", 3, 50);
+            }
+            old.local.kill(old.local.processes());
+
+            salvage(old.local.nodes()).succeeded();
+        }
+    }
+
+    @Test
+    void aRetiredNodeIsMissedOnlyIfStreamsWereLostWithIt() throws Exception {
+        try (TestCluster old = new TestCluster("lost-registry-retired", 5)) {
+            List<LocalProcess> nodes = old.local.nodes();
+            old.appendToEach(TestCluster.names("many/", 200));
+            old.cli("node drain node-5 --watch").succeeded();
+            nodes.get(4).stop();
+            old.cli("node retire node-5").succeeded();
+            awaitNoteOfVacancy(nodes.subList(0, 4));
+            int lost = old.status().nodes().stream()
+                    .map(ClusterStatus.NodeStatus::info)
+                    .filter(node -> node.name().equals("node-4"))
+                    .findAny()
+                    .orElseThrow()
+                    .id();
+            nodes.get(3).stop();
+            old.cli("node retire node-4 --force --accept-data-loss").succeeded();
+            // What they noted must outlast a start, which also shows them the second retirement.
+            for (LocalProcess node : nodes.subList(0, 3)) {
+                node.stop();
+                node.start();
+            }
+            old.local.kill(old.local.processes());
+
+            salvage(nodes.subList(0, 4)).succeeded();
+            Cli withoutTheLost = salvage(nodes.subList(0, 3));
+            withoutTheLost.failedSaying("the node with id " + lost + ":");
+            assertThat(withoutTheLost.err()).containsOnlyOnce("the node with id");
+        }
+    }
+
+    private static void awaitNoteOfVacancy(List<LocalProcess> nodes) throws InterruptedException {
+        eventually(
+                "a witness knows that nothing was lost",
+                () -> nodes.stream()
+                        .anyMatch(node -> Files.contentOf(node.log().toFile(), UTF_8)
+                                .contains("has been retired, and no stream was lost")));
     }
 
     private Cli salvage(List<LocalProcess> nodes) {

@@ -1,0 +1,90 @@
+package io.streamlift.node.agent;
+
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.DiskWatermark;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.storage.NodeStorage;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Notes which of the nodes that this one has been a witness of were retired with no stream lost. A salvage with no registry asks for the
+ * directory of every node that has had a witness, since it may hold streams alone, unless one of the others has this note.
+ *
+ * <p>A retired node is never given a stream, so a note stays true. Only witnesses ask, which are a few for each node.
+ */
+final class VacatedNodes {
+    private static final Logger LOG = LoggerFactory.getLogger(VacatedNodes.class);
+
+    /** The pause between questions doubles for as long as streams stay lost. */
+    private static final long FIRST_PAUSE_MILLIS = 1_000;
+
+    private static final long LONGEST_PAUSE_MILLIS = 60_000;
+
+    private final ShardContext home;
+    private final NodeStorage storage;
+    private final BooleanSupplier save;
+    private NodeList vacated;
+    private long pauseMillis = FIRST_PAUSE_MILLIS;
+    private long nextQuestionMillis;
+
+    /** {@code save} makes {@link #all} durable, and says whether it could. */
+    VacatedNodes(ShardContext home, NodeStorage storage, NodeList vacated, BooleanSupplier save) {
+        this.home = home;
+        this.storage = storage;
+        this.vacated = vacated;
+        this.save = save;
+    }
+
+    NodeList all() {
+        return vacated;
+    }
+
+    void tick() {
+        if (home.nowMillis() < nextQuestionMillis) {
+            return;
+        }
+        ClusterView view = home.membership.view();
+        NodeList retired = NodeList.of(storage.witnessed().stream()
+                .mapToInt(DiskWatermark::node)
+                .filter(node -> view.isRetired(node) && !vacated.contains(node))
+                .toArray());
+        if (retired.isEmpty()) {
+            pauseMillis = FIRST_PAUSE_MILLIS;
+            return;
+        }
+        nextQuestionMillis = home.nowMillis() + pauseMillis;
+        pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
+        home.host.ask(new AdminRequest.Status(), reply -> {
+            if (reply instanceof RegistryReply.Cluster(var status)) {
+                note(retired.filter(node -> !vacated.contains(node) && lostNothing(node, status)));
+            }
+        });
+    }
+
+    private static boolean lostNothing(int node, ClusterStatus status) {
+        return status.nodes().stream()
+                .anyMatch(each -> each.info().id() == node
+                        && each.info().state() == NodeInfo.State.RETIRED
+                        && (each.replicas() == 0 || status.lost() == 0));
+    }
+
+    private void note(NodeList nodes) {
+        if (nodes.isEmpty()) {
+            return;
+        }
+        NodeList before = vacated;
+        vacated = before.union(nodes);
+        if (save.getAsBoolean()) {
+            nodes.stream().forEach(node -> LOG.info("Node {} has been retired, and no stream was lost with it", node));
+        } else {
+            vacated = before;
+        }
+    }
+}
