@@ -86,7 +86,7 @@ inline advanceCommit(b) {
 }
 
 /* Acks may be reordered, so the leader is given the most favourable one, even from before a rollback. */
-inline acknowledgeNeeding(b, n, peers) {
+inline answer(b, n, peers) {
 #if WITNESSES
   if
   :: n == OLD && backup == TAKEN && standsAlone(n, b) ->
@@ -109,7 +109,7 @@ inline acknowledgeNeeding(b, n, peers) {
   advanceCommit(b)
 }
 
-inline acknowledge(b, n) { acknowledgeNeeding(b, n, needsOf(n)) }
+inline acknowledge(b, n) { stated = needsOf(n); answer(b, n, stated) }
 
 inline prove(n) {
   printf("> %c is proven\n", name(n));

@@ -15,7 +15,7 @@ inline followBlind(b, n) {
   add(disk[n].log, ballot[b].log.at[shared - 1]);
   printf("> %c takes entry %d of ballot %d as a row\n", name(n), shared, b);
   if
-  :: ballot[b].live && !shuns(ballot[b].owner, bit(n)) -> acknowledgeNeeding(b, n, 0)
+  :: ballot[b].live && !shuns(ballot[b].owner, bit(n)) -> answer(b, n, 0)
   :: else
   fi
 }

@@ -80,7 +80,7 @@ byte begun, events, restarts;
 bool ready, pickedJoint, pickedFirst; byte pickedBallot, pickedEpoch, pickedPeer;
 
 /* Scratch, dead between steps. */
-hidden byte i, j, k, m, shared, set, members, counted, doubtful, carried, top, leftOut, needed[N];
+hidden byte i, j, k, m, shared, set, members, counted, doubtful, carried, top, leftOut, stated, needed[N];
 
 /* Lines that start with "> " tell the story of a failure: see `check --try`. */
 #define name(n) ('A' + (n))

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.LogSlice;
+import io.streamlift.node.log.Logs;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.log.Run;
 import io.streamlift.node.log.SliceNotes;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
+import io.streamlift.node.replica.TestReplicas;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import java.util.List;

@@ -3,7 +3,9 @@ package io.streamlift.node.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.node.log.Ballot;
+import io.streamlift.node.log.Logs;
 import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.node.replica.TestReplicas;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import org.junit.jupiter.api.Test;
