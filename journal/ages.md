@@ -72,8 +72,22 @@ The p99.9 after it was three to four times the first release's in two runs, whil
 
 - **A reading in each journal batch**, for a restart during an outage of the registry. Batches are recycled and an idle node writes none. The identity file is saved instead, every 10 s and only during such an outage.
 - **The report inside the heartbeat.** Heartbeats are logged, so it would take a second kind of them for good, and a node with a stalled disk sends none. The report is a request of its own, twice a second, and costs the registry constant time.
-- **Starting the clock from the time of day at the upgrade.** It starts from the last time that the registry heard, since the first release stored no expiry position. If nodes outlived the registry, what expired meanwhile shows again, so the upgrade demands an order.
-  The time of day would cover that, and delete events if it is wrong.
+- **Starting the clock from the time of day at the upgrade.** It starts from the last time that the registry heard, since the first release stored no expiry position. The time of day would delete events if it is wrong.
+
+## Events that were due during the upgrade
+
+At first the upgrade only demanded that the nodes stop before the registry. Otherwise what had expired in between showed again, which a cluster written by the release itself reproduces (`outlived.tar.xz`).
+
+| option | why not, or why |
+|---|---|
+| Start the clock from the lesser of the node's and the registry's time of day | Two fast clocks, or one machine that runs both, delete events for good. |
+| Start it from the latest stamp or file time on the node's disk | An idle node writes nothing, and still hides events. |
+| **Refuse what cannot be decided** | The time of day only bounds the doubt, so a fast clock costs time and no event. |
+
+The registry fixes one time of day by which the old nodes had stopped: their last farewell if all gave one, and otherwise the first boot under the new release. After a stop in the right order, the doubt lasts a second or two.
+
+The release's hold after a recovery kept no events. It refused appends, which might be retries of deleted ones. It was dropped too, and is now continued for every stream that the release recovered,
+until 240 s after the last retirement by the time of day or by the registry's clock. Keeping each record's own hold would have spared a few streams, at the price of a field in every record for good.
 
 ## Scenarios that failed with the change
 

@@ -71,6 +71,12 @@ public final class RetryDetector {
 
     /** As {@link RecentIds#find}, or {@link #PENDING} or {@link #REFUSED}. The ids must have been gathered. */
     public long find(Call call, EventBlock events) {
+        if (shard.upgrade.mayHoldAppends(replica.record().recovery())) {
+            call.fail(
+                    ErrorCode.REFUSED,
+                    "the stream was recovered just before the upgrade, and cannot yet recognise retries");
+            return REFUSED;
+        }
         IdSearch current = search;
         if (current == null || !current.holdsFor(call)) {
             endSearch();

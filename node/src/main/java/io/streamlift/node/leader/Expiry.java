@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Expiry {
     private static final int MAX_ASKERS = 16;
+    private static final String DUE_AT_UPGRADE =
+            "the stream's oldest events may have expired just before the upgrade; retry, or truncate past them";
     private static final TimeSearch.Found NOTHING_FOUND = new TimeSearch.Found(0, 0, false);
 
     private final ShardContext shard;
@@ -102,9 +104,30 @@ final class Expiry {
         return refused;
     }
 
-    /** Whether damaged history has stopped the last search, so that more may have expired. */
-    boolean isBlockedByDamage() {
-        return unexpired.blocked();
+    /** Why more events may have expired than the last search found, or null if none can have. */
+    @Nullable
+    String whyMoreMayHaveExpired() {
+        if (unexpired.blocked()) {
+            return "damaged history hides which events have expired; truncate past it, or retry";
+        }
+        return shard.upgrade.mayHaveHidden(replica.record().retention(), unexpired.timeMillis())
+                ? DUE_AT_UPGRADE
+                : null;
+    }
+
+    /** Refuses the call, and says so, if the first release may have hidden one of the events that it has read. */
+    boolean refusesAsDueAtUpgrade(Call call, EventBlock events) {
+        Retention retention = replica.record().retention();
+        if (retention.maxAgeMillis() == Retention.UNLIMITED) {
+            return false;
+        }
+        for (int offset = 0; offset < events.sizeBytes(); offset = events.after(offset)) {
+            if (shard.upgrade.mayHaveHidden(retention, events.timeMillis(offset))) {
+                call.fail(ErrorCode.REFUSED, DUE_AT_UPGRADE);
+                return true;
+            }
+        }
+        return false;
     }
 
     /**

@@ -42,10 +42,10 @@ final class PageReader {
         }
         fetch(shard, replica, call, low, high, read.backward(), events -> {
             long first = read.backward() ? high - events.count() : low;
-            if (expiry.mayShow(call, first, events)) {
-                call.answer(new Response.Page(call.id(), first, events));
-            } else {
+            if (!expiry.mayShow(call, first, events)) {
                 retentionHandler.serveAgain(call);
+            } else if (!expiry.refusesAsDueAtUpgrade(call, events)) {
+                call.answer(new Response.Page(call.id(), first, events));
             }
         });
     }

@@ -273,6 +273,9 @@ final class Tails implements Subscription.Source {
                     return;
                 }
                 if (expiry.mayShow(subscription, subscription.next(), events)) {
+                    if (expiry.refusesAsDueAtUpgrade(subscription, events)) {
+                        return;
+                    }
                     subscription.deliver(events);
                 }
             }

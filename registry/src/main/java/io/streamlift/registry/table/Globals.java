@@ -32,6 +32,12 @@ public final class Globals {
     /** The last time of day that the first release agreed on, or 0. Age clocks start from it. */
     public long reachedMillis;
 
+    /** These three bound what its nodes knew and did not store. The last is by {@link #nowMillis}, and the others are times of day. */
+    public long firstReleaseServedUntilMillis;
+
+    public long firstReleaseHoldUntilMillis;
+    public long firstReleaseHoldUntilWorkedMillis;
+
     /** These two are kept only so that a log of the first release replays as it did there. */
     public long agreedAheadMillis;
 
@@ -98,6 +104,9 @@ public final class Globals {
             return;
         }
         clusterVersion = in.varint();
+        firstReleaseServedUntilMillis = in.fixed64();
+        firstReleaseHoldUntilMillis = in.fixed64();
+        firstReleaseHoldUntilWorkedMillis = in.varlong();
     }
 
     void save() {
@@ -121,6 +130,9 @@ public final class Globals {
             out.fixed64(reachedMillis);
             out.fixed64(heardAheadMillis);
             out.varint(clusterVersion);
+            out.fixed64(firstReleaseServedUntilMillis);
+            out.fixed64(firstReleaseHoldUntilMillis);
+            out.varint(firstReleaseHoldUntilWorkedMillis);
         });
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.authority.Authority;
 import io.streamlift.authority.Holder;
+import io.streamlift.client.EventCursor;
 import io.streamlift.local.LocalCluster;
 import io.streamlift.local.LocalProcess;
 import io.streamlift.protocol.cluster.ForcedRecovery;
@@ -90,6 +91,26 @@ class ReleasedDataTest {
                     .json()
                     .toString();
             NodeJs.run("release/replacing-metadata.test.js", Map.of("CLUSTER", processes));
+        }
+    }
+
+    /** The release's nodes had hidden the only event of each expired stream, 45 s after the last time that their registry knew. */
+    @Test
+    void whatExpiredWhileTheNodesOutlivedTheirRegistryNeverShowsAgain() throws Exception {
+        try (TestCluster cluster = open("outlived")) {
+            cluster.local.start(cluster.local.processes());
+
+            assertThat(cluster.readAll("young")).hasSize(1);
+            cluster.appendToEach(List.of("expired1"));
+            assertThat(cluster.blocking.read("expired1", 1, 10)).hasSize(1);
+            var lifted = cluster.client.retention("expired3").limit(0, 0);
+            try (EventCursor tail = cluster.blocking.subscribe("expired1", 0)) {
+                assertThat(cluster.blocking.read("expired1", 0, 10)).noneMatch(event -> event.position() == 0);
+                cluster.appendToEach(List.of("expired1"));
+                assertThat(tail.poll(TestCluster.PATIENCE)).isNotEmpty().noneMatch(event -> event.position() == 0);
+            }
+            assertThat(lifted.join().firstPosition()).isEqualTo(1);
+            assertThat(cluster.blocking.read("expired3", 0, 10)).isEmpty();
         }
     }
 

@@ -1,0 +1,47 @@
+package io.streamlift.node.clock;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.cluster.ForcedRecovery;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.registry.FirstReleaseEnd;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class UpgradeDoubtsTest {
+    private static final long ORIGIN = 1_000_000_000;
+    private static final long HOUR = 3_600_000;
+    private static final Retention DAY = new Retention(0, 24 * HOUR, Retention.UNLIMITED, false);
+
+    private long timerMillis;
+    private final AgeClock clock =
+            new AgeClock(() -> timerMillis * 1_000_000, new ClockHistory(ORIGIN, ORIGIN, List.of()));
+
+    @Test
+    void onlyEventsThatWereDueBeforeTheOldNodesStoppedAreInDoubt() {
+        UpgradeDoubts doubts = new UpgradeDoubts(clock, new FirstReleaseEnd(ORIGIN + HOUR, 0), ORIGIN + HOUR);
+
+        assertThat(doubts.mayHaveHidden(DAY, ORIGIN - 23 * HOUR - 1)).isTrue();
+        assertThat(doubts.mayHaveHidden(DAY, ORIGIN - 23 * HOUR + 1)).isFalse();
+        assertThat(doubts.mayHaveHidden(Retention.EVERYTHING, 1)).isFalse();
+    }
+
+    @Test
+    void aRegistryWhoseClockWasFarAheadPutsNoYoungEventInDoubt() {
+        UpgradeDoubts doubts = new UpgradeDoubts(clock, new FirstReleaseEnd(ORIGIN + 900 * HOUR, 0), ORIGIN + HOUR);
+
+        assertThat(doubts.mayHaveHidden(DAY, ORIGIN - 22 * HOUR)).isFalse();
+    }
+
+    @Test
+    void aHoldIsContinuedForTheFirstReleasesRecoveriesAndThenEnds() {
+        UpgradeDoubts doubts = new UpgradeDoubts(clock, new FirstReleaseEnd(0, 500), ORIGIN);
+        ForcedRecovery old = new ForcedRecovery(2, 7);
+
+        assertThat(doubts.mayHoldAppends(old)).isTrue();
+        assertThat(doubts.mayHoldAppends(old.withCuts(5, 5))).isFalse();
+        assertThat(doubts.mayHoldAppends(ForcedRecovery.NONE)).isFalse();
+        timerMillis = 500;
+        assertThat(doubts.mayHoldAppends(old)).isFalse();
+    }
+}

@@ -1,0 +1,76 @@
+package io.streamlift.registry.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.cluster.ClusterVersion;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.FirstReleaseEnd;
+import org.junit.jupiter.api.Test;
+
+class FirstReleaseEndTest {
+    private static final long HOUR = 3_600_000;
+
+    private final Scene scene = new Scene(0);
+
+    @Test
+    void aNewClusterHasNoDoubts() {
+        scene.add();
+        stop(scene.node(1));
+
+        assertThat(scene.start(scene.node(1)).firstRelease()).isEqualTo(FirstReleaseEnd.NONE);
+    }
+
+    @Test
+    void nodesThatSaidFarewellServedNoLonger() {
+        runFirstRelease();
+        scene.nodes.forEach(this::stop);
+        long stoppedMillis = scene.wallMillis;
+        scene.pass(20_000);
+
+        assertThat(upgradeAfter(HOUR)).isEqualTo(new FirstReleaseEnd(stoppedMillis, 0));
+    }
+
+    @Test
+    void anyOtherMayHaveServedUntilTheFirstBoot() {
+        runFirstRelease();
+        stop(scene.node(1));
+        stop(scene.node(2));
+
+        FirstReleaseEnd end = upgradeAfter(HOUR);
+
+        assertThat(end.servedUntilMillis()).isEqualTo(scene.wallMillis);
+        scene.pass(20_000);
+        scene.registry = new Registry(scene.store);
+        assertThat(scene.start(scene.node(2)).firstRelease()).isEqualTo(end);
+    }
+
+    @Test
+    void aHoldGoesOnUntilFourMinutesAfterTheLastRetirement() {
+        runFirstRelease();
+        scene.retire(3);
+        scene.pass(40_000);
+        scene.running().forEach(this::stop);
+
+        assertThat(upgradeAfter(60_000).holdMillis()).isBetween(130_000L, 140_000L);
+    }
+
+    private void runFirstRelease() {
+        scene.version = ClusterVersion.FIRST;
+        scene.add();
+        scene.add();
+        scene.add();
+        scene.pass(5_000);
+    }
+
+    private void stop(Scene.Node node) {
+        scene.ask(scene.heartbeatOf(node, NodeList.EMPTY, true, true));
+        node.running = false;
+    }
+
+    private FirstReleaseEnd upgradeAfter(long outageMillis) {
+        scene.nodes.forEach(node -> node.running = false);
+        scene.wallMillis += outageMillis;
+        scene.version = ClusterVersion.CURRENT;
+        return scene.start(scene.node(1)).firstRelease();
+    }
+}
