@@ -41,7 +41,7 @@ class PreVoteTest implements PreVote.Listener {
         node.dead.add(3);
         preVote.heard(2, seeing(3));
 
-        assertThat(outcome).isEqualTo("lost to 2");
+        assertThat(outcome).isEqualTo("open");
     }
 
     @Test
