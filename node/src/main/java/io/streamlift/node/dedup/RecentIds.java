@@ -1,5 +1,6 @@
 package io.streamlift.node.dedup;
 
+import io.streamlift.node.row.RowIds;
 import io.streamlift.node.log.Births;
 import io.streamlift.node.replica.IdBudget;
 import io.streamlift.protocol.Limits;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Once the table is large, a large append takes only three entries: its first id, its last id, and a digest of all
  * its ids. That is enough for a retry. For an append that repeats only some of them, see {@link BulkIds}.
  */
-public final class RecentIds {
+public final class RecentIds implements RowIds {
     /** None of the append's ids is known. */
     public static final long ABSENT = -1;
 
@@ -244,6 +245,7 @@ public final class RecentIds {
         return bulk == null ? List.of() : bulk.suspects(append);
     }
 
+    @Override
     public void forgetExpired(long nowMillis) {
         if (bulk != null) {
             bulk.forgetExpired(nowMillis);
@@ -261,6 +263,7 @@ public final class RecentIds {
         }
     }
 
+    @Override
     public long sizeBytes() {
         return previousBytes + (current == null ? 0 : current.sizeBytes()) + (bulk == null ? 0 : bulk.sizeBytes());
     }

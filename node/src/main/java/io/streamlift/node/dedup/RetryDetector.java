@@ -1,5 +1,6 @@
 package io.streamlift.node.dedup;
 
+import io.streamlift.protocol.cluster.StreamRecord;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.node.call.Call;
@@ -67,6 +68,13 @@ public final class RetryDetector {
     /** Loading may take longer than an append waits, and must go on for the sake of its retry. */
     public boolean isLoading() {
         return loader != null;
+    }
+
+    /** Whether {@link #find} would say {@link RecentIds#ABSENT} at once. */
+    public static boolean isSurelyNew(ShardContext shard, StreamRecord record, RecentIds known, EventBlock events) {
+        return !shard.upgrade.mayHoldAppends(record.recovery())
+                && known.find(events) == RecentIds.ABSENT
+                && known.suspects(events).isEmpty();
     }
 
     /** As {@link RecentIds#find}, or {@link #PENDING} or {@link #REFUSED}. The ids must have been gathered. */

@@ -77,15 +77,15 @@ public final class ElectionQueue {
 
     /** Has the call wait behind the others for its stream if there are any, and says whether it did. */
     public boolean joinsEarlierCalls(Call call) {
-        if (waitingCalls == 0) {
-            return false;
-        }
-        StreamName stream = call.request().stream();
-        boolean joins = writers.containsKey(stream) || readers.containsKey(stream);
+        boolean joins = hasCallsFor(call.request().stream());
         if (joins) {
             enqueue(call);
         }
         return joins;
+    }
+
+    public boolean hasCallsFor(StreamName stream) {
+        return waitingCalls > 0 && (writers.containsKey(stream) || readers.containsKey(stream));
     }
 
     public int waitingCalls() {

@@ -1,5 +1,6 @@
 package io.streamlift.node.leader;
 
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.node.call.Call;
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.peer.StreamMessage;
@@ -21,12 +22,14 @@ public final class Leaders {
     private final ShardContext shard;
     private final TickQueue tickQueue = new TickQueue();
     private final List<Leader> toReview = new ArrayList<>();
+    public final RowLeaders rows;
     final LocalNode node;
     final LeadershipCheck leadershipCheck;
     private int handoversLeft;
 
     public Leaders(ShardContext shard) {
         this.shard = shard;
+        rows = new RowLeaders(shard, this);
         node = new ShardNode(shard);
         leadershipCheck = new LeadershipCheck(shard);
     }
@@ -39,7 +42,7 @@ public final class Leaders {
     /** As {@link #of}, but also takes up again a ballot that this node still holds. */
     public @Nullable Leader current(Replica replica) {
         Leader leader = of(replica);
-        if (leader == null && LeaderTerm.canResume(shard, replica) && canReachMajority(replica)) {
+        if (leader == null && LeaderTerm.canResume(shard, replica) && canReachMajority(replica.record())) {
             leader = new Leader(shard, this, replica);
             leader.resume();
         }
@@ -60,7 +63,7 @@ public final class Leaders {
                 && last.node() != NodeList.NOBODY
                 && !shard.peers.isInBoot(last.node(), last.boot())
                 && shard.membership.requiredPeers(replica.state()).isEmpty()
-                && canReachMajority(replica);
+                && canReachMajority(replica.record());
     }
 
     /** Where a client should go: to the likely leader, or if that is not fit, to a member that is. */
@@ -85,9 +88,16 @@ public final class Leaders {
         }
     }
 
+    /** Whether {@link #handOverIfSlow} might find a member to give such a stream to. */
+    boolean wouldHandOverAsSlow(StreamRecord record) {
+        return shard.load.isStruggling()
+                && handoversLeft > 0
+                && Successors.fitter(shard, record, member -> member != shard.self()) != NodeList.NOBODY;
+    }
+
     /** Sets out to lead, asking the quorum first, and serves the call if there is one. */
     public void volunteer(Replica replica, @Nullable Call call) {
-        if (canReachMajority(replica)) {
+        if (canReachMajority(replica.record())) {
             Leader leader = new Leader(shard, this, replica);
             if (call != null) {
                 leader.enqueue(call);
@@ -104,7 +114,7 @@ public final class Leaders {
     /** An heir that cannot reach a majority declines, since its ballot would only keep the last leader from resuming. */
     public void handedOver(Replica replica, Ballot ballot) {
         if (replica.record().quorum().contains(shard.self())
-                && canReachMajority(replica)
+                && canReachMajority(replica.record())
                 && !replica.state()
                         .promised()
                         .isAbove(ballot.max(Ballot.floorOf(replica.record().epoch())))) {
@@ -178,6 +188,7 @@ public final class Leaders {
 
     public void tick() {
         handoversLeft = HANDOVERS_PER_TICK;
+        rows.tick();
         long now = shard.nowMillis();
         for (Leader leader = tickQueue.nextDue(now); leader != null; leader = tickQueue.nextDue(now)) {
             if (leader.isOver() || !leader.tick()) {
@@ -215,9 +226,9 @@ public final class Leaders {
         toReview.clear();
     }
 
-    private boolean canReachMajority(Replica replica) {
-        return replica.record().quorum().majority(shard.peers::isAlive)
-                && !shard.membership.awaitsTestimony(replica.record())
-                && (replica.record().factor() == 1 || !shard.journal.isStalled());
+    boolean canReachMajority(StreamRecord record) {
+        return record.quorum().majority(shard.peers::isAlive)
+                && !shard.membership.awaitsTestimony(record)
+                && (record.factor() == 1 || !shard.journal.isStalled());
     }
 }

@@ -1,5 +1,6 @@
 package io.streamlift.node.outbox;
 
+import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.node.host.Host;
 import io.streamlift.node.host.LocalWatermark;
 import io.streamlift.node.log.Change;
@@ -62,13 +63,19 @@ public final class JournalWriter {
 
     /** Applies the change to the state and adds it to the open batch. Returns the bytes that it takes there. */
     public int record(ReplicaState state, Change change) {
+        state.apply(change);
+        return record(state.stream(), state.version(), change);
+    }
+
+    /** The same for a change that its caller applies, and that gives the replica that version. */
+    public int record(StreamName stream, long version, Change change) {
         // A crash must not part a write from the mark before it, nor from the creation after it.
         if (buffer.size() > MAX_BATCH_BYTES && !endsWithMark && !(change instanceof Change.Create)) {
             submit();
         }
         endsWithMark = change instanceof Change.Date;
         int before = buffer.size();
-        state.applyAndRecord(change, buffer);
+        change.record(stream, version, buffer);
         turn.open();
         return buffer.size() - before;
     }
@@ -78,9 +85,13 @@ public final class JournalWriter {
         return durableBatches + flushing.size();
     }
 
+    public boolean isDurable(long batch) {
+        return batch < durableBatches;
+    }
+
     /** Runs the task once that batch is durable: now, if it already is. */
     public void afterDurable(long batch, Runnable task) {
-        if (batch < durableBatches) {
+        if (isDurable(batch)) {
             task.run();
         } else {
             (batch == openBatch() ? open : flushing.get((int) (batch - durableBatches))).waiters.add(task);

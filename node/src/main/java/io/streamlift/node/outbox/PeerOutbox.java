@@ -1,5 +1,9 @@
 package io.streamlift.node.outbox;
 
+import io.streamlift.node.peer.Entry;
+import io.streamlift.node.peer.FlightCodec;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 import io.streamlift.node.host.Host;
 import io.streamlift.node.loop.Turn;
 import io.streamlift.node.peer.PeerFrame;
@@ -21,6 +25,11 @@ final class PeerOutbox {
         private final int peer;
         private WireWriter frame = new WireWriter();
 
+        /** The frame's flight, from its first entry on. */
+        private Flights.@Nullable Sent flight;
+
+        private @Nullable FlightCodec codec;
+
         Pending(int peer) {
             this.peer = peer;
         }
@@ -28,24 +37,45 @@ final class PeerOutbox {
 
     private final Host host;
     private final Membership membership;
+    private final Flights flights;
     private final Turn turn;
     private final IntFunction<Sender> self;
     private final List<Pending> unflushed = new ArrayList<>();
     private boolean closed;
 
-    PeerOutbox(Host host, Membership membership, Turn turn, IntFunction<Sender> self) {
+    PeerOutbox(Host host, Flights flights, Membership membership, Turn turn, IntFunction<Sender> self) {
         this.host = host;
         this.membership = membership;
+        this.flights = flights;
         this.turn = turn;
         this.self = self;
     }
 
     void add(Pending pending, PeerMessage message) {
+        open(pending);
+        PeerFrame.add(message, pending.frame);
+        flushIfFull(pending);
+    }
+
+    void add(Pending pending, Entry entry, Receipt receipt) {
+        open(pending);
+        if (pending.flight == null) {
+            pending.flight = flights.begin(pending.peer);
+            pending.codec = FlightCodec.begin(pending.flight.flight, pending.frame);
+        }
+        requireNonNull(pending.codec).add(entry, pending.frame);
+        flights.add(pending.flight, receipt);
+        flushIfFull(pending);
+    }
+
+    private void open(Pending pending) {
         if (pending.frame.size() == 0) {
             unflushed.add(pending);
             turn.open();
         }
-        PeerFrame.add(message, pending.frame);
+    }
+
+    private void flushIfFull(Pending pending) {
         if (pending.frame.size() > FRAME_BYTES) {
             flush(pending);
             pending.frame = new WireWriter();
@@ -66,6 +96,7 @@ final class PeerOutbox {
             flush(pending);
         }
         unflushed.clear();
+        flights.forgetOld();
     }
 
     private void flush(Pending pending) {
@@ -74,5 +105,6 @@ final class PeerOutbox {
             host.send(peer, PeerFrame.finish(self.apply(pending.peer), pending.frame));
         }
         pending.frame.clear();
+        pending.flight = null;
     }
 }

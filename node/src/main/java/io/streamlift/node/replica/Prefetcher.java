@@ -1,5 +1,9 @@
 package io.streamlift.node.replica;
 
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import io.streamlift.node.row.RowIds;
+import io.streamlift.node.row.RowTable;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,14 +20,18 @@ public final class Prefetcher {
     private static final int MIN_BATCH = 4;
 
     private final ReplicaTable table;
+    private final RowTable rows;
     private final List<StreamName> wanted = new ArrayList<>();
     private final List<Replica> found = new ArrayList<>();
+    private int[] foundRows = new int[MIN_BATCH];
+    private int rowCount;
 
     /** Kept only so that the compiler cannot leave the reading out. */
     private long sum;
 
-    Prefetcher(ReplicaTable table) {
+    Prefetcher(ReplicaTable table, RowTable rows) {
         this.table = table;
+        this.rows = rows;
     }
 
     public void want(StreamName stream) {
@@ -34,18 +42,52 @@ public final class Prefetcher {
     public void fetchWanted() {
         if (wanted.size() >= MIN_BATCH) {
             for (StreamName stream : wanted) {
-                sum += table.touch(stream);
+                sum += table.touch(stream) + rows.touchIndex(stream);
             }
             for (StreamName stream : wanted) {
-                Replica likely = table.guess(stream);
-                if (likely != null) {
-                    found.add(likely);
-                }
+                int row = rows.guess(stream);
+                note(row, row == RowTable.NONE ? table.guess(stream) : null);
             }
-            fetch(found);
-            found.clear();
+            fetchFound(false);
         }
         wanted.clear();
+    }
+
+    /** Fetches those that are next to be sealed. */
+    void fetchOldest(DirtyQueue dirty, int count) {
+        for (long place = dirty.head(); place < Math.min(dirty.tail(), dirty.head() + count); place++) {
+            note(dirty.rowAt(place), dirty.replicaAt(place));
+        }
+        fetchFound(true);
+    }
+
+    private void note(int row, @Nullable Replica replica) {
+        if (replica != null) {
+            found.add(replica);
+        } else if (row != RowTable.NONE) {
+            if (rowCount == foundRows.length) {
+                foundRows = Arrays.copyOf(foundRows, 2 * rowCount);
+            }
+            foundRows[rowCount++] = row;
+        }
+    }
+
+    private void fetchFound(boolean toUnfold) {
+        long read = sum;
+        for (int i = 0; i < rowCount; i++) {
+            read += rows.touchCells(foundRows[i]);
+        }
+        for (int i = 0; i < rowCount; i++) {
+            read += rows.touchName(foundRows[i]) + (toUnfold ? rows.touchAddition(foundRows[i]) : 0);
+        }
+        for (int i = 0; i < rowCount; i++) {
+            RowIds ids = rows.ids(foundRows[i]);
+            read += ids == null ? 0 : ids.sizeBytes();
+        }
+        sum = read;
+        rowCount = 0;
+        fetch(found);
+        found.clear();
     }
 
     void fetch(List<Replica> replicas) {

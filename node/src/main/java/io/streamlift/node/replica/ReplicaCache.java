@@ -1,5 +1,6 @@
 package io.streamlift.node.replica;
 
+import io.streamlift.node.row.RowTable;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.node.log.Ballot;
@@ -24,13 +25,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Loads replicas when they are wanted, and evicts those that have been idle or that memory is needed for.
  *
+ * <p>A replica at rest is folded into a row (see {@link Folder}), and unfolded at once for whoever asks for it here. So a
+ * stream has a row or a replica, never both, and only the path of appends need know of rows.
+ *
  * <p>A replica may have a large <i>tail</i> of uncommitted events, which no seal frees. Such replicas are loaded a few at
  * a time, and are the first to be evicted. Only a leader can keep one in memory for long: see {@link #hasRoomForTail}.
  */
 public final class ReplicaCache {
     private static final int REPLICA_OVERHEAD_BYTES = 420;
-    private static final long IDLE_MILLIS = 60_000;
-    private static final int TICKS_PER_ROUND = 400;
+    static final long IDLE_MILLIS = 60_000;
+    static final int TICKS_PER_ROUND = 400;
     private static final int VISITS_PER_STEP = 64;
 
     /** While nearly all replicas are in use or unsealed, searching harder would only slow those that free them. */
@@ -55,13 +59,15 @@ public final class ReplicaCache {
     private final long tailLimitBytes;
     private final IdBudget idBudget;
     private final ReplicaTable replicas = new ReplicaTable();
-    private final Prefetcher prefetcher = new Prefetcher(replicas);
+    final RowTable rows;
+    private final Prefetcher prefetcher;
     private final Map<StreamName, List<Consumer<Replica>>> loading = new HashMap<>();
-    private final ArrayDeque<Replica> clock = new ArrayDeque<>();
+    private final List<Replica> clock = new ArrayList<>();
     private final ArrayDeque<Long> loadsBeganMillis = new ArrayDeque<>();
     private final ArrayDeque<StreamName> largeToLoad = new ArrayDeque<>();
     private final Set<Replica> withTails = new LinkedHashSet<>();
     private List<StreamName> toLoad = new ArrayList<>();
+    private @Nullable Folder folder;
     private boolean loadingLarge;
     private long tailBytes;
     private long sizeBytes;
@@ -69,7 +75,7 @@ public final class ReplicaCache {
     private int actionsWaiting;
     private long tickMillis;
     private long roundBeganMillis;
-    private int leftInRound;
+    private int hand;
     private int futileSteps;
     private int loadsThisTurn;
 
@@ -81,15 +87,56 @@ public final class ReplicaCache {
         this.tailLimitBytes = Math.max(MIN_TAIL_LIMIT_BYTES, limitBytes / 2);
         this.idBudget = idBudget;
         this.tickMillis = turn.nowMillis();
+        this.rows = new RowTable(limitBytes);
+        this.prefetcher = new Prefetcher(replicas, rows);
+    }
+
+    /** Without this, no replica is ever folded. */
+    void foldWith(Folder newFolder) {
+        folder = newFolder;
     }
 
     /** The replica, if it is in memory. */
     public @Nullable Replica get(StreamName stream) {
         Replica replica = replicas.get(stream);
+        int row = replica == null ? rows.find(stream) : RowTable.NONE;
+        if (row != RowTable.NONE) {
+            replica = requireNonNull(folder).unfold(row, stream);
+            mayFoldSoon(replica);
+        }
         if (replica != null) {
             replica.usedAtMillis = tickMillis;
         }
         return replica;
+    }
+
+    /** The replica, if it is in memory and not folded. This does not count as a use. */
+    public @Nullable Replica peek(StreamName stream) {
+        return replicas.get(stream);
+    }
+
+    /** Notes that the replica may be about to come to rest. */
+    public void mayFoldSoon(Replica replica) {
+        if (folder != null) {
+            folder.list(replica);
+        }
+    }
+
+    void unfoldToSeal(int row) {
+        requireNonNull(folder).unfold(row, rows.stream(row));
+    }
+
+    /** Storage has taken a seal of the replica. */
+    void sealed(Replica replica) {
+        account(replica);
+        if (folder != null && !folder.fold(replica)) {
+            folder.list(replica);
+        }
+    }
+
+    /** When the latest tick was, which is as exactly as uses are timed. */
+    long tickMillis() {
+        return tickMillis;
     }
 
     /** Runs the action on the replica, now or once it is loaded. Actions on one stream keep their order. */
@@ -120,11 +167,19 @@ public final class ReplicaCache {
         if (tailBytes > tailLimitBytes) {
             evictIdleTails();
         }
-        if (sizeBytes > limitBytes && futileSteps < FUTILE_STEPS_PER_TICK) {
-            int before = replicas.size();
+        if (totalBytes() > limitBytes && futileSteps < FUTILE_STEPS_PER_TICK) {
+            int before = count();
             // One turn can load thousands, and eviction must outpace that.
-            visit(Math.min(Math.max(VISITS_PER_STEP, 2 * loadsThisTurn), clock.size()), true);
-            futileSteps += replicas.size() == before ? 1 : 0;
+            int visits = Math.max(VISITS_PER_STEP, 2 * loadsThisTurn);
+            // Each form gives up its share, or the replicas that are in use would always go before the rows that are not.
+            visit(Math.min(Math.ceilDiv((long) visits * clock.size(), Math.max(1, before)), clock.size()), true);
+            if (folder != null) {
+                folder.visitRows(visits, true);
+            }
+            futileSteps += count() == before ? 1 : 0;
+            turn.open();
+        }
+        if (rows.compact()) {
             turn.open();
         }
         loadsThisTurn = 0;
@@ -148,8 +203,15 @@ public final class ReplicaCache {
         tickMillis = turn.nowMillis();
         futileSteps = 0;
         visit(Math.ceilDiv(clock.size(), TICKS_PER_ROUND), false);
-        stats.set(Stat.CACHED_REPLICAS, replicas.size());
-        stats.set(Stat.CACHED_BYTES, sizeBytes);
+        if (folder != null) {
+            folder.tick();
+        }
+        if (totalBytes() > limitBytes || rows.compact()) {
+            turn.open();
+        }
+        stats.set(Stat.CACHED_REPLICAS, count());
+        stats.set(Stat.ROWS, rows.size());
+        stats.set(Stat.CACHED_BYTES, totalBytes());
         stats.set(Stat.ID_BYTES, idBytes);
     }
 
@@ -179,7 +241,7 @@ public final class ReplicaCache {
         // Ids have a bound of their own, and one stream's must not keep others out.
         return loading.size() > MAX_LOADS_PENDING
                 || actionsWaiting > MAX_ACTIONS_WAITING
-                || sizeBytes - idBytes > Math.max(MIN_HARD_LIMIT_BYTES, HARD_LIMIT_FACTOR * limitBytes);
+                || totalBytes() - idBytes > Math.max(MIN_HARD_LIMIT_BYTES, HARD_LIMIT_FACTOR * limitBytes);
     }
 
     /** How long the oldest load has waited for the disk. */
@@ -187,16 +249,38 @@ public final class ReplicaCache {
         return loadsBeganMillis.isEmpty() ? 0 : turn.nowMillis() - loadsBeganMillis.element();
     }
 
+    /** Those that are not folded. */
     public List<Replica> all() {
         return List.copyOf(clock);
     }
 
+    /** Takes note that the ids of a row have changed in size. They are 0 bytes before it has any, and afterwards. */
+    void accountRowIds(long beforeBytes, long afterBytes) {
+        sizeBytes += afterBytes - beforeBytes;
+        chargeIds(chargeFor(afterBytes) - chargeFor(beforeBytes));
+    }
+
+    private int count() {
+        return replicas.size() + rows.size();
+    }
+
+    private long totalBytes() {
+        return sizeBytes + rows.sizeBytes();
+    }
+
     private void accountIds(Replica replica, long bytes) {
-        long charged = bytes <= IdBudget.EXEMPT_BYTES ? 0 : bytes;
-        if (charged != replica.accountedIdBytes) {
-            idBudget.charge(charged - replica.accountedIdBytes);
-            idBytes += charged - replica.accountedIdBytes;
-            replica.accountedIdBytes = charged;
+        chargeIds(chargeFor(bytes) - replica.accountedIdBytes);
+        replica.accountedIdBytes = chargeFor(bytes);
+    }
+
+    private static long chargeFor(long bytesOfIds) {
+        return bytesOfIds <= IdBudget.EXEMPT_BYTES ? 0 : bytesOfIds;
+    }
+
+    private void chargeIds(long bytes) {
+        if (bytes != 0) {
+            idBudget.charge(bytes);
+            idBytes += bytes;
         }
     }
 
@@ -238,9 +322,8 @@ public final class ReplicaCache {
         stats.count(Stat.REPLICAS_LOADED);
         Replica replica = new Replica(ReplicaState.of(stream, state));
         replica.usedAtMillis = tickMillis;
-        replicas.add(replica);
-        clock.add(replica);
-        account(replica);
+        add(replica);
+        mayFoldSoon(replica);
         for (Consumer<Replica> action : requireNonNull(loading.remove(replica.stream()))) {
             actionsWaiting--;
             action.accept(replica);
@@ -248,38 +331,33 @@ public final class ReplicaCache {
     }
 
     private void evictIdleTails() {
-        List<Replica> idle =
-                withTails.stream().filter(replica -> isIdle(replica, false)).toList();
-        if (!idle.isEmpty()) {
-            idle.forEach(this::evict);
-            clock.removeIf(Replica::isEvicted);
-        }
+        withTails.stream().filter(replica -> isIdle(replica, false)).toList().forEach(this::evict);
     }
 
-    private void visit(int count, boolean underPressure) {
-        List<Replica> next = new ArrayList<>(count);
-        while (next.size() < count) {
-            next.add(clock.remove());
-        }
-        prefetcher.fetch(next);
-        for (Replica replica : next) {
-            visit(replica, underPressure);
+    private void visit(long count, boolean underPressure) {
+        for (long left = count; left > 0 && !clock.isEmpty(); ) {
+            if (hand == 0) {
+                hand = clock.size();
+                roundBeganMillis = tickMillis;
+            }
+            // The hand goes down, so that what fills the place of an evicted replica is new, or has had its visit.
+            int from = (int) Math.max(0, hand - left);
+            List<Replica> next = List.copyOf(clock.subList(from, hand));
+            hand = from;
+            left -= next.size();
+            prefetcher.fetch(next);
+            next.forEach(replica -> visit(replica, underPressure));
         }
     }
 
     /** One step of a clock: under pressure, a replica goes if it was not used since the hand began its round. */
     private void visit(Replica replica, boolean underPressure) {
-        if (leftInRound-- <= 0) {
-            leftInRound = replicas.size();
-            roundBeganMillis = tickMillis;
-        }
         boolean shrink = replica.isCold(tickMillis) && (underPressure || idBudget.isTight());
         if (isIdle(replica, shrink)
                 && replica.usedAtMillis <= (underPressure ? roundBeganMillis : tickMillis - IDLE_MILLIS)) {
             evict(replica);
         } else {
             account(replica);
-            clock.add(replica);
         }
     }
 
@@ -292,17 +370,34 @@ public final class ReplicaCache {
                 && promised.node() != NodeList.NOBODY
                 && promised.fits(replica.record());
         return (role == null || role.tidy(tickMillis, shrink))
-                && !replica.dirty
+                && !replica.isDirty()
                 && replica.pins == 0
                 && !needsFreshRecord;
     }
 
     private void evict(Replica replica) {
+        remove(replica);
+        stats.count(Stat.REPLICAS_EVICTED);
+    }
+
+    void add(Replica replica) {
+        replicas.add(replica);
+        replica.clockPlace = clock.size();
+        clock.add(replica);
+        account(replica);
+    }
+
+    void remove(Replica replica) {
         replicas.remove(replica);
+        Replica last = clock.removeLast();
+        if (!last.equals(replica)) {
+            last.clockPlace = replica.clockPlace;
+            clock.set(last.clockPlace, last);
+        }
+        hand = Math.min(hand, clock.size());
         replica.evict();
         sizeBytes -= replica.accountedBytes;
         accountIds(replica, 0);
         accountTail(replica, 0);
-        stats.count(Stat.REPLICAS_EVICTED);
     }
 }

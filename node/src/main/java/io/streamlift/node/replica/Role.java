@@ -1,5 +1,7 @@
 package io.streamlift.node.replica;
 
+import org.jspecify.annotations.Nullable;
+import io.streamlift.node.row.RowIds;
 import io.streamlift.node.log.Ballot;
 import io.streamlift.protocol.cluster.StreamRecord;
 
@@ -20,6 +22,11 @@ public interface Role {
 
     /** The replica has been evicted, as {@link #tidy} allowed. Whatever still refers to the role must find it ended. */
     default void evicted() {}
+
+    /** If the role is nothing but the ids of recent events, those; otherwise null. A row can then stand in for it. */
+    default @Nullable RowIds idsAtRest() {
+        return null;
+    }
 
     long sizeBytes();
 

@@ -1,5 +1,8 @@
 package io.streamlift.node.replication;
 
+import io.streamlift.node.peer.Entry;
+import io.streamlift.node.log.Group;
+import io.streamlift.node.outbox.Receipt;
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.Births;
 import io.streamlift.node.log.Point;
@@ -22,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * accepted the ballot at some time after round n began.
  */
 public final class LeaderTerm {
+    /** A member that has this much uncommitted is told the commit point, so that it can seal it. */
+    public static final int NOTICE_BYTES = 2 << 10;
+
     /** Told whenever the commit point, the confirmed round or a member's progress may have risen. */
     public interface Listener {
         void progressed();
@@ -31,6 +37,10 @@ public final class LeaderTerm {
     private final Replica replica;
     private final Ballot ballot;
     private final Listener listener;
+
+    /** Null unless the term's messages can go as entries. A plan ends that, and any other record ends the term. */
+    private @Nullable Group group;
+
     final SliceReader pieces;
     private final ProgressTracker members;
     private final Progress own;
@@ -53,6 +63,7 @@ public final class LeaderTerm {
         this.replica = replica;
         this.ballot = ballot;
         this.listener = listener;
+        group = Group.of(replica.record(), ballot);
         members = new ProgressTracker(shard, replica.record(), ballot.joint());
         pieces = new SliceReader(shard, replica);
         own = members.own;
@@ -99,6 +110,27 @@ public final class LeaderTerm {
         return term;
     }
 
+    /**
+     * Takes up the term of a row that had entries outstanding. Their answers are taken like any others.
+     *
+     * @param held how far each member of the quorum is known to hold the log
+     */
+    public static LeaderTerm takeUp(ShardContext shard, Replica replica, long[] held, Listener listener) {
+        LeaderTerm term = new LeaderTerm(shard, replica, replica.state().promised(), listener);
+        term.committed = replica.log().committed().position();
+        for (Progress member : term.members.all) {
+            member.held = held[term.members.voters.indexOf(member.node)];
+        }
+        return term;
+    }
+
+    /** Takes note that this node's own copy counts up to there. */
+    public void holds(long end) {
+        own.held = Math.max(own.held, end);
+        own.caughtUp |= end >= committed;
+        advance();
+    }
+
     public Ballot ballot() {
         return ballot;
     }
@@ -124,11 +156,7 @@ public final class LeaderTerm {
                 standsAlone && (events.count() > 0 || replica.log().committed().position() < position);
         shard.replicas.append(replica, run, ages);
         pumpSoon();
-        Runnable held = () -> {
-            own.held = end;
-            own.caughtUp |= end >= committed;
-            advance();
-        };
+        Runnable held = () -> holds(end);
         shard.replicas.afterDurable(replica, needsWitness ? shard.witnessClient.onceWitnessed(held) : held);
     }
 
@@ -291,6 +319,7 @@ public final class LeaderTerm {
 
     /** Takes note of a plan. An unproven member may need its sync nodes from now on, though they do not vote. */
     public void planned() {
+        group = null;
         members.voters = members.voters.including(replica.record());
     }
 
@@ -365,6 +394,16 @@ public final class LeaderTerm {
                 own.round = Math.max(own.round, round);
                 pumpSoon();
             });
+        }
+    }
+
+    /** Sends the message to a member, as an entry if it can. */
+    void send(int node, StreamMessage.Replicate message) {
+        Entry entry = group == null ? null : Entry.of(replica.stream(), group, message);
+        if (entry == null) {
+            shard.send(node, replica, message);
+        } else {
+            shard.peers.send(node, entry, new Receipt(entry));
         }
     }
 

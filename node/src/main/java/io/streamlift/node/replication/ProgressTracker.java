@@ -108,7 +108,7 @@ public final class ProgressTracker {
         long[] held = new long[voters.nodes().size()];
         Arrays.fill(held, Progress.BEFORE_MARK);
         for (Progress member : all) {
-            held[Integer.numberOfTrailingZeros(voters.bit(member.node))] = member.held;
+            held[voters.indexOf(member.node)] = member.held;
         }
         return voters.commitPoint(held, committed);
     }

@@ -44,6 +44,11 @@ public final class Voters {
         return 0;
     }
 
+    /** The member's place among the record's nodes. */
+    public int indexOf(int node) {
+        return Integer.numberOfTrailingZeros(bit(node));
+    }
+
     /** Sync nodes vote in joint ballots only. */
     boolean votes(int node) {
         return (bit(node) & (quorum | next)) != 0;
@@ -51,7 +56,7 @@ public final class Voters {
 
     /** Takes, from a member's latest answer, the others without whom it does not count. */
     void setNeeds(int node, NodeList others) {
-        requiredPeers[Integer.numberOfTrailingZeros(bit(node))] = maskOf(others);
+        requiredPeers[indexOf(node)] = maskOf(others);
     }
 
     /** Whether the set has everyone that the member needs. */

@@ -112,6 +112,10 @@ final class PendingLookups {
         }
     }
 
+    boolean hasCallsFor(StreamName stream) {
+        return !open.isEmpty() && open.containsKey(stream);
+    }
+
     /** These are in nobody's way. When another node dies, each of its streams may bring one. */
     int waitingCalls() {
         return waitingCalls;

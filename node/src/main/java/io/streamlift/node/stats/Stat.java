@@ -5,6 +5,10 @@ import java.util.Locale;
 /** A figure that nodes report. The rare ones also tell the simulator which branches it has reached. */
 public enum Stat {
     APPENDS,
+    APPENDS_ON_ROWS,
+    ENTRIES_FOLLOWED,
+    ENTRIES_ON_ROWS,
+    ROWS_TAKEN_UP,
     APPENDS_REPEATED,
     APPENDS_CONFLICTED,
     READS,
@@ -45,6 +49,7 @@ public enum Stat {
     MOVES_ABORTED,
     COPIES_DROPPED,
     REPLICAS_LOADED,
+    REPLICAS_FOLDED,
     REPLICAS_EVICTED,
     REPLICAS_SEALED,
     REPLICAS_SCANNED,
@@ -64,6 +69,7 @@ public enum Stat {
     JOURNAL_BYTES,
     PACER_CUTS,
     CACHED_REPLICAS(true),
+    ROWS(true),
     CACHED_BYTES(true),
     ID_BYTES(true),
     REQUEST_BYTES(true),

@@ -50,7 +50,7 @@ class SealerTest {
             sealsOut.remove().run();
         }
 
-        assertThat(oldest.dirty).isFalse();
+        assertThat(oldest.isDirty()).isFalse();
     }
 
     private Replica change(String name, int journalBytes) {

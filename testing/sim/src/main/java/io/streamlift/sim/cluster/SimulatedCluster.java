@@ -319,6 +319,8 @@ public final class SimulatedCluster {
         for (PeerMessage message : decoded.messages()) {
             if (message instanceof StreamMessage aboutStream) {
                 eavesdroppers.forEach(listener -> listener.accept(target, aboutStream));
+            } else if (message instanceof PeerMessage.Flown flown) {
+                eavesdroppers.forEach(listener -> listener.accept(target, flown.entry().toMessage()));
             } else if (message instanceof PeerMessage.Attested) {
                 excuses.witnessed(target.id(), decoded.sender().node());
             }

@@ -1,0 +1,215 @@
+package io.streamlift.node.leader;
+
+import java.util.Arrays;
+import io.streamlift.node.call.Call;
+import java.util.function.Consumer;
+import io.streamlift.node.peer.Entry;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.node.log.Group;
+import io.streamlift.node.replication.LeaderTerm;
+import io.streamlift.protocol.cluster.NodeList;
+import org.jspecify.annotations.Nullable;
+import io.streamlift.node.outbox.Receipt;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.node.replication.Voters;
+import static java.util.Objects.requireNonNull;
+import java.util.function.ObjLongConsumer;
+
+/**
+ * A row that this node leads, while some of its appends are unanswered or have yet to reach a member. It lasts a few
+ * milliseconds, and handles only the case in which every member follows. For any other it is handed to a {@link Leader}.
+ */
+final class OpenRow {
+    private static final long UNKNOWN = -1;
+
+    /** A leader sends an entry again after this long, if a later ping has been answered. */
+    static final long LOSS_MILLIS = 150;
+
+    /** The same once it is committed. A follower that is only busy then costs nothing. */
+    private static final long UNHURRIED_LOSS_MILLIS = 500;
+
+    /** Well within a call's deadline, which only a leader keeps. */
+    private static final long PATIENCE_MILLIS = 800;
+
+    /** An append, and the receipt for its entry. It is run when this node's own copy of it counts. */
+    final class Append extends Receipt implements Runnable {
+        private final long position;
+        private final long sentMillis;
+        private @Nullable Call call;
+        private @Nullable Append next;
+
+        private Append(Entry entry, Call call, long sentMillis) {
+            super(entry);
+            this.position = entry.position();
+            this.call = call;
+            this.sentMillis = sentMillis;
+        }
+
+        @Override
+        public void run() {
+            if (successor != null) {
+                successor.holds(end);
+            } else {
+                landed(shard.self());
+            }
+        }
+
+        /** Says whether the row was still there to take the member's answer. */
+        boolean landed(int member) {
+            if (!closed) {
+                int index = voters.indexOf(member);
+                held[index] = Math.max(held[index], end);
+                advance();
+                return true;
+            }
+            return false;
+        }
+    }
+
+    private final ShardContext shard;
+    private final Consumer<OpenRow> onClosed;
+    final int row;
+    final StreamName stream;
+    private final Group group;
+    private final NodeList quorum;
+    private final Voters voters;
+
+    /** For each member, how far it is known to hold the log, and how far it has been sent it. */
+    final long[] held;
+
+    private final long[] sent;
+    private long committed;
+    private long end;
+
+    /** The appends that some member has yet to answer, and the first of them that is not committed. */
+    private @Nullable Append first;
+
+    private @Nullable Append last;
+    private @Nullable Append uncommitted;
+    private int uncommittedBytes;
+
+    /** What the members hold beyond the last commit point that they were sent. */
+    private int unnoticedBytes;
+
+    private boolean closed;
+    private @Nullable LeaderTerm successor;
+
+    /** The row's log must be committed to its end. */
+    OpenRow(ShardContext shard, int row, StreamName stream, Consumer<OpenRow> onClosed) {
+        this.shard = shard;
+        this.row = row;
+        this.stream = stream;
+        this.onClosed = onClosed;
+        group = shard.rows.group(row);
+        quorum = group.record().quorum();
+        voters = new Voters(group.record(), false);
+        end = shard.rows.end(row);
+        committed = end;
+        held = new long[quorum.size()];
+        Arrays.fill(held, shard.rows.isInSync(row) ? end : UNKNOWN);
+        held[voters.indexOf(shard.self())] = end;
+        sent = held.clone();
+    }
+
+    /** Writes the call's events, and sends them without waiting for the flush. */
+    void append(Call call, EventBlock events) {
+        Entry entry = entryOf(events);
+        Append append = new Append(entry, call, shard.nowMillis());
+        if (last == null) {
+            first = append;
+        } else {
+            last.next = append;
+        }
+        last = append;
+        uncommitted = uncommitted == null ? append : uncommitted;
+        uncommittedBytes += events.sizeBytes();
+        unnoticedBytes = uncommittedBytes;
+        end = append.end;
+        shard.rows.write(row, stream, events, committed);
+        sent[voters.indexOf(shard.self())] = end;
+        send(entry, append);
+        shard.journal.afterDurable(
+                shard.rows.lastBatch(row), quorum.size() == 1 ? shard.witnessClient.onceWitnessed(append) : append);
+    }
+
+    /** Whether it takes a leader to get any further: an entry or its answer seems lost, or the majority is. */
+    boolean isOverdue(long nowMillis) {
+        long sentMillis = requireNonNull(first).sentMillis;
+        long waitedMillis = nowMillis - sentMillis;
+        if (waitedMillis >= PATIENCE_MILLIS || !quorum.majority(shard.peers::isAlive)) {
+            return true;
+        }
+        for (int i = 0; i < held.length && waitedMillis >= (committed < end ? LOSS_MILLIS : UNHURRIED_LOSS_MILLIS); i++) {
+            int node = quorum.get(i);
+            if (held[i] < sent[i] && node != shard.self() && shard.peers.hasEchoed(node, sentMillis)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Gives the term what is left to do, and names each unanswered call and its position. */
+    void handOver(LeaderTerm term, ObjLongConsumer<Call> unanswered) {
+        closed = true;
+        successor = term;
+        for (Append append = uncommitted; append != null; append = append.next) {
+            unanswered.accept(requireNonNull(append.call), append.position);
+            append.call = null;
+        }
+    }
+
+    private Entry entryOf(EventBlock events) {
+        return new Entry(stream, group, shard.nextRound(), end, events, committed, shard.rows.expiredBelow(row));
+    }
+
+    private void send(Entry entry, Receipt receipt) {
+        for (int i = 0; i < quorum.size(); i++) {
+            int node = quorum.get(i);
+            if (node != shard.self() && shard.peers.isAlive(node)) {
+                shard.peers.send(node, entry, receipt);
+                sent[i] = entry.end();
+            }
+        }
+    }
+
+    private void advance() {
+        // P5: the row was proven when it was folded, and only a retirement can have changed that.
+        if (!shard.membership.view().needsRetiredDisk(group.record())) {
+            committed = voters.commitPoint(held, committed);
+            shard.rows.commit(row, committed);
+        }
+        for (; uncommitted != null && uncommitted.end <= committed; uncommitted = uncommitted.next) {
+            Call call = requireNonNull(uncommitted.call);
+            uncommitted.call = null;
+            uncommittedBytes -= ((Request.Append) call.request()).events().sizeBytes();
+            call.answer(new Response.Appended(call.id(), uncommitted.position, uncommitted.end));
+        }
+        long settled = committed;
+        boolean inSync = quorum.size() > 1;
+        for (int i = 0; i < held.length; i++) {
+            settled = held[i] < sent[i] ? Math.min(settled, held[i]) : settled;
+            inSync &= held[i] == end;
+        }
+        while (first != null && first.end <= settled) {
+            first = first.next;
+        }
+        if (first == null) {
+            close(inSync);
+        }
+    }
+
+    private void close(boolean inSync) {
+        closed = true;
+        if (inSync) {
+            shard.rows.markInSync(row);
+        }
+        if (unnoticedBytes >= LeaderTerm.NOTICE_BYTES) {
+            Entry notice = entryOf(EventBlock.EMPTY);
+            send(notice, new Receipt(notice));
+        }
+        onClosed.accept(this);
+    }
+}

@@ -1,0 +1,124 @@
+package io.streamlift.node.leader;
+
+import io.streamlift.node.call.Call;
+import java.util.function.Consumer;
+import io.streamlift.protocol.stream.EventBlock;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import io.streamlift.protocol.cluster.NodeList;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import io.streamlift.node.outbox.Receipt;
+import io.streamlift.node.dedup.RecentIds;
+import io.streamlift.node.replica.Replica;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.node.dedup.RetryDetector;
+import io.streamlift.node.row.RowIds;
+import io.streamlift.node.row.RowTable;
+import io.streamlift.node.replica.Rows;
+import io.streamlift.node.peer.Sender;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.stats.Stat;
+import io.streamlift.protocol.cluster.StreamRecord;
+
+/**
+ * Takes appends to the rows that this node leads, with no {@link Leader}. It only ever says yes: an append that might be a
+ * retry, conflict, be refused or belong elsewhere is left for a leader to judge, and so unfolds its row.
+ */
+public final class RowLeaders {
+    private final ShardContext shard;
+    private final Leaders leaders;
+    private final Map<Integer, OpenRow> open = new LinkedHashMap<>();
+    private final Consumer<OpenRow> onClosed = row -> open.remove(row.row);
+
+    RowLeaders(ShardContext shard, Leaders leaders) {
+        this.shard = shard;
+        this.leaders = leaders;
+        shard.folder.onUnfolded(this::unfolded);
+    }
+
+    /** Writes the append and answers it in time, or else does nothing. Says which. */
+    public boolean append(Call call, Request.Append append) {
+        Rows rows = shard.rows;
+        int row = rows.find(append.stream());
+        // Only a row that this node leads has ids.
+        if (row == RowTable.NONE || !(rows.ids(row) instanceof RecentIds known)) {
+            return false;
+        }
+        StreamRecord record = rows.group(row).record();
+        long end = rows.end(row);
+        long idBytes = known.sizeBytes();
+        boolean plain = !append.isImport()
+                && append.epoch() <= record.epoch()
+                && Request.isAsExpected(append.expected(), record.retention(), end)
+                && rows.hasRoomFor(row, append.events())
+                && shard.idBudget.mayGrow(idBytes)
+                && call.ageMillis(shard.nowMillis()) < OpenRow.LOSS_MILLIS
+                && mayGoOnLeading(record)
+                && RetryDetector.isSurelyNew(shard, record, known, append.events());
+        if (plain) {
+            EventBlock events = Appends.stamp(shard, call, append, known, end);
+            rows.idsGrew(idBytes, known.sizeBytes());
+            shard.stats.count(Stat.APPENDS_ON_ROWS);
+            OpenRow opened = open.get(row);
+            if (opened == null) {
+                opened = new OpenRow(shard, row, append.stream(), onClosed);
+                open.put(row, opened);
+            }
+            opened.append(call, events);
+        }
+        return plain;
+    }
+
+    /** Takes a member's bit for an entry, whether a row or a leader sent it. */
+    public void landed(Sender sender, Receipt receipt) {
+        if (!(receipt instanceof OpenRow.Append append && append.landed(sender.node()))) {
+            Replica replica = shard.cache.peek(receipt.stream);
+            Leader leader = replica == null ? null : Leaders.of(replica);
+            if (leader != null) {
+                leader.answered(sender, receipt.toAck());
+            }
+        }
+    }
+
+    /** Hands every open row to a leader. */
+    public void unfoldAll() {
+        unfold(_ -> true);
+    }
+
+    void tick() {
+        long now = shard.nowMillis();
+        unfold(row -> row.isOverdue(now));
+    }
+
+    private void unfold(Predicate<OpenRow> test) {
+        open.values().stream().filter(test).toList().forEach(row -> shard.cache.get(row.stream));
+    }
+
+    /** Whether a leader would neither refuse appends, nor hold them back, nor give the stream to another member. */
+    private boolean mayGoOnLeading(StreamRecord record) {
+        NodeList quorum = record.quorum();
+        for (int i = 0; i < quorum.size(); i++) {
+            int node = quorum.get(i);
+            if (node != shard.self() && shard.peers.isAlive(node) && shard.peers.isCongested(node)) {
+                return false;
+            }
+        }
+        return leaders.canReachMajority(record)
+                && !shard.membership.view().needsRecovery(record)
+                && Appends.overload(shard, record) == null
+                && !Successors.isPreferredReady(shard, record)
+                && !leaders.wouldHandOverAsSlow(record);
+    }
+
+    private void unfolded(int row, Replica replica, @Nullable RowIds ids) {
+        if (ids instanceof RecentIds known) {
+            replica.setRole(new QuiescedLeader(shard, replica, known));
+        }
+        OpenRow opened = open.isEmpty() ? null : open.remove(row);
+        if (opened != null) {
+            shard.stats.count(Stat.ROWS_TAKEN_UP);
+            new Leader(shard, leaders, replica).takeUp(opened);
+        }
+    }
+}

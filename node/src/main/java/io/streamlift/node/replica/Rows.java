@@ -1,0 +1,123 @@
+package io.streamlift.node.replica;
+
+import io.streamlift.node.log.Births;
+import io.streamlift.node.log.Change;
+import io.streamlift.node.row.Column;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.node.log.Group;
+import org.jspecify.annotations.Nullable;
+import io.streamlift.node.row.RowIds;
+import io.streamlift.node.row.RowTable;
+import io.streamlift.protocol.stream.StreamName;
+
+/**
+ * The only way a row changes, as {@link Replicas} is for a replica. It journals what that would, so neither the disk nor a
+ * peer can tell which form a stream had.
+ *
+ * <p>A row's number holds only until the stream is next asked of the cache, or the turn ends.
+ */
+public final class Rows {
+    /** More than this in one append is left to a replica, whose uncommitted bytes have a bound of their own. */
+    public static final int MAX_APPEND_BYTES = 32 << 10;
+
+    private final ShardContext shard;
+    private final RowTable table;
+
+    Rows(ShardContext shard) {
+        this.shard = shard;
+        this.table = shard.cache.rows;
+    }
+
+    /** The stream's row, or {@link RowTable#NONE}. */
+    public int find(StreamName stream) {
+        int row = table.find(stream);
+        if (row != RowTable.NONE) {
+            table.set(row, Column.USED_AT_MILLIS, shard.cache.tickMillis());
+        }
+        return row;
+    }
+
+    public Group group(int row) {
+        return table.group(row);
+    }
+
+    public long end(int row) {
+        return table.get(row, Column.END);
+    }
+
+    public long expiredBelow(int row) {
+        return table.get(row, Column.EXPIRED_BELOW);
+    }
+
+    public long lastBatch(int row) {
+        return table.get(row, Column.LAST_BATCH);
+    }
+
+    public boolean isInSync(int row) {
+        return table.get(row, Column.IN_SYNC) != 0;
+    }
+
+    public @Nullable RowIds ids(int row) {
+        return table.ids(row);
+    }
+
+    /** Takes note that the row's ids, which took that much, have grown. */
+    public void idsGrew(long beforeBytes, long afterBytes) {
+        shard.cache.accountRowIds(beforeBytes, afterBytes);
+    }
+
+    /** Whether the row can take the events. One that holds too much is unfolded instead, and so comes to be sealed. */
+    public boolean hasRoomFor(int row, EventBlock events) {
+        return events.sizeBytes() <= MAX_APPEND_BYTES && table.get(row, Column.UNSEALED_BYTES) < Sealer.LARGE_BYTES;
+    }
+
+    /** Adds events that are born now to the end of the log, and raises the commit point as far as the log then goes. */
+    public void write(int row, StreamName stream, EventBlock events, long committed) {
+        long position = end(row);
+        if (events.count() > 0) {
+            int bytes = date(row, stream, position, events);
+            bytes += record(row, stream, new Change.Write(group(row).slice(position, events, committed)));
+            table.addEvents(row, events);
+            table.set(row, Column.END, position + events.count());
+            table.set(row, Column.IN_SYNC, 0);
+            table.set(row, Column.LAST_BATCH, shard.journal.openBatch());
+            shard.sealer.changed(row, bytes);
+        }
+        commit(row, Math.min(committed, position + events.count()));
+    }
+
+    /** As {@link Replicas#commit}. */
+    public void commit(int row, long position) {
+        if (position > table.get(row, Column.COMMITTED)) {
+            table.set(row, Column.COMMITTED, position);
+            shard.sealer.changed(row, 0);
+        }
+    }
+
+    public void markInSync(int row) {
+        table.set(row, Column.IN_SYNC, 1);
+        shard.sealer.changed(row, 0);
+    }
+
+    private int date(int row, StreamName stream, long firstPosition, EventBlock events) {
+        long now = shard.replicas.birthOfNew(stream);
+        long position = firstPosition;
+        int bytes = 0;
+        for (int offset = 0; offset < events.sizeBytes(); offset = events.after(offset), position++) {
+            Births.Mark mark = Births.markForNew(
+                    table.get(row, Column.BIRTH_OFFSET), position, events.timeMillis(offset), shard.membership.boot(), now);
+            if (mark != null) {
+                bytes += record(row, stream, new Change.Date(mark));
+                table.addMark(row, mark);
+                table.set(row, Column.BIRTH_OFFSET, mark.offsetMillis());
+            }
+        }
+        return bytes;
+    }
+
+    private int record(int row, StreamName stream, Change change) {
+        long version = table.get(row, Column.VERSION) + 1;
+        table.set(row, Column.VERSION, version);
+        return shard.journal.record(stream, version, change);
+    }
+}

@@ -1,0 +1,22 @@
+package io.streamlift.node.row;
+
+/** The numbers that a row's user keeps in it. */
+public enum Column {
+    /** Where its log ends. */
+    END,
+    /** As in a {@code Growth}. */
+    COMMITTED,
+    VERSION,
+    /** 1 if this node leads, and every member holds the whole log; otherwise 0. */
+    IN_SYNC,
+    /** The offset of the last mark of its births. */
+    BIRTH_OFFSET,
+    EXPIRED_BELOW,
+    /** The journal batch with its latest change, or -1. */
+    LAST_BATCH,
+    /** Its place among those that wait to be sealed, or -1. */
+    DIRTY_PLACE,
+    /** What the sealer counts for it. */
+    UNSEALED_BYTES,
+    USED_AT_MILLIS
+}
