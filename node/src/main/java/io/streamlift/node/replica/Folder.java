@@ -71,7 +71,7 @@ public final class Folder {
         shard.cache.prefetcher().fetch(now);
         for (Replica replica : now) {
             replica.listedToFold = false;
-            if (!replica.isEvicted() && !fold(replica) && !shard.journal.isDurable(replica.lastBatch)) {
+            if (!replica.isEvicted() && !fold(replica) && (replica.pins > 0 || !shard.journal.isDurable(replica.lastBatch))) {
                 list(replica);
             }
         }

@@ -358,6 +358,7 @@ public final class ReplicaCache {
             evict(replica);
         } else {
             account(replica);
+            mayFoldSoon(replica);
         }
     }
 

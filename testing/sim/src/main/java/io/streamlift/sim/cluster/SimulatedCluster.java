@@ -53,6 +53,7 @@ public final class SimulatedCluster {
     private final Map<StreamName, SimStream> streams = new LinkedHashMap<>();
     private final List<SimClient> clients = new ArrayList<>();
     private final Map<String, Long> counters = new TreeMap<>();
+    private final LongForms longForms = new LongForms();
     private final List<BiConsumer<SimNode, StreamMessage>> eavesdroppers = new ArrayList<>();
     private @Nullable SimClient patientClient;
     private int heals;
@@ -317,11 +318,10 @@ public final class SimulatedCluster {
     void sentTo(SimNode target, byte[] frame) {
         PeerFrame decoded = PeerFrame.decode(frame);
         for (PeerMessage message : decoded.messages()) {
-            if (message instanceof StreamMessage aboutStream) {
+            for (StreamMessage aboutStream : longForms.of(message, decoded.sender(), target.id())) {
                 eavesdroppers.forEach(listener -> listener.accept(target, aboutStream));
-            } else if (message instanceof PeerMessage.Flown flown) {
-                eavesdroppers.forEach(listener -> listener.accept(target, flown.entry().toMessage()));
-            } else if (message instanceof PeerMessage.Attested) {
+            }
+            if (message instanceof PeerMessage.Attested) {
                 excuses.witnessed(target.id(), decoded.sender().node());
             }
         }

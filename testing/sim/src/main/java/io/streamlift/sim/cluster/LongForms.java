@@ -1,0 +1,27 @@
+package io.streamlift.sim.cluster;
+
+/** Puts the entries of flights, and the bits that answer them, into the messages that they stand for. */
+final class LongForms {
+    private record Place(int leader, int boot, PeerMessage.Flight flight, int index) {}
+
+    private final Map<Place, StreamMessage> acks = new HashMap<>();
+
+    /** What the message says about streams, as it is sent to that node. */
+    List<StreamMessage> of(PeerMessage message, Sender sender, int target) {
+        return switch (message) {
+            case StreamMessage about -> List.of(about);
+            case PeerMessage.Flown(var flight, var index, var entry) -> {
+                acks.put(
+                        new Place(sender.node(), sender.boot(), flight, index),
+                        new StreamMessage(entry.stream(), entry.group().record(), new Receipt(entry).toAck()));
+                yield List.of(entry.toMessage());
+            }
+            case PeerMessage.Landed(var boot, var flight, var first, var entries) ->
+                entries.stream()
+                        .mapToObj(bit -> acks.remove(new Place(target, boot, flight, first + bit)))
+                        .filter(Objects::nonNull)
+                        .toList();
+            default -> List.of();
+        };
+    }
+}

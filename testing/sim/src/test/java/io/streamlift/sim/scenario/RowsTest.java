@@ -1,0 +1,227 @@
+package io.streamlift.sim.scenario;
+
+import io.streamlift.sim.check.Append;
+import io.streamlift.protocol.Limits;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.sim.cluster.SimClient;
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.streamlift.sim.world.Wire;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+
+import io.streamlift.client.core.RetentionChange;
+import java.util.concurrent.CompletableFuture;
+
+/** Streams at rest, which lead and follow as rows. Each test first makes sure that its stream is one. */
+class RowsTest {
+    private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c");
+    private final SimNode a = cluster.node("a");
+    private final SimNode b = cluster.node("b");
+    private final SimNode c = cluster.node("c");
+    private SimStream stream = cluster.createStreamOn("a");
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void rowsTakeSeveralEventsAnExpectedPositionAndAStreamWithLimits(int factor) {
+        stream.appendAndAwaitAck("0");
+        stream.retainAndAwait(new RetentionChange(0, new RetentionChange.Limits(3_600_000, 1_000), false));
+        comeToRest(factor);
+
+        requireOnRows(factor - 1, () -> stream.appendAndAwaitAck("2", "3", "4"));
+        requireOnRows(factor - 1, () -> requireStored(stream.prepare(5, "5")));
+
+        assertThat(stream.readAll()).containsExactly("0", "at rest", "2", "3", "4", "5");
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void aNameMayBeLong() {
+        stream = cluster.stream("n".repeat(Limits.MAX_NAME_BYTES - 1));
+        comeToRest(3);
+
+        requireOnRows(2, () -> stream.appendAndAwaitAck("last"));
+        assertThat(stream.readAll()).containsExactly("at rest", "last");
+    }
+
+    @Test
+    void rowsGoOnBesideADeadMemberWhichCatchesUpUnasked() {
+        comeToRest(3);
+        c.kill();
+        cluster.runFor(ofSeconds(2));
+
+        requireOnRows(1, () -> stream.appendAndAwaitAck("missed"));
+        cluster.runFor(ofSeconds(15));
+        c.start();
+
+        cluster.runUntil(() -> c.isServing() && stream.inspectOn("c").end() == 2);
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void aRetryOnARowIsStoredOnce() {
+        comeToRest(3);
+        Append append = stream.prepare(Request.ANY_POSITION, "once");
+        requireOnRows(2, () -> requireStored(append));
+
+        requireStored(append);
+        assertThat(stream.readAll()).containsExactly("at rest", "once");
+    }
+
+    @Test
+    void aRowTakesNoAppendThatExpectsAnotherPosition() {
+        comeToRest(3);
+
+        assertThat(cluster.await(a.door().append(stream, stream.prepare(7, "misplaced"), false)))
+                .isInstanceOf(Response.WrongPosition.class);
+    }
+
+    @Test
+    void aLostLastEntryIsSentAgainWithNoFurtherAppend() {
+        comeToRest(3);
+        Wire toC = a.endpoint().to(c.endpoint());
+        toC.cut(Wire.Cut.DROPS);
+        requireOnRows(1, () -> stream.appendAndAwaitAck("lost on the way"));
+        toC.mend();
+
+        cluster.runFor(ofSeconds(3));
+        assertThat(stream.inspectOn("c").end()).isEqualTo(2);
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void aRowThatHasMissedAnEntryDoesNotTakeTheNext() {
+        comeToRest(3);
+        Wire toC = a.endpoint().to(c.endpoint());
+        toC.cut(Wire.Cut.DROPS);
+        requireOnRows(1, () -> stream.appendAndAwaitAck("missed"));
+        toC.mend();
+        b.kill();
+        stream.appendAndAwaitAck("next");
+        a.kill();
+        b.start();
+
+        cluster.healAndVerify();
+        assertThat(stream.readAll()).startsWith("at rest", "missed", "next");
+    }
+
+    @Test
+    void aLoneOwnerAcknowledgesNothingBeforeItsFlush() {
+        requireNoAckWithoutFlushes(1, List.of(a));
+    }
+
+    @Test
+    void theLeadersOwnCopyCountsOnlyOnceItIsFlushed() {
+        requireNoAckWithoutFlushes(3, List.of(a, b));
+    }
+
+    @Test
+    void aFollowersCopyCountsOnlyOnceItIsFlushed() {
+        requireNoAckWithoutFlushes(3, List.of(b, c));
+    }
+
+    /** The other stream is sealed again and again, and each seal may release the journal. */
+    @Test
+    void theJournalIsKeptForRowsThatAreYetToBeSealed() {
+        SimStream busy = cluster.createStreamOn("a");
+        busy.appendAndAwaitAck("first");
+        comeToRest(1);
+        cluster.runFor(ofSeconds(15));
+        requireOnRows(0, () -> stream.appendAndAwaitAck("only in the journal"));
+        for (int i = 0; i < 40; i++) {
+            busy.appendAndAwaitAck("x".repeat(500_000));
+        }
+
+        a.crash();
+        cluster.healAndVerify();
+        assertThat(stream.readAll()).startsWith("at rest", "only in the journal");
+    }
+
+    /** A row is sealed after ten seconds, by way of a replica. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 9_900, 9_950, 10_000, 10_020, 10_050, 10_100, 11_000})
+    void aPowerCutAroundASealLosesNothing(int afterMillis) {
+        comeToRest(3);
+        cluster.runFor(ofSeconds(15));
+        requireOnRows(2, () -> stream.appendAndAwaitAck("x".repeat(700), "y".repeat(700)));
+        cluster.runFor(ofMillis(afterMillis));
+
+        cluster.nodes().forEach(SimNode::crash);
+        cluster.healAndVerify();
+        assertThat(stream.readAll()).startsWith("at rest", "x".repeat(700), "y".repeat(700));
+    }
+
+    @Test
+    void aReadMakesALeaderTakeUpTheAppendsThatARowHasOpen() {
+        comeToRest(3);
+        long repeated = count("appends_repeated");
+        List.of(b, c).forEach(node -> node.disk().slowTo(ofMillis(60)));
+        List<CompletableFuture<SimClient.Outcome>> open = List.of(stream.append("1"), stream.append("2"));
+        cluster.runFor(ofMillis(20));
+
+        stream.readAll();
+        open.forEach(append -> assertThat(cluster.await(append)).isEqualTo(SimClient.Outcome.STORED));
+        assertThat(count("rows_taken_up")).isEqualTo(1);
+        assertThat(count("appends_repeated")).isEqualTo(repeated);
+        assertThat(stream.readAll()).containsExactly("at rest", "1", "2");
+    }
+
+    @Test
+    void idleRowsAreEvicted() {
+        comeToRest(3);
+        requireOnRows(2, () -> stream.appendAndAwaitAck("last"));
+        cluster.runFor(ofSeconds(90));
+
+        cluster.nodes().forEach(node -> assertThat(node.stats()).containsEntry("cached_replicas", 0L).containsEntry("cached_bytes", 0L));
+        assertThat(stream.readAll()).containsExactly("at rest", "last");
+    }
+
+    private void requireNoAckWithoutFlushes(int factor, List<SimNode> stalled) {
+        comeToRest(factor);
+        stalled.forEach(node -> node.disk().stall());
+        long before = count("appends_on_rows");
+
+        var unflushed = stream.append("unflushed");
+        cluster.runFor(ofMillis(500));
+        boolean acknowledged = unflushed.isDone();
+        assertThat(count("appends_on_rows")).isEqualTo(before + 1);
+        cluster.nodes().forEach(SimNode::crash);
+        cluster.healAndVerify();
+        assertThat(acknowledged).isFalse();
+    }
+
+    private void comeToRest(int factor) {
+        if (factor == 3) {
+            stream.subscribe(Request.END);
+            cluster.runFor(ofSeconds(1));
+            stream.closeTails();
+            stream.moveAndAwaitSettled("a", "b", "c");
+        }
+        stream.appendAndAwaitAck("at rest");
+        cluster.runFor(ofSeconds(3));
+    }
+
+    private void requireOnRows(int followers, Runnable append) {
+        long led = count("appends_on_rows");
+        long followed = count("entries_on_rows");
+        append.run();
+        cluster.runFor(ofMillis(20));
+        assertThat(count("appends_on_rows")).as("appends that a row has led").isEqualTo(led + 1);
+        assertThat(count("entries_on_rows")).as("entries that rows have followed").isEqualTo(followed + followers);
+    }
+
+    private void requireStored(Append append) {
+        assertThat(cluster.await(stream.send(append))).isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    private long count(String counter) {
+        return cluster.counters().getOrDefault(counter + "_total", 0L);
+    }
+}
