@@ -21,6 +21,7 @@
       <includes>
         <include>streamlift</include>
         <include>common.sh</include>
+        <include>many-machines</include>
       </includes>
     </fileSet>
     <fileSet>

@@ -16,6 +16,8 @@ import io.streamlift.workload.report.Summary;
 import io.streamlift.workload.run.Plan;
 import io.streamlift.workload.run.Runner;
 import io.streamlift.workload.run.Site;
+import io.streamlift.workload.traffic.Clients;
+import io.streamlift.workload.usage.MachineSeries;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -40,6 +42,8 @@ public final class WorkloadCommand {
     CommandSpec command;
 
     static final class Load {
+        private static final int MOST_CONNECTIONS = 4_096;
+
         @Parameters(paramLabel = "FILE", description = "A workload, such as workloads/hearthline.json.")
         Path file;
 
@@ -66,6 +70,18 @@ public final class WorkloadCommand {
                 description = "With --connect: be runner i of n, counted from 0. Runner 0 starts the waves.")
         String share = "0/1";
 
+        // Shows what compression gains. Off, so that the main job's figures stay comparable, and because making and
+        // checking such events costs a runner more. Turn it on to size a disk. See journal/workload-runner.md.
+        @Option(names = "--chat-events", description = "Make payloads chat messages in JSON, instead of random bytes.")
+        boolean chatEvents;
+
+        @Option(
+                names = "--connections",
+                paramLabel = "N",
+                description =
+                        "How many connections all runners together open to each node. Default: 8 for each runner.")
+        int connections;
+
         @Mixin
         ClientSecurity security;
 
@@ -73,7 +89,14 @@ public final class WorkloadCommand {
             if (!Files.isRegularFile(file)) {
                 throw new IllegalArgumentException("there is no file " + file);
             }
-            return Plan.of(WorkloadFile.read(file), new Scaling(scale, depth, nodes), paced, cap);
+            require(
+                    connections >= 0 && connections <= MOST_CONNECTIONS,
+                    "--connections must be from 1 to " + MOST_CONNECTIONS);
+            Plan plan = Plan.of(WorkloadFile.read(file), new Scaling(scale, depth, nodes, chatEvents), paced, cap);
+            return connections == 0
+                    ? plan
+                    : plan.with(Clients.withConnectionsInAll(
+                            Math.ceilDiv(connections, Share.parse(share).of())));
         }
     }
 
@@ -202,16 +225,31 @@ public final class WorkloadCommand {
         Runner.preload(load.plan(true, 0), site, Display.on(out()));
     }
 
-    @Command(header = "Add up the reports of the runners that shared a workload.")
-    int merge(@Parameters(paramLabel = "PART.json", arity = "1..*") List<Path> parts, @Mixin Destination report)
+    @Command(
+            header = "Add up the reports of the runners that shared a workload.",
+            description =
+                    "A file that ends in .machine is a log from bin/many-machines, and adds that machine's use of its processor, disk and network.")
+    int merge(@Parameters(paramLabel = "PART", arity = "1..*") List<Path> parts, @Mixin Destination report)
             throws IOException {
         List<Recording> recordings = new ArrayList<>();
+        List<Path> machines = new ArrayList<>();
         for (Path part : parts) {
             require(Files.isRegularFile(part), "there is no file " + part);
-            recordings.add(JsonReport.read(part));
+            if (part.toString().endsWith(".machine")) {
+                machines.add(part);
+            } else {
+                recordings.add(JsonReport.read(part));
+            }
         }
+        require(!recordings.isEmpty(), "give at least one runner's report");
         report.prepare();
-        return report.write(Merger.merge(recordings), out());
+        Recording all = Merger.merge(recordings);
+        for (Path log : machines) {
+            MachineSeries machine =
+                    MachineSeries.read(log, Instant.parse(all.setup().startedAt()));
+            all = Merger.withMachine(all, span -> machine.between(span.start(), span.end()));
+        }
+        return report.write(all, out());
     }
 
     private PrintWriter out() {

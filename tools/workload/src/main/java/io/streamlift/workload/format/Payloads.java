@@ -13,23 +13,33 @@ public final class Payloads {
 
     private final long seed;
     private final Distribution sizes;
+    private final boolean chat;
 
     public Payloads(Workload workload) {
+        this(workload, false);
+    }
+
+    /** With {@code chat}, payloads are {@link ChatEvents}, which have their own sizes. */
+    public Payloads(Workload workload, boolean chat) {
+        this.chat = chat;
         this.seed = workload.seed();
         this.sizes = workload.eventBytes();
     }
 
-    /** The event, whose id in the store is the id that its payload starts with. */
+    /** The event, whose id in the store is its stream and its serial. */
     public Event event(int stream, long serial) {
-        return new Event(new UUID(stream, serial), "", NO_METADATA, bytes(stream, serial), false);
+        return new Event(new UUID(stream, serial), "", NO_METADATA, bytes(stream, serial), chat);
     }
 
     public int sizeOf(int stream, long serial) {
-        return size(start(stream, serial));
+        return chat ? bytes(stream, serial).length : size(start(stream, serial));
     }
 
     public byte[] bytes(int stream, long serial) {
         long state = start(stream, serial);
+        if (chat) {
+            return ChatEvents.json(stream, serial, state);
+        }
         byte[] data = new byte[size(state)];
         Bytes.putLong(data, 0, stream);
         Bytes.putLong(data, Long.BYTES, serial);
@@ -49,7 +59,7 @@ public final class Payloads {
         return event.id().getMostSignificantBits() == stream
                 && event.type().isEmpty()
                 && event.metadata().length == 0
-                && !event.json()
+                && event.json() == chat
                 && Arrays.equals(event.data(), bytes(stream, event.id().getLeastSignificantBits()));
     }
 

@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param depth multiplies history lengths; {@link Population} applies it
  * @param nodes overrides the starting node count
+ * @param chatEvents whether payloads are {@link ChatEvents}, instead of the format's random bytes
  */
-public record Scaling(double scale, double depth, @Nullable Integer nodes) {
+public record Scaling(double scale, double depth, @Nullable Integer nodes, boolean chatEvents) {
     public static final Scaling DEFAULT = new Scaling(1, 1, null);
 
     private static final int LEAST_STREAMS = 10_000;
@@ -21,6 +22,10 @@ public record Scaling(double scale, double depth, @Nullable Integer nodes) {
         if (!(scale > 0 && depth > 0 && Double.isFinite(scale * depth)) || (nodes != null && nodes < 1)) {
             throw new IllegalArgumentException("scale, depth and nodes must be above 0");
         }
+    }
+
+    public Scaling(double scale, double depth, @Nullable Integer nodes) {
+        this(scale, depth, nodes, false);
     }
 
     /** The minimums hold at every scale, 1 included. */

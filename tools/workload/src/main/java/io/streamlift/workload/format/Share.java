@@ -1,5 +1,6 @@
 package io.streamlift.workload.format;
 
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -7,8 +8,10 @@ import java.util.stream.IntStream;
  *
  * <p>They divide the streams, not the rates: each plays the whole schedule and skips what is not its own. So the load
  * is the same however many there are, each knows everything about its streams, and no latency spans two clocks.
+ *
+ * @param turns by row, for the rows that are not turned at random: see {@link ShareBalance}
  */
-public record Share(int index, int of) {
+public record Share(int index, int of, Map<Integer, Integer> turns) {
     public static final Share WHOLE = new Share(0, 1);
 
     public Share {
@@ -17,12 +20,21 @@ public record Share(int index, int of) {
         }
     }
 
+    public Share(int index, int of) {
+        this(index, of, Map.of());
+    }
+
     public static Share parse(String text) {
         int slash = text.indexOf('/');
         if (!text.matches("\\d{1,6}/\\d{1,6}")) {
             throw new IllegalArgumentException("a share is written i/n, such as 0/4, not " + text);
         }
         return new Share(Integer.parseInt(text.substring(0, slash)), Integer.parseInt(text.substring(slash + 1)));
+    }
+
+    /** The same share, with the busiest streams dealt so that every runner has about the same work. */
+    public Share balancedFor(Workload workload, Population population) {
+        return of == 1 ? this : new Share(index, of, ShareBalance.turns(workload, population, of));
     }
 
     /** Whether this runner is the one that acts as the operator. */
@@ -39,9 +51,13 @@ public record Share(int index, int of) {
         return stream / of;
     }
 
-    /** Each row is turned at random, because hot streams sit at round places and would all fall to one runner. */
+    /** A row is turned at random, because hot streams sit at round places and would all fall to one runner. */
     public int streamInRow(int row) {
-        return of == 1 ? row : row * of + Math.floorMod(index + (SplitMix.next(row) >> 1), of);
+        if (of == 1) {
+            return row;
+        }
+        Integer turn = turns.get(row);
+        return row * of + Math.floorMod(index + (turn != null ? turn : SplitMix.next(row) >> 1), of);
     }
 
     /** This runner's streams with an index below the bound, in order. */

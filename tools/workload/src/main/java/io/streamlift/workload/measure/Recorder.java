@@ -165,9 +165,6 @@ public final class Recorder implements AutoCloseable {
         Exposure[] faults = exposures.toArray(Exposure[]::new);
         for (int i = 0; i < batch.length; i += 4) {
             Sample sample = SAMPLES[(int) batch[i]];
-            if (sample == Sample.LAG) {
-                continue;
-            }
             int stream = (int) (batch[i] >>> Integer.SIZE);
             long scheduledAt = batch[i + 1];
             long finishedAt = batch[i + 2];

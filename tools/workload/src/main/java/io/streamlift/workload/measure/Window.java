@@ -56,12 +56,10 @@ public final class Window {
         if (sample == Sample.APPEND && latency == Latencies.FAILED) {
             tally.refusals().record(Math.max(0, finishedAt - scheduledAt));
         }
-        if (sample != Sample.LAG) {
-            (insideWave.test(stream) ? tally.insideWave() : tally.outsideWave()).record(sample, latency);
-            int index = Arrays.binarySearch(hotStreams, stream);
-            if (index >= 0) {
-                hot[index].record(sample, latency);
-            }
+        (insideWave.test(stream) ? tally.insideWave() : tally.outsideWave()).record(sample, latency);
+        int index = Arrays.binarySearch(hotStreams, stream);
+        if (index >= 0) {
+            hot[index].record(sample, latency);
         }
     }
 

@@ -60,6 +60,7 @@ public final class HtmlReport {
                         escape(setup.startedAt())));
         List<String> sentences = new ArrayList<>(Summary.waves(recording));
         sentences.addAll(Summary.failovers(recording));
+        sentences.addAll(Summary.limits(recording));
         sentences.addAll(Summary.verdict(recording.verdict()));
         page.append("<pre>").append(escape(String.join("\n", sentences))).append("</pre>");
         table(Summary.spans(recording));
@@ -124,6 +125,7 @@ public final class HtmlReport {
         for (Recording.Span span : Summary.timedSpans(recording)) {
             page.append("<details><summary>").append(escape(span.name())).append("</summary>");
             table(Summary.groups(span));
+            table(Summary.machines(span));
             table(Summary.processes(span));
             table(Summary.waits(span));
             page.append("</details>\n");

@@ -70,6 +70,7 @@ public final class JsonReport {
                         .put("promise", finding.check().promise())
                         .put("violations", finding.violations())
                         .putPOJO("examples", finding.examples()));
+        WaveLimits.of(recording).ifPresent(judged -> limits(root.putObject("wave_limits"), judged));
         root.putPOJO("not_performed", verdict.omissions());
         root.putPOJO("first_failures", verdict.failures());
         root.putObject("read_back")
@@ -95,6 +96,19 @@ public final class JsonReport {
         recording.happenings().forEach(each -> happening((each.fault() ? faults : actions).addObject(), each));
         root.putPOJO("recording", recording);
         return root;
+    }
+
+    private static void limits(ObjectNode out, WaveLimits judged) {
+        out.put("hold", judged.hold()).putPOJO("disturbances", judged.disturbances());
+        ArrayNode limits = out.putArray("limits");
+        judged.limits()
+                .forEach(limit -> limits.addObject()
+                        .put("span", limit.span())
+                        .put("streams", limit.streams())
+                        .put("figure", limit.figure())
+                        .put("value", number(limit.value()))
+                        .put("most", number(limit.most()))
+                        .put("holds", limit.holds()));
     }
 
     private static void happening(ObjectNode out, Recording.Happening happening) {
@@ -153,6 +167,9 @@ public final class JsonReport {
             operations(out.putObject("factor_3_faulted"), tally.factor3Faulted());
         }
         latencies(out.putObject("runner_lag_ms"), tally.all().lag());
+        out.put("worst_runner_lag_p99_ms", number(span.worstLagP99Millis()));
+        out.put("worst_stolen_share", number(span.stolenShare()));
+        out.putPOJO("machines", span.machines());
         out.putPOJO("processes", span.processes());
     }
 
@@ -171,6 +188,7 @@ public final class JsonReport {
         latencies(out.putObject("append_ms"), operations.appends());
         latencies(out.putObject("read_ms"), operations.pages());
         latencies(out.putObject("delivery_ms"), operations.deliveries());
+        latencies(out.putObject("runner_lag_ms"), operations.lag());
     }
 
     private static void latencies(ObjectNode out, Latencies latencies) {

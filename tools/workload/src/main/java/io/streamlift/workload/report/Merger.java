@@ -9,7 +9,10 @@ import io.streamlift.workload.report.Recording.Wave;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -30,6 +33,35 @@ public final class Merger {
         Verdict verdict = add(all.verdict(), new Verdict(List.of(), absent, List.of(), 0, 0, 0, 0));
         return new Recording(
                 all.setup(), all.phases(), all.waves(), all.timeline(), all.happenings(), all.tails(), verdict);
+    }
+
+    /** Adds a machine on which no runner ran. */
+    public static Recording withMachine(Recording all, Function<Span, Optional<MachineUse>> machine) {
+        UnaryOperator<Span> with = span -> new Span(
+                span.name(),
+                span.timed(),
+                span.start(),
+                span.end(),
+                span.tally(),
+                span.processes(),
+                concat(span.machines(), machine.apply(span).stream().toList()),
+                span.lagP99Millis());
+        return new Recording(
+                all.setup(),
+                all.phases().stream().map(with).toList(),
+                all.waves().stream()
+                        .map(wave -> new Wave(
+                                with.apply(wave.span()),
+                                wave.factor(),
+                                wave.streams(),
+                                wave.lost(),
+                                wave.finished(),
+                                wave.progress()))
+                        .toList(),
+                all.timeline(),
+                all.happenings(),
+                all.tails(),
+                all.verdict());
     }
 
     private static Recording add(Recording a, Recording b) {
@@ -79,7 +111,9 @@ public final class Merger {
                 a.start(),
                 a.end(),
                 a.tally().add(b.tally()),
-                concat(a.processes(), b.processes()));
+                concat(a.processes(), b.processes()),
+                concat(a.machines(), b.machines()),
+                concat(a.lagP99Millis(), b.lagP99Millis()));
     }
 
     private static Wave add(Wave a, Wave b) {

@@ -48,8 +48,30 @@ public record Recording(
     /** The bytes are payload only. */
     public record Preload(long events, long bytes, double seconds) {}
 
-    /** A phase, or the time that a wave took. */
-    public record Span(String name, boolean timed, double start, double end, Tally tally, List<ProcessUse> processes) {
+    /**
+     * A phase, or the time that a wave took.
+     *
+     * @param lagP99Millis of each runner
+     */
+    public record Span(
+            String name,
+            boolean timed,
+            double start,
+            double end,
+            Tally tally,
+            List<ProcessUse> processes,
+            List<MachineUse> machines,
+            List<Double> lagP99Millis) {
+        /** Of the machine that lost the most. */
+        public double stolenShare() {
+            return machines.stream().mapToDouble(MachineUse::stolenShare).max().orElse(0);
+        }
+
+        /** Of the runner that was latest. */
+        public double worstLagP99Millis() {
+            return lagP99Millis.stream().mapToDouble(lag -> lag).max().orElse(0);
+        }
+
         public double seconds() {
             return end - start;
         }

@@ -28,6 +28,7 @@ public final class Summary {
                         waves(recording),
                         failovers(recording),
                         slowest(recording),
+                        limits(recording),
                         verdict(recording.verdict()))
                 .filter(lines -> !lines.isEmpty())
                 .map(lines -> String.join("\n", lines))
@@ -63,6 +64,10 @@ public final class Summary {
                         + Words.seconds(wave.span().seconds()) + ", " + Words.count(wave.streamsPerSecond())
                         + " a second, " + Words.bytes(wave.span().bytesCopied()) + " copied.")
                 .toList();
+    }
+
+    static List<String> limits(Recording recording) {
+        return WaveLimits.of(recording).map(WaveLimits::sentences).orElse(List.of());
     }
 
     static List<String> failovers(Recording recording) {
@@ -121,7 +126,8 @@ public final class Summary {
                 "read p99",
                 "delivery p99",
                 "cores",
-                "lag p99"));
+                "lag p99",
+                "stolen"));
         for (Span span : timedSpans(recording)) {
             Operations all = span.tally().all();
             rows.add(List.of(
@@ -135,7 +141,8 @@ public final class Summary {
                     at(all.pages(), 0.99),
                     at(all.deliveries(), 0.99),
                     Words.format("%.1f", span.serverCpuSeconds() / span.seconds()),
-                    at(all.lag(), 0.99)));
+                    Words.millis(span.worstLagP99Millis()),
+                    Words.percent(span.stolenShare())));
         }
         return rows;
     }
@@ -150,7 +157,8 @@ public final class Summary {
         groups.put("at factor 3, with one faulted node", span.tally().factor3Faulted());
         groups.putAll(span.tally().hot());
         List<List<String>> rows = new ArrayList<>();
-        rows.add(List.of("streams", "appends", "failed", "p50", "p99", "p99.9", "max", "read p99", "delivery p99"));
+        rows.add(List.of(
+                "streams", "appends", "failed", "p50", "p99", "p99.9", "max", "read p99", "delivery p99", "lag p99"));
         groups.forEach((name, group) -> rows.add(List.of(
                 name,
                 Words.count(group.appends().count()),
@@ -160,7 +168,23 @@ public final class Summary {
                 at(group.appends(), 0.999),
                 at(group.appends(), 1),
                 at(group.pages(), 0.99),
-                at(group.deliveries(), 0.99))));
+                at(group.deliveries(), 0.99),
+                at(group.lag(), 0.99))));
+        return rows;
+    }
+
+    static List<List<String>> machines(Span span) {
+        List<List<String>> rows = new ArrayList<>();
+        rows.add(List.of("machine", "user", "kernel", "stolen", "flushes/s", "written/s", "packets/s"));
+        span.machines()
+                .forEach(machine -> rows.add(List.of(
+                        machine.name(),
+                        Words.percent(machine.userShare()),
+                        Words.percent(machine.kernelShare()),
+                        Words.percent(machine.stolenShare()),
+                        Words.count(machine.flushesPerSecond()),
+                        Words.bytes((long) machine.writtenBytesPerSecond()),
+                        Words.count(machine.packetsPerSecond()))));
         return rows;
     }
 

@@ -22,6 +22,10 @@ public final class Words {
         return value < 10 ? format("%.2f ms", value) : value < 100 ? format("%.1f ms", value) : count(value) + " ms";
     }
 
+    public static String percent(double share) {
+        return format("%.1f%%", 100 * share);
+    }
+
     public static String seconds(double value) {
         return format("%.1f s", value);
     }

@@ -130,7 +130,15 @@ final class Performance {
     private Recording.Span span(String name, boolean timed, Window window, Monitor monitor) {
         double start = RunClock.seconds(window.start());
         double end = RunClock.seconds(Math.min(window.end(), endedAt));
-        return new Recording.Span(name, timed, start, end, window.tally(), monitor.between(start, end));
+        return new Recording.Span(
+                name,
+                timed,
+                start,
+                end,
+                window.tally(),
+                monitor.between(start, end),
+                monitor.machineBetween(start, end),
+                List.of(window.tally().all().lag().millisAt(0.99)));
     }
 
     /** A phase counts a stream as inside if any wave selects it, sooner or later, so that phases can be compared. */

@@ -55,11 +55,11 @@ public final class Runner implements AutoCloseable {
     private Runner(Plan plan, Share share, List<String> seeds, Credentials credentials, Display display) {
         this.plan = plan;
         this.workload = plan.workload();
-        this.share = share;
         this.display = display;
         this.population = new Population(workload, plan.scaling().depth());
-        this.payloads = new Payloads(workload);
-        this.checker = new Checker(population, payloads, share, violations);
+        this.share = share.balancedFor(workload, population);
+        this.payloads = new Payloads(workload, plan.scaling().chatEvents());
+        this.checker = new Checker(population, payloads, this.share, violations);
         this.connections = new Connections(seeds, credentials, workload, plan.clients());
         this.probe = Probe.with(credentials);
         this.dashboard = Dashboard.start(display);

@@ -72,7 +72,7 @@ public final class Gauges {
         return probe.get(url + "/metrics", TIMEOUT_MILLIS).map(Probe.Page::text).orElse("");
     }
 
-    private static String readOrEmpty(String file) {
+    static String readOrEmpty(String file) {
         try {
             return Files.readString(Path.of(file));
         } catch (IOException absent) {

@@ -7,6 +7,7 @@ import io.streamlift.local.Probe;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.workload.format.Share;
+import io.streamlift.workload.report.MachineUse;
 import io.streamlift.workload.report.ProcessUse;
 import io.streamlift.workload.traffic.RunClock;
 import java.time.Duration;
@@ -27,6 +28,7 @@ public final class Monitor implements AutoCloseable {
     private final @Nullable LocalCluster cluster;
     private final StreamliftClient client;
     private final Probe probe;
+    private final MachineSeries machine;
     private final Map<String, Series> series = Collections.synchronizedMap(new LinkedHashMap<>());
     private final ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor();
     private final Thread thread = Thread.ofPlatform().name("monitor").daemon().unstarted(this::run);
@@ -38,6 +40,7 @@ public final class Monitor implements AutoCloseable {
         this.share = share;
         this.cluster = cluster;
         this.probe = probe;
+        this.machine = new MachineSeries("runner-" + share.index());
         this.client = client.withDeadline(Duration.ofSeconds(2));
     }
 
@@ -57,6 +60,11 @@ public final class Monitor implements AutoCloseable {
         return List.copyOf(series.values()).stream()
                 .flatMap(each -> each.between(start, end).stream())
                 .toList();
+    }
+
+    /** The runner's own machine. Empty where there is no {@code /proc}. */
+    public List<MachineUse> machineBetween(double start, double end) {
+        return machine.between(start, end).stream().toList();
     }
 
     /** Takes one last reading. */
@@ -88,6 +96,7 @@ public final class Monitor implements AutoCloseable {
                 var _ = refreshNodes();
             }
             read("runner-" + share.index(), ProcessUse.Role.RUNNER, second, Gauges::ofRunner);
+            machine.readNow(second);
         }
     }
 

@@ -204,7 +204,7 @@ class ReportTest {
         return new Recording(
                 new Recording.Setup(
                         "a <test>", 1, Scaling.DEFAULT, 3, 10, true, 0, false, "now", runners, List.of(share), preload),
-                List.of(new Recording.Span("main", true, 0, 40, window.tally(), List.of())),
+                List.of(new Recording.Span("main", true, 0, 40, window.tally(), List.of(), List.of(), List.of())),
                 List.of(),
                 recorder.timeline(),
                 List.of(),
