@@ -4,6 +4,7 @@ import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.wire.Bytes;
 import java.util.Arrays;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Event contents that follow from the seed, the stream and a serial, so that checking them needs no copy. */
 public final class Payloads {
@@ -14,6 +15,11 @@ public final class Payloads {
     private final long seed;
     private final Distribution sizes;
     private final boolean chat;
+
+    /** A hot stream's event is checked for each of its tails. Any thread may replace an entry, and none is ever changed or handed out. */
+    private final @Nullable Expected[] lately = new Expected[4_096];
+
+    private record Expected(int stream, long serial, byte[] bytes) {}
 
     public Payloads(Workload workload) {
         this(workload, false);
@@ -60,7 +66,21 @@ public final class Payloads {
                 && event.type().isEmpty()
                 && event.metadata().length == 0
                 && event.json() == chat
-                && Arrays.equals(event.data(), bytes(stream, event.id().getLeastSignificantBits()));
+                && Arrays.equals(event.data(), expected(stream, event.id().getLeastSignificantBits()));
+    }
+
+    private byte[] expected(int stream, long serial) {
+        // Preloaded events are each read too seldom to be worth keeping.
+        if (serial >= 0) {
+            return bytes(stream, serial);
+        }
+        int slot = Math.floorMod(serial, lately.length);
+        Expected known = lately[slot];
+        if (known == null || known.stream != stream || known.serial != serial) {
+            known = new Expected(stream, serial, bytes(stream, serial));
+            lately[slot] = known;
+        }
+        return known.bytes;
     }
 
     private long start(int stream, long serial) {
