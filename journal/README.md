@@ -29,6 +29,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 
 - [The baseline](baseline.md)
 - [What an append costs](cost-of-an-append.md)
+- [Rows and flights](rows.md)
 - [How long to wait to fill a batch](filling-a-batch.md)
 - [Warming up for a wave](warming-up.md)
 - [The collector, on one core and at rest](collectors.md)

@@ -1,12 +1,12 @@
 package io.streamlift.node.dedup;
 
-import io.streamlift.protocol.cluster.StreamRecord;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.node.call.Call;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
 import java.util.List;
 import java.util.function.Consumer;

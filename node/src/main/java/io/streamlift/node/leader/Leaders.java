@@ -1,6 +1,5 @@
 package io.streamlift.node.leader;
 
-import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.node.call.Call;
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.peer.StreamMessage;
@@ -11,6 +10,7 @@ import io.streamlift.node.replication.LocalNode;
 import io.streamlift.node.replication.ShardNode;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,22 +1,23 @@
 package io.streamlift.node.leader;
 
-import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
+
 import io.streamlift.node.call.Call;
-import java.util.function.Consumer;
-import io.streamlift.node.peer.Entry;
-import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.node.log.Group;
-import io.streamlift.node.replication.LeaderTerm;
-import io.streamlift.protocol.cluster.NodeList;
-import org.jspecify.annotations.Nullable;
 import io.streamlift.node.outbox.Receipt;
+import io.streamlift.node.peer.Entry;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.replication.LeaderTerm;
+import io.streamlift.node.replication.Voters;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
-import io.streamlift.node.replica.ShardContext;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.node.replication.Voters;
-import static java.util.Objects.requireNonNull;
+import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A row that this node leads, while some of its appends are unanswered or have yet to reach a member. It lasts a few
@@ -142,7 +143,9 @@ final class OpenRow {
         if (waitedMillis >= PATIENCE_MILLIS || !quorum.majority(shard.peers::isAlive)) {
             return true;
         }
-        for (int i = 0; i < held.length && waitedMillis >= (committed < end ? LOSS_MILLIS : UNHURRIED_LOSS_MILLIS); i++) {
+        for (int i = 0;
+                i < held.length && waitedMillis >= (committed < end ? LOSS_MILLIS : UNHURRIED_LOSS_MILLIS);
+                i++) {
             int node = quorum.get(i);
             if (held[i] < sent[i] && node != shard.self() && shard.peers.hasEchoed(node, sentMillis)) {
                 return true;

@@ -1,25 +1,25 @@
 package io.streamlift.node.leader;
 
 import io.streamlift.node.call.Call;
-import java.util.function.Consumer;
+import io.streamlift.node.dedup.RecentIds;
+import io.streamlift.node.dedup.RetryDetector;
+import io.streamlift.node.outbox.Receipt;
+import io.streamlift.node.peer.Sender;
+import io.streamlift.node.replica.Replica;
+import io.streamlift.node.replica.Rows;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.row.RowIds;
+import io.streamlift.node.row.RowTable;
+import io.streamlift.node.stats.Stat;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import io.streamlift.protocol.cluster.NodeList;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
-import io.streamlift.node.outbox.Receipt;
-import io.streamlift.node.dedup.RecentIds;
-import io.streamlift.node.replica.Replica;
-import io.streamlift.protocol.client.Request;
-import io.streamlift.node.dedup.RetryDetector;
-import io.streamlift.node.row.RowIds;
-import io.streamlift.node.row.RowTable;
-import io.streamlift.node.replica.Rows;
-import io.streamlift.node.peer.Sender;
-import io.streamlift.node.replica.ShardContext;
-import io.streamlift.node.stats.Stat;
-import io.streamlift.protocol.cluster.StreamRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes appends to the rows that this node leads, with no {@link Leader}. It only ever says yes: an append that might be a

@@ -1,12 +1,12 @@
 package io.streamlift.node.log;
 
-import io.streamlift.protocol.stream.EventBlock;
-import java.util.List;
-import io.streamlift.protocol.wire.MalformedException;
-import org.jspecify.annotations.Nullable;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A settled record and a plain ballot of its epoch. Thousands of streams share one, so a frame names it once and a row

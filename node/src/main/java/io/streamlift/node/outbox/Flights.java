@@ -1,13 +1,13 @@
 package io.streamlift.node.outbox;
 
+import io.streamlift.node.loop.Turn;
+import io.streamlift.node.peer.PeerMessage;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.function.Consumer;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import io.streamlift.node.peer.PeerMessage;
-import io.streamlift.node.loop.Turn;
 
 /**
  * The flights that a shard has sent, until each of their entries has landed. An entry that was lost, or answered in the long
@@ -67,7 +67,9 @@ public final class Flights {
             return;
         }
         BitSet bits = landed.entries();
-        for (int bit = bits.nextSetBit(0); bit >= 0 && bit < sent.receipts.size() - landed.first(); bit = bits.nextSetBit(bit + 1)) {
+        for (int bit = bits.nextSetBit(0);
+                bit >= 0 && bit < sent.receipts.size() - landed.first();
+                bit = bits.nextSetBit(bit + 1)) {
             Receipt receipt = sent.receipts.set(landed.first() + bit, null);
             if (receipt != null) {
                 sent.unanswered--;

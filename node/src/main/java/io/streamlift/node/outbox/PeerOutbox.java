@@ -1,11 +1,11 @@
 package io.streamlift.node.outbox;
 
-import io.streamlift.node.peer.Entry;
-import io.streamlift.node.peer.FlightCodec;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
+
 import io.streamlift.node.host.Host;
 import io.streamlift.node.loop.Turn;
+import io.streamlift.node.peer.Entry;
+import io.streamlift.node.peer.FlightCodec;
 import io.streamlift.node.peer.PeerFrame;
 import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.node.peer.Sender;
@@ -14,6 +14,7 @@ import io.streamlift.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers the messages of one turn into a frame for each peer. */
 final class PeerOutbox {

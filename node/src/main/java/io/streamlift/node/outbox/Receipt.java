@@ -1,10 +1,10 @@
 package io.streamlift.node.outbox;
 
 import io.streamlift.node.log.Ballot;
-import io.streamlift.node.peer.Entry;
-import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.node.log.Point;
+import io.streamlift.node.peer.Entry;
 import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.StreamName;
 
 /** What a leader remembers of an entry that it has sent, so that one bit can stand for the answer. */

@@ -1,24 +1,30 @@
 package io.streamlift.node.peer;
 
 import io.streamlift.node.log.Ballot;
-import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.node.log.Group;
-import java.util.List;
 import io.streamlift.node.log.LogSlice;
-import io.streamlift.protocol.wire.MalformedException;
-import org.jspecify.annotations.Nullable;
 import io.streamlift.node.log.Run;
 import io.streamlift.node.log.SliceNotes;
+import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The short form of the usual {@link StreamMessage.Replicate}: new events that continue a log under its ballot, whose mark
  * is committed. With no events it confirms the ballot and carries the commit point.
  */
 public record Entry(
-        StreamName stream, Group group, long round, long position, EventBlock events, long committed, long expiredBelow) {
+        StreamName stream,
+        Group group,
+        long round,
+        long position,
+        EventBlock events,
+        long committed,
+        long expiredBelow) {
     /** The short form of the message, or null if it says more than an entry can. */
     public static @Nullable Entry of(StreamName stream, Group group, StreamMessage.Replicate message) {
         LogSlice slice = message.slice();
@@ -47,7 +53,13 @@ public record Entry(
 
     static Entry read(Group group, WireReader in) {
         Entry entry = new Entry(
-                StreamName.read(in), group, in.varlong(), in.varlong(), EventBlock.read(in), in.varlong(), in.varlong());
+                StreamName.read(in),
+                group,
+                in.varlong(),
+                in.varlong(),
+                EventBlock.read(in),
+                in.varlong(),
+                in.varlong());
         if (entry.end() < 0) {
             throw new MalformedException("an entry beyond the last position");
         }
@@ -77,6 +89,7 @@ public record Entry(
         return new StreamMessage(
                 stream,
                 group.record(),
-                new StreamMessage.Replicate(group.ballot(), round, slice(), 0, List.of(), SliceNotes.NONE, expiredBelow));
+                new StreamMessage.Replicate(
+                        group.ballot(), round, slice(), 0, List.of(), SliceNotes.NONE, expiredBelow));
     }
 }

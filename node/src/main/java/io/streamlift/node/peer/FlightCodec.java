@@ -1,13 +1,13 @@
 package io.streamlift.node.peer;
 
-import java.util.ArrayList;
 import io.streamlift.node.log.Group;
-import java.util.HashMap;
-import java.util.List;
 import io.streamlift.protocol.wire.MalformedException;
-import java.util.Map;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * The encoding of a flight: the {@link Entry entries} of one frame, which lie among its other messages in the order sent.

@@ -1,8 +1,9 @@
 package io.streamlift.node.replica;
 
-import org.jspecify.annotations.Nullable;
-import io.streamlift.node.row.RowTable;
 import static java.util.Objects.requireNonNull;
+
+import io.streamlift.node.row.RowTable;
+import org.jspecify.annotations.Nullable;
 
 /** The replicas and rows that differ from their sealed states, the oldest change first. One keeps its place when it changes form. */
 final class DirtyQueue {

@@ -1,21 +1,22 @@
 package io.streamlift.node.replica;
 
 import static io.streamlift.protocol.Invariants.check;
-import java.util.ArrayList;
+
 import io.streamlift.node.log.Ballot;
-import io.streamlift.node.row.Column;
 import io.streamlift.node.log.Group;
 import io.streamlift.node.log.Growth;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.log.ReplicaState;
+import io.streamlift.node.log.StreamLog;
+import io.streamlift.node.row.Column;
 import io.streamlift.node.row.RowIds;
 import io.streamlift.node.row.RowTable;
 import io.streamlift.node.stats.Stat;
-import io.streamlift.node.log.StreamLog;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Folds replicas that have come to rest into rows, unfolds them, and evicts rows.
@@ -71,7 +72,9 @@ public final class Folder {
         shard.cache.prefetcher().fetch(now);
         for (Replica replica : now) {
             replica.listedToFold = false;
-            if (!replica.isEvicted() && !fold(replica) && (replica.pins > 0 || !shard.journal.isDurable(replica.lastBatch))) {
+            if (!replica.isEvicted()
+                    && !fold(replica)
+                    && (replica.pins > 0 || !shard.journal.isDurable(replica.lastBatch))) {
                 list(replica);
             }
         }
@@ -99,7 +102,10 @@ public final class Folder {
         int row = rows.add(state.stream(), group, scratch, ids);
         Point committed = log.committed();
         rows.set(row, Column.END, log.last().position());
-        rows.set(row, Column.COMMITTED, committed.ballot().equals(group.ballot()) ? committed.position() : Growth.NOT_COMMITTED);
+        rows.set(
+                row,
+                Column.COMMITTED,
+                committed.ballot().equals(group.ballot()) ? committed.position() : Growth.NOT_COMMITTED);
         rows.set(row, Column.VERSION, state.version());
         rows.set(row, Column.IN_SYNC, state.isInSync() ? 1 : 0);
         rows.set(row, Column.BIRTH_OFFSET, state.births().marks().getLast().offsetMillis());

@@ -1,12 +1,12 @@
 package io.streamlift.node.replica;
 
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import io.streamlift.node.row.RowIds;
 import io.streamlift.node.row.RowTable;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings a batch's replicas into the processor's cache before any is worked on.

@@ -1,11 +1,11 @@
 package io.streamlift.node.replica;
 
-import io.streamlift.node.row.RowTable;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.loop.Turn;
+import io.streamlift.node.row.RowTable;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.cluster.NodeList;
@@ -171,7 +171,8 @@ public final class ReplicaCache {
             int before = count();
             // One turn can load thousands, and eviction must outpace that.
             int visits = Math.max(VISITS_PER_STEP, 2 * loadsThisTurn);
-            // Each form gives up its share, or the replicas that are in use would always go before the rows that are not.
+            // Each form gives up its share, or the replicas that are in use would always go before the rows that are
+            // not.
             visit(Math.min(Math.ceilDiv((long) visits * clock.size(), Math.max(1, before)), clock.size()), true);
             if (folder != null) {
                 folder.visitRows(visits, true);

@@ -1,9 +1,9 @@
 package io.streamlift.node.replica;
 
-import org.jspecify.annotations.Nullable;
-import io.streamlift.node.row.RowIds;
 import io.streamlift.node.log.Ballot;
+import io.streamlift.node.row.RowIds;
 import io.streamlift.protocol.cluster.StreamRecord;
+import org.jspecify.annotations.Nullable;
 
 /** What a replica does beyond following: in practice, leading or trying to. */
 public interface Role {

@@ -2,13 +2,13 @@ package io.streamlift.node.replica;
 
 import io.streamlift.node.log.Births;
 import io.streamlift.node.log.Change;
-import io.streamlift.node.row.Column;
-import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.node.log.Group;
-import org.jspecify.annotations.Nullable;
+import io.streamlift.node.row.Column;
 import io.streamlift.node.row.RowIds;
 import io.streamlift.node.row.RowTable;
+import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The only way a row changes, as {@link Replicas} is for a replica. It journals what that would, so neither the disk nor a
@@ -105,7 +105,11 @@ public final class Rows {
         int bytes = 0;
         for (int offset = 0; offset < events.sizeBytes(); offset = events.after(offset), position++) {
             Births.Mark mark = Births.markForNew(
-                    table.get(row, Column.BIRTH_OFFSET), position, events.timeMillis(offset), shard.membership.boot(), now);
+                    table.get(row, Column.BIRTH_OFFSET),
+                    position,
+                    events.timeMillis(offset),
+                    shard.membership.boot(),
+                    now);
             if (mark != null) {
                 bytes += record(row, stream, new Change.Date(mark));
                 table.addMark(row, mark);

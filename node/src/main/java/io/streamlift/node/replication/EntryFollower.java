@@ -1,15 +1,15 @@
 package io.streamlift.node.replication;
 
-import io.streamlift.node.peer.Entry;
 import io.streamlift.node.log.LogSlice;
-import io.streamlift.node.peer.PeerMessage;
-import io.streamlift.node.replica.Replica;
 import io.streamlift.node.log.ReplicaState;
-import io.streamlift.node.row.RowTable;
-import io.streamlift.node.replica.Rows;
-import io.streamlift.node.peer.Sender;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.log.SliceNotes;
+import io.streamlift.node.peer.Entry;
+import io.streamlift.node.peer.PeerMessage;
+import io.streamlift.node.peer.Sender;
+import io.streamlift.node.replica.Replica;
+import io.streamlift.node.replica.Rows;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.row.RowTable;
 import io.streamlift.node.stats.Stat;
 
 /**

@@ -1,10 +1,10 @@
 package io.streamlift.node.replication;
 
-import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
 import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.node.replica.ShardContext;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the entries of flights: those of one flight that wait for the same journal batch share one message. */
 final class Landings {

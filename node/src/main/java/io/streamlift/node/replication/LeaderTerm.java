@@ -1,13 +1,13 @@
 package io.streamlift.node.replication;
 
-import io.streamlift.node.peer.Entry;
-import io.streamlift.node.log.Group;
-import io.streamlift.node.outbox.Receipt;
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.Births;
+import io.streamlift.node.log.Group;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.log.Run;
 import io.streamlift.node.log.StreamLog;
+import io.streamlift.node.outbox.Receipt;
+import io.streamlift.node.peer.Entry;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;

@@ -1,11 +1,12 @@
 package io.streamlift.node.row;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Records of any size, one after another in a few large arrays, so that the collector has nothing to trace. A segment is

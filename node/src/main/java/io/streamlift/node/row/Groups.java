@@ -1,13 +1,14 @@
 package io.streamlift.node.row;
 
+import static java.util.Objects.requireNonNull;
+
+import io.streamlift.node.log.Group;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import io.streamlift.node.log.Group;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /** Numbers the groups that rows are in, for as long as any is. */
 final class Groups {

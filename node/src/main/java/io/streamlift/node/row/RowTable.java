@@ -1,19 +1,20 @@
 package io.streamlift.node.row;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import static io.streamlift.protocol.Invariants.check;
+
 import io.streamlift.node.log.Births;
-import io.streamlift.protocol.wire.Bytes;
-import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.node.log.Group;
 import io.streamlift.node.log.Growth;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.streamlift.node.log.ReplicaState;
+import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
-import static io.streamlift.protocol.Invariants.check;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's rows. A row is a number, and stands for a replica's encoded state, the events and marks that have been added
@@ -108,7 +109,8 @@ public final class RowTable {
         byte[] bytes = states.bytesOf(address);
         int at = Arena.offsetOf(address);
         int start = NAME + stream.utf8().length;
-        ReplicaState state = ReplicaState.read(stream, new WireReader(bytes, at + start, Bytes.getInt(bytes, at) - start));
+        ReplicaState state =
+                ReplicaState.read(stream, new WireReader(bytes, at + start, Bytes.getInt(bytes, at) - start));
         state.grow(takeGrowth(row));
         remove(row, stream);
         return state;

@@ -1,22 +1,23 @@
 package io.streamlift.node.outbox;
 
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.node.host.Host;
+import io.streamlift.node.log.Group;
+import io.streamlift.node.log.Logs;
+import io.streamlift.node.loop.Turn;
+import io.streamlift.node.peer.Entry;
+import io.streamlift.node.peer.PeerMessage;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.EventBlock;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import io.streamlift.node.peer.Entry;
-import io.streamlift.protocol.stream.EventBlock;
-import io.streamlift.node.log.Group;
-import io.streamlift.node.host.Host;
 import java.util.List;
-import io.streamlift.node.log.Logs;
-import io.streamlift.protocol.cluster.NodeList;
-import io.streamlift.node.peer.PeerMessage;
-import io.streamlift.protocol.cluster.StreamRecord;
 import org.junit.jupiter.api.Test;
-import io.streamlift.node.loop.Turn;
-import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.lang.reflect.Proxy;
 
 /** P1: what a bit counts for. */
 class FlightsTest {
@@ -26,8 +27,8 @@ class FlightsTest {
             requireNonNull(Group.of(new StreamRecord(1, NodeList.of(1, 2, 3), NodeList.EMPTY), Logs.term(1)));
 
     private long nowNanos;
-    private final Host host =
-            (Host) Proxy.newProxyInstance(Host.class.getClassLoader(), new Class<?>[] {Host.class}, (_, _, _) -> nowNanos);
+    private final Host host = (Host)
+            Proxy.newProxyInstance(Host.class.getClassLoader(), new Class<?>[] {Host.class}, (_, _, _) -> nowNanos);
     private final Flights flights = new Flights(BOOT, new Turn(host), 0, 0);
 
     @Test
@@ -45,7 +46,8 @@ class FlightsTest {
 
         assertThat(land(PEER, BOOT - 1, flight, 0, 0)).isEmpty();
         assertThat(land(PEER + 1, BOOT, flight, 0, 0)).isEmpty();
-        assertThat(land(PEER, BOOT, new PeerMessage.Flight(0, flight.number() + 1), 0, 0)).isEmpty();
+        assertThat(land(PEER, BOOT, new PeerMessage.Flight(0, flight.number() + 1), 0, 0))
+                .isEmpty();
         assertThat(land(PEER, BOOT, flight, Integer.MAX_VALUE, 1)).isEmpty();
         assertThat(land(PEER, BOOT, flight, 0, 0, 1)).containsExactly(0L);
     }

@@ -1,27 +1,28 @@
 package io.streamlift.node.row;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.Births;
 import io.streamlift.node.log.Change;
-import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.node.log.Group;
-import java.util.List;
 import io.streamlift.node.log.LogSlice;
 import io.streamlift.node.log.Logs;
-import io.streamlift.protocol.cluster.NodeList;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.log.Run;
-import java.util.SplittableRandom;
-import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireWriter;
-import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows against the replicas that they stand for, under random changes. */
 class RowTableTest {
@@ -91,7 +92,8 @@ class RowTableTest {
             model.apply(new Change.Date(mark));
             table.addMark(row, mark);
         }
-        EventBlock events = Logs.events(1, end, random.nextInt(1, 4), random.nextInt(50) == 0 ? 5_000 : random.nextInt(300));
+        EventBlock events =
+                Logs.events(1, end, random.nextInt(1, 4), random.nextInt(50) == 0 ? 5_000 : random.nextInt(300));
         long committed = random.nextBoolean() ? end : model.log().committed().position();
         model.apply(new Change.Write(GROUP.slice(end, events, committed)));
         table.addEvents(row, events);

@@ -1,5 +1,14 @@
 package io.streamlift.sim.cluster;
 
+import io.streamlift.node.outbox.Receipt;
+import io.streamlift.node.peer.PeerMessage;
+import io.streamlift.node.peer.Sender;
+import io.streamlift.node.peer.StreamMessage;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
 /** Puts the entries of flights, and the bits that answer them, into the messages that they stand for. */
 final class LongForms {
     private record Place(int leader, int boot, PeerMessage.Flight flight, int index) {}

@@ -35,7 +35,11 @@ final class Narrator {
             if (message instanceof StreamMessage(var stream, var record, var body)) {
                 world.note(node, stream, way + describe(body) + "  {" + describe(record) + "}");
             } else if (message instanceof PeerMessage.Flown(var flight, var index, var entry)) {
-                world.note(node, entry.stream(), way + describe(entry.toMessage().body()) + "  {entry " + index + " of " + describe(flight) + "}");
+                world.note(
+                        node,
+                        entry.stream(),
+                        way + describe(entry.toMessage().body()) + "  {entry " + index + " of " + describe(flight)
+                                + "}");
             } else {
                 world.note(node, Trace.NO_STREAM, way + describe(message));
             }

@@ -1,24 +1,25 @@
 package io.streamlift.sim.scenario;
 
-import io.streamlift.sim.check.Append;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.Limits;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.sim.check.Append;
+import io.streamlift.sim.cluster.Backup;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import io.streamlift.sim.world.Wire;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.time.Duration.ofMillis;
-import static java.time.Duration.ofSeconds;
-
-import io.streamlift.client.core.RetentionChange;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Streams at rest, which lead and follow as rows. Each test first makes sure that its stream is one. */
 class RowsTest {
@@ -54,14 +55,14 @@ class RowsTest {
     @Test
     void rowsGoOnBesideADeadMemberWhichCatchesUpUnasked() {
         comeToRest(3);
-        c.kill();
+        cluster.isolate("c");
         cluster.runFor(ofSeconds(2));
 
         requireOnRows(1, () -> stream.appendAndAwaitAck("missed"));
         cluster.runFor(ofSeconds(15));
-        c.start();
+        cluster.network().heal();
 
-        cluster.runUntil(() -> c.isServing() && stream.inspectOn("c").end() == 2);
+        cluster.runUntil(() -> stream.inspectOn("c").end() == 2);
         cluster.healAndVerify();
     }
 
@@ -112,6 +113,51 @@ class RowsTest {
         assertThat(stream.readAll()).startsWith("at rest", "missed", "next");
     }
 
+    /** The old leader hears nothing of the election, and its entry begins just where the follower's log ends. */
+    @Test
+    void aRowDoesNotFollowADeposedLeader() {
+        comeToRest(3);
+        a.pause();
+        cluster.isolate("a");
+        stream.readAll();
+        cluster.runFor(ofSeconds(1));
+        cluster.network().heal();
+        List.of(b, c).forEach(node -> node.endpoint().to(a.endpoint()).lagBy(ofMillis(20)));
+
+        CompletableFuture<Response> late = a.door().append(stream, stream.prepare(1, "to the deposed"), false);
+        a.resume();
+        Response answer = cluster.await(late);
+        stream.readAll();
+        cluster.healAndVerify();
+        assertThat(answer).isNotInstanceOf(Response.Appended.class);
+    }
+
+    /** Only c knows of the ballot that b has forgotten. Until b has heard from it, its word must not keep the old leader going. */
+    @Test
+    void anOldDiskDoesNotFollowAsARow() {
+        comeToRest(3);
+        List.of(b, c)
+                .forEach(node -> cluster.cut(node.endpoint(), cluster.registry().endpoint()));
+        Backup backup = b.backUp();
+        a.pause();
+        cluster.isolate("a");
+        stream.appendAndAwaitAck("on b and c");
+
+        b.restore(backup);
+        cluster.network().heal();
+        cluster.isolate("c");
+        b.start();
+        cluster.runUntil(b::isServing);
+        stream.inspectOn("b");
+        cluster.runFor(ofSeconds(1));
+        CompletableFuture<Response> rival = a.door().append(stream, stream.prepare(1, "on a and b"), false);
+        a.resume();
+
+        Response answer = cluster.await(rival);
+        cluster.healAndVerify();
+        assertThat(answer).isNotInstanceOf(Response.Appended.class);
+    }
+
     @Test
     void aLoneOwnerAcknowledgesNothingBeforeItsFlush() {
         requireNoAckWithoutFlushes(1, List.of(a));
@@ -140,8 +186,10 @@ class RowsTest {
         }
 
         a.crash();
+        a.start();
+        cluster.runFor(ofSeconds(10));
+        assertThat(stream.readAll()).containsExactly("at rest", "only in the journal");
         cluster.healAndVerify();
-        assertThat(stream.readAll()).startsWith("at rest", "only in the journal");
     }
 
     /** A row is sealed after ten seconds, by way of a replica. */
@@ -179,7 +227,10 @@ class RowsTest {
         requireOnRows(2, () -> stream.appendAndAwaitAck("last"));
         cluster.runFor(ofSeconds(90));
 
-        cluster.nodes().forEach(node -> assertThat(node.stats()).containsEntry("cached_replicas", 0L).containsEntry("cached_bytes", 0L));
+        cluster.nodes()
+                .forEach(node -> assertThat(node.stats())
+                        .containsEntry("cached_replicas", 0L)
+                        .containsEntry("cached_bytes", 0L));
         assertThat(stream.readAll()).containsExactly("at rest", "last");
     }
 
@@ -214,7 +265,9 @@ class RowsTest {
         append.run();
         cluster.runFor(ofMillis(20));
         assertThat(count("appends_on_rows")).as("appends that a row has led").isEqualTo(led + 1);
-        assertThat(count("entries_on_rows")).as("entries that rows have followed").isEqualTo(followed + followers);
+        assertThat(count("entries_on_rows"))
+                .as("entries that rows have followed")
+                .isEqualTo(followed + followers);
     }
 
     private void requireStored(Append append) {
