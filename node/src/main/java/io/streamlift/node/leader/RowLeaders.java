@@ -17,7 +17,6 @@ import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +28,6 @@ public final class RowLeaders {
     private final ShardContext shard;
     private final Leaders leaders;
     private final Map<Integer, OpenRow> open = new LinkedHashMap<>();
-    private final Consumer<OpenRow> onClosed = row -> open.remove(row.row);
 
     RowLeaders(ShardContext shard, Leaders leaders) {
         this.shard = shard;
@@ -62,7 +60,7 @@ public final class RowLeaders {
             shard.stats.count(Stat.APPENDS_ON_ROWS);
             OpenRow opened = open.get(row);
             if (opened == null) {
-                opened = new OpenRow(shard, row, append.stream(), onClosed);
+                opened = new OpenRow(shard, row, append.stream(), closed -> open.remove(closed.row));
                 open.put(row, opened);
             }
             opened.append(call, events);
