@@ -66,6 +66,10 @@ paths:
           in: query
           description: The first position, or "end". By default 0, or the end when going backward.
           schema: { type: string, pattern: "^([0-9]+|end)$" }
+        - name: from_time
+          in: query
+          description: In place of from. The first event with this time or a later one, or going backward the last with this time or an earlier one.
+          schema: { type: string, format: date-time }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, default: 1000 } }
         - { name: direction, in: query, schema: { enum: [forward, backward], default: forward } }
         - { name: Last-Event-ID, in: header, description: Resumes a tail after the message with this id., schema: { type: string, pattern: "^-?[0-9]+(@[0-9]+)?$" } }
@@ -222,6 +226,101 @@ paths:
                             stream: { type: string }
                             factor: { $ref: "#/components/schemas/Factor" }
                   after: { type: string, description: Absent on the last page. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/heads:
+    post:
+      operationId: heads
+      tags: [streams]
+      summary: Where each of many streams ends.
+      description: >-
+        Each stream needs the read right, is read alone and fails alone. Its next_position is beyond every append that was
+        acknowledged before the request began. One that does not exist has 0 for both positions.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [streams]
+              properties:
+                streams: { type: array, maxItems: 1000, items: { type: string } }
+      responses:
+        "200":
+          description: One item for each name, in their order, with both positions or with an error and a message.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [heads]
+                properties:
+                  heads:
+                    type: array
+                    items:
+                      type: object
+                      required: [stream]
+                      properties:
+                        stream: { type: string }
+                        first_position: { $ref: "#/components/schemas/Count" }
+                        next_position: { $ref: "#/components/schemas/Count" }
+                        error: { enum: [forbidden, deleted, lost, refused] }
+                        message: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/tails:
+    post:
+      operationId: openTails
+      tags: [streams]
+      summary: Follow many streams in one answer, for as long as the connection lasts.
+      description: Each stream needs the read right, and its tail fails alone. A tail creates its stream if the caller may append to it.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                add: { $ref: "#/components/schemas/NewTails" }
+      responses:
+        "200":
+          description: Server-sent events, whose data is one line of JSON.
+          content:
+            text/event-stream:
+              schema:
+                type: string
+                description: >-
+                  The first is "tails", with the set's id. Each stream then has an "open", its events as unnamed messages whose data is
+                  an Event with its stream, and in the end a "dropped" or a "failed" that has an error and a message. The id of an "open" or
+                  an event is what to give as "after" in order to resume that stream. An "error" ends the whole answer.
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/tails/{id}:
+    parameters: [{ name: id, in: path, required: true, description: From the "tails" message., schema: { type: string } }]
+    patch:
+      operationId: changeTails
+      tags: [streams]
+      summary: Drop streams from a set of tails, and then add others.
+      description: >-
+        It must go to the node that serves the set, with the same token. Adding a stream that is in the set, or dropping one that is not, does nothing.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                add: { $ref: "#/components/schemas/NewTails" }
+                drop: { type: array, maxItems: 10000, items: { type: string } }
+      responses:
+        "200":
+          description: The change has been made. The set's own answer says when each new tail opens or fails.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tails]
+                properties:
+                  tails: { $ref: "#/components/schemas/Count", description: How many the set has now. }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/waves:
@@ -438,6 +537,18 @@ components:
     Id: { type: string, format: uuid }
     Time: { type: string, format: date-time }
     Names: { type: array, items: { type: string } }
+
+    NewTails:
+      type: array
+      maxItems: 10000
+      items:
+        type: object
+        description: It starts at 0 unless it has from or after.
+        required: [stream]
+        properties:
+          stream: { type: string }
+          from: { anyOf: [{ $ref: "#/components/schemas/Count" }, { const: end }] }
+          after: { type: string, pattern: "^-?[0-9]+(@[0-9]+)?$", description: The last id that the stream's earlier tail was sent. }
 
     NewEvent:
       type: object

@@ -35,6 +35,24 @@ async function call(operation, { subject = "", query = {}, body, token, status =
   return JSON.parse(text);
 }
 
+test("many streams", async () => {
+  await call("POST /v1/streams/{name}/events", { subject: "many/1", body: { events: [{ data: 1 }] } });
+  await call("GET /v1/streams/{name}/events", { subject: "many/1", query: { from_time: "2024-05-01T11:30:00+02:00" } });
+  await call("POST /v1/heads", { body: { streams: ["many/1", "many/2"] } });
+
+  const opening = { add: [{ stream: "many/1", from: 0 }] };
+  assert.equal(misfit(operationOf("POST", "/v1/tails").requestBody.content["application/json"].schema, opening), null);
+  const answer = await request("POST", "/v1/tails", opening);
+  assert.ok(answer.headers.get("content-type") in contentOf("POST", "/v1/tails", answer.status));
+  uncalled.delete("POST /v1/tails");
+  const reader = answer.body.pipeThrough(new TextDecoderStream()).getReader();
+  const { id } = JSON.parse((await reader.read()).value.match(/^data: (.*)$/m)[1]);
+  const body = { add: [{ stream: "many/1", after: "0" }], drop: ["many/1"] };
+  assert.deepEqual(await call("PATCH /v1/tails/{id}", { subject: id, body }), { tails: 1 });
+  await call("PATCH /v1/tails/{id}", { subject: "other", body, status: 404 });
+  await reader.cancel();
+});
+
 test("streams", async () => {
   const subject = "described/1";
   const events = [

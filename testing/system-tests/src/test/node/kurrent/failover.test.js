@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { NO_STREAM, jsonEvent } from "@kurrent/kurrentdb-client";
-import { METHODS, connect, eventually, follow, http, nodes, range, read, revisions } from "./cluster.js";
+import { METHODS, connect, eventually, follow, http, nodes, numbered, range, read, revisions } from "./cluster.js";
 
 /** Appends at the revision it last heard of until told to stop. Any error but a lost race fails the test. */
 async function race(client, stream, by, wins, state) {
@@ -23,6 +23,14 @@ async function race(client, stream, by, wins, state) {
   }
 }
 
+/** Sends appends without waiting until told to stop. Each must be stored once, in the order of sending. */
+async function pipeline(client, stream, state) {
+  for (let sent = 0; !state.over; sent += 20) {
+    const results = await Promise.all(numbered(sent, sent + 20).map((event) => client.appendToStream(stream, event)));
+    assert.deepEqual(results.map((result) => Number(result.nextExpectedRevision)), range(sent, sent + 20));
+  }
+}
+
 test("racing writers and subscribers notice neither a wave nor their leader's death", async () => {
   const streams = range(0, 12).map((n) => `race/${n}`);
   const first = connect([nodes[0]]);
@@ -35,11 +43,12 @@ test("racing writers and subscribers notice neither a wave nor their leader's de
   const state = { over: false, losses: 0 };
   const wins = streams.map(() => []);
   const tails = await Promise.all(streams.map((stream, n) => follow(clients[n % clients.length], stream)));
-  const writers = Promise.all(
-    streams.flatMap((stream, n) =>
+  const writers = Promise.all([
+    ...streams.flatMap((stream, n) =>
       clients.map((client, c) => race(client, stream, Object.values(METHODS)[c % 2], wins[n], state)),
     ),
-  );
+    ...range(0, 8).map((n) => pipeline(clients[0], `race/pipelined/${n}`, state)),
+  ]);
   const progress = (what) => {
     const goals = wins.map((won) => won.length + 10);
     return Promise.race([writers, eventually(what, () => wins.every((won, n) => won.length >= goals[n]))]);

@@ -86,6 +86,27 @@ test("appends that are not waited for are stored in the order they were sent", a
   assert.deepEqual((await read(client, "pipelined")).map((event) => event.data.n), range(0, 200));
 });
 
+test("appends that travel to the leader together are each judged as if they were alone", async () => {
+  const events = numbered(0, 300);
+  const send = (n, streamState) =>
+    client.appendToStream("grouped", events[n], { streamState }).then(
+      (result) => Number(result.nextExpectedRevision),
+      (error) => error.type,
+    );
+  assert.deepEqual(await Promise.all(range(0, 100).map((n) => send(n))), range(0, 100));
+
+  const retries = [50, 51, 52, 7, 99];
+  assert.deepEqual(await Promise.all(retries.map((n) => send(n))), retries, "retries of parts of a group");
+  const mixed = [100, 101, 101, 30, 102, 31, 103];
+  assert.deepEqual(await Promise.all(mixed.map((n) => send(n))), mixed, "retries among new appends");
+  const stale = "wrong-expected-version";
+  assert.deepEqual(
+    await Promise.all([send(104), send(200, 5n), send(105), send(106, 105n), send(201, 105n), send(107, 106n)]),
+    [104, stale, 105, 106, stale, 107],
+  );
+  assert.deepEqual((await read(client, "grouped")).map((event) => event.data.n), range(0, 108));
+});
+
 test("a client that sends more than a node will hold is held back, not refused", async () => {
   await Promise.all(range(0, 80).map((n) => client.appendToStream(`flood/${n % 4}`, big(1_000_000))));
   assert.deepEqual(revisions(await read(client, "flood/3")), range(0, 20));

@@ -1,5 +1,6 @@
 package io.streamlift.client;
 
+import java.time.Instant;
 import static io.streamlift.protocol.Invariants.check;
 
 import io.streamlift.client.nio.IoLoop;
@@ -66,6 +67,14 @@ public final class BlockingClient {
                         Optional::isPresent,
                         page -> page.map(StreamPage::after).map(after -> await(client.list(prefix, after, limit))))
                 .flatMap(page -> page.orElseThrow().streams().stream());
+    }
+
+    public List<Head> heads(List<String> streams) {
+        return await(client.heads(streams));
+    }
+
+    public long positionAt(String stream, Instant time) {
+        return await(client.positionAt(stream, time));
     }
 
     public StreamInfo describe(String stream) {

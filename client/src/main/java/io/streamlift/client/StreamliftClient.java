@@ -1,5 +1,6 @@
 package io.streamlift.client;
 
+import java.time.Instant;
 import io.streamlift.client.core.ClientCore;
 import io.streamlift.client.core.Consent;
 import io.streamlift.client.core.RetentionChange;
@@ -220,6 +221,19 @@ public final class StreamliftClient implements AutoCloseable {
                         new AdminRequest.ListByPrefix(prefix, last, limit, false), RegistryReply.Streams.class)
                 .thenApply(StreamPage::of);
         return after == null ? page.apply(null) : withName(after, page);
+    }
+
+    /** Where each of up to 1,000 streams ends, in the order given. Each is read alone, and fails alone. */
+    public CompletableFuture<List<Head>> heads(List<String> streams) {
+        return Positions.heads(this, streams);
+    }
+
+    /**
+     * The position of the first event that is kept and has that time or a later one, or else the stream's end. It takes a read for
+     * each doubling of the stream's length. Where times fall within the stream, it finds one of the places where they pass that time.
+     */
+    public CompletableFuture<Long> positionAt(String stream, Instant time) {
+        return Positions.at(this, stream, time.plusNanos(999_999).toEpochMilli());
     }
 
     /** Asks the registry where the stream lives. */

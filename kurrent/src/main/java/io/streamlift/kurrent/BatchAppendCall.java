@@ -1,5 +1,9 @@
 package io.streamlift.kurrent;
 
+import java.util.Deque;
+import java.util.ArrayList;
+import io.streamlift.kurrent.AppendGroup.Member;
+import io.streamlift.kurrent.grpc.Status;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.streamlift.kurrent.grpc.Call;
@@ -26,21 +30,32 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /**
- * All of one client's appends, for as long as it stays connected. Those to one stream are made one after another:
- * KurrentDB stores them in the order they were sent, and a retry across a promotion would otherwise overtake.
+ * All of one client's appends, for as long as it stays connected. KurrentDB stores those to one stream in the order they were sent,
+ * and a retry across a promotion could overtake. So each stream has one {@link AppendGroup} under way, and the next gathers behind it.
  */
 final class BatchAppendCall implements Receiver {
     /** The caller is held back while appends of this size together are whole and unanswered. */
     private static final long MAX_OWED_BYTES = 4 << 20;
 
-    private record Whole(Id id, Draft draft, long deadlineNanos) {}
+    /** The appends that wait behind a stream's group. */
+    private static final class Line {
+        final Name stream;
+        final Deque<Member> waiting = new ArrayDeque<>(1);
+
+        /** So many of the first were turned down as a group, and go one at a time to find out which was at fault. */
+        int alone;
+
+        Line(Name stream) {
+            this.stream = stream;
+        }
+    }
 
     private final Call call;
     private final Streams streams;
     private final Map<UUID, Draft> arriving = new HashMap<>();
 
-    /** The first of each queue is under way. */
-    private final Map<Name, Queue<Whole>> queues = byStream();
+    /** For each stream that has a group under way. */
+    private final Map<Name, Line> lines = byStream();
 
     /** For each append that waits behind another, the timer that answers it at its deadline. */
     private final Map<Draft, Future<?>> timers = new HashMap<>();
@@ -76,7 +91,7 @@ final class BatchAppendCall implements Receiver {
             long patienceNanos = Math.min(
                     TimeUnit.MILLISECONDS.toNanos(patienceMillis(draft.target(), arrived)),
                     callDeadlineNanos.map(deadline -> deadline - arrived).orElse(Long.MAX_VALUE));
-            enqueue(new Whole(Wire.valuesOf(part.getAppend()), draft, arrived + patienceNanos));
+            enqueue(new Member(Wire.valuesOf(part.getAppend()), draft, arrived + patienceNanos));
         }
     }
 
@@ -86,71 +101,110 @@ final class BatchAppendCall implements Receiver {
         owe(0);
     }
 
-    private void enqueue(Whole append) {
+    private void enqueue(Member append) {
         owe(append.draft().heldBytes());
-        Queue<Whole> queue = queues.computeIfAbsent(append.draft().target().getStream(), _ -> new ArrayDeque<>(1));
-        queue.add(append);
-        if (queue.size() == 1) {
-            submitFirst(queue);
-        } else if (!call.hasEnded()) {
+        Name stream = append.draft().target().getStream();
+        Line line = lines.get(stream);
+        if (line == null) {
+            line = new Line(stream);
+            lines.put(stream, line);
+            submit(line, AppendGroup.ofOne(append));
+        } else {
+            line.waiting.add(append);
+            startTimer(line, append);
+        }
+    }
+
+    private void startTimer(Line line, Member append) {
+        if (!call.hasEnded()) {
             long leftNanos = append.deadlineNanos() - System.nanoTime();
-            timers.put(
-                    append.draft(),
-                    call.thread().schedule(() -> expire(append, queue), leftNanos, TimeUnit.NANOSECONDS));
+            timers.put(append.draft(), call.thread().schedule(() -> expire(line, append), leftNanos, TimeUnit.NANOSECONDS));
         }
     }
 
-    private void expire(Whole append, Queue<Whole> queue) {
+    private void expire(Line line, Member append) {
         timers.remove(append.draft());
-        queue.remove(append);
-        send(append, answerTo(append).setProblem(tooLate().asBatchAnswer()));
+        line.waiting.remove(append);
+        fail(List.of(append), tooLate());
     }
 
-    private void submitFirst(Queue<Whole> queue) {
-        Whole append = queue.element();
-        Future<?> timer = timers.remove(append.draft());
-        if (timer != null) {
-            timer.cancel(false);
+    private void submitNext(Line line) {
+        if (line.waiting.isEmpty() || call.hasEnded()) {
+            lines.remove(line.stream);
+            return;
         }
-        Duration left = Duration.ofNanos(append.deadlineNanos() - System.nanoTime());
+        AppendGroup group = line.alone > 0 ? AppendGroup.ofOne(line.waiting.remove()) : AppendGroup.takeFrom(line.waiting);
+        line.alone = Math.max(0, line.alone - 1);
+        for (Member append : group.members()) {
+            Future<?> timer = timers.remove(append.draft());
+            if (timer != null) {
+                timer.cancel(false);
+            }
+        }
+        submit(line, group);
+    }
+
+    private void submit(Line line, AppendGroup group) {
+        Draft first = group.members().getFirst().draft();
+        Duration left = Duration.ofNanos(group.deadlineNanos() - System.nanoTime());
         CompletableFuture<Streams.Outcome> outcome = left.isPositive()
-                ? append.draft()
-                        .submit(streams.within(Optional.of(left))
-                                .forChangeIn(call, append.draft().begunNanos(), append.deadlineNanos()))
+                ? group.submit(streams.within(Optional.of(left)).forChangeIn(call, group.begunNanos(), group.deadlineNanos()))
                 : CompletableFuture.failedFuture(tooLate());
-        Target target = append.draft().target();
-        BatchAnswer.Builder answer = answerTo(append);
-        CompletableFuture<BatchAnswer.Builder> filled = outcome.thenApply(result -> {
-                    if (!result.accepted()) {
-                        throw Problem.conflict(
-                                Wire.stream(target.getStream()), Expectation.of(target), result.nextPosition());
-                    }
-                    return answer.setWritten(Wire.written(result.nextPosition()));
-                })
-                .exceptionally(
-                        failure -> answer.setProblem(Problem.from(failure).asBatchAnswer()));
-        Problem.afterChange(call, filled, _ -> answerFirst(queue, answer));
+        CompletableFuture<Runnable> ending = outcome.handle((result, failure) -> () -> {
+            if (failure != null) {
+                turnedDown(line, group, Problem.from(failure));
+            } else if (result.accepted()) {
+                stored(group, result.nextPosition());
+            } else {
+                String stream = Wire.stream(line.stream);
+                turnedDown(line, group, Problem.conflict(stream, Expectation.of(first.target()), result.nextPosition()));
+            }
+            submitNext(line);
+        });
+        Problem.afterChange(call, ending, Runnable::run);
     }
 
-    private void answerFirst(Queue<Whole> queue, BatchAnswer.Builder answer) {
-        Whole append = queue.remove();
-        if (queue.isEmpty()) {
-            queues.remove(answer.getStream());
-        } else if (!call.hasEnded()) {
-            submitFirst(queue);
+    private void stored(AppendGroup group, long nextPosition) {
+        List<BatchAnswer> answers = new ArrayList<>();
+        long later = group.eventCount();
+        for (Member append : group.members()) {
+            later -= append.draft().events().size();
+            answers.add(answerTo(append).setWritten(Wire.written(nextPosition - later)).build());
         }
-        send(append, answer);
+        send(group.members(), answers);
     }
 
-    private void send(Whole append, BatchAnswer.Builder answer) {
-        long bytes = append.draft().heldBytes();
-        call.send(List.of(answer.build()), () -> {
+    private void turnedDown(Line line, AppendGroup group, Problem problem) {
+        List<Member> members = group.members();
+        // Both say that nothing was stored. The cause may lie with one append, such as a retry among new ones.
+        boolean mayConcernOne =
+                problem.status() == Status.INVALID_ARGUMENT || problem.status() == Status.FAILED_PRECONDITION;
+        if (members.size() > 1 && mayConcernOne) {
+            members.reversed().forEach(line.waiting::addFirst);
+            members.forEach(append -> startTimer(line, append));
+            line.alone = members.size();
+        } else {
+            fail(members, problem);
+        }
+    }
+
+    private void fail(List<Member> appends, Problem problem) {
+        send(
+                appends,
+                appends.stream()
+                        .map(append -> answerTo(append).setProblem(problem.asBatchAnswer()).build())
+                        .toList());
+    }
+
+    private void send(List<Member> appends, List<BatchAnswer> answers) {
+        long bytes = appends.stream().mapToLong(append -> append.draft().heldBytes()).sum();
+        call.send(answers, () -> {
             call.release(bytes);
             owe(-bytes);
         });
     }
 
-    private static BatchAnswer.Builder answerTo(Whole append) {
+    private static BatchAnswer.Builder answerTo(Member append) {
         return BatchAnswer.newBuilder()
                 .setAppend(append.id())
                 .setStream(append.draft().target().getStream());

@@ -70,7 +70,27 @@ final class Draft {
         }
     }
 
+    List<Event> events() {
+        return events;
+    }
+
+    /** What it expects, if it is well formed and appends some events to an ordinary stream. */
+    @Nullable
+    Expectation plainExpectation() {
+        try {
+            boolean plain = fault == null && !events.isEmpty() && !Metadata.isKeptIn(Wire.stream(target.getStream()));
+            return plain ? Expectation.of(target) : null;
+        } catch (Problem malformed) {
+            return null;
+        }
+    }
+
     CompletableFuture<Streams.Outcome> submit(Streams streams) {
+        return submit(streams, events);
+    }
+
+    /** Submits its own events and any that are to follow them. */
+    CompletableFuture<Streams.Outcome> submit(Streams streams, List<Event> all) {
         try {
             if (fault != null) {
                 throw fault;
@@ -81,8 +101,8 @@ final class Draft {
             }
             String stream = Wire.stream(target.getStream());
             return Metadata.isKeptIn(stream)
-                    ? Metadata.set(streams, Metadata.ownerOf(stream), Expectation.of(target), events)
-                    : streams.append(stream, Expectation.of(target), events);
+                    ? Metadata.set(streams, Metadata.ownerOf(stream), Expectation.of(target), all)
+                    : streams.append(stream, Expectation.of(target), all);
         } catch (Problem problem) {
             return CompletableFuture.failedFuture(problem);
         }

@@ -39,6 +39,10 @@ record Expectation(long nextPosition) {
         return nextPosition == StreamliftClient.STREAM_EXISTS;
     }
 
+    boolean isPosition() {
+        return nextPosition != StreamliftClient.ANY_POSITION && !someEvent();
+    }
+
     boolean isMetBy(Kept kept) {
         return Request.isAsExpected(nextPosition, kept.retention(), kept.nextPosition())
                 || (nextPosition == 0 && !Streams.exists(kept));

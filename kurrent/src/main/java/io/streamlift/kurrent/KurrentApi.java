@@ -1,5 +1,6 @@
 package io.streamlift.kurrent;
 
+import io.streamlift.client.sharing.SharedTails;
 import io.netty.channel.ChannelPipeline;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.kurrent.grpc.Call;
@@ -45,6 +46,7 @@ public final class KurrentApi {
     private final Supplier<StreamliftClient> client;
     private final BooleanSupplier serving;
     private final Map<String, Method> methods = new TreeMap<>();
+    private final SharedTails tails = new SharedTails();
     private final GrpcServer server = new GrpcServer(this::start);
 
     /**
@@ -116,7 +118,7 @@ public final class KurrentApi {
         return new Admission(call, maxMessageBytes, caller, pass -> method.start(call, pass));
     }
 
-    private static void read(Call call, Streams streams, ReadRequest.Query query) {
+    private void read(Call call, Streams streams, ReadRequest.Query query) {
         if (query.hasAllStreams()) {
             throw Problem.unsupported("$all");
         }
@@ -125,7 +127,7 @@ public final class KurrentApi {
         if (query.hasSubscribe() && Metadata.isKeptIn(source.stream())) {
             new MetadataSubscription(call, streams, source).start(query.getStream());
         } else if (query.hasSubscribe()) {
-            new SubscribeCall(call, streams, source).start(query.getStream());
+            new SubscribeCall(call, streams, source, tails).start(query.getStream());
         } else {
             new ReadCall(call, streams, source, query).start();
         }

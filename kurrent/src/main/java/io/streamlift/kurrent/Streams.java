@@ -38,10 +38,12 @@ record Streams(StreamliftClient client, Pass pass) {
      * twentieth is left for the answer to travel, since ours says more than the caller's own timeout would.
      */
     Streams within(Optional<Duration> timeout) {
+        return new Streams(client.withDeadline(patience(timeout)), pass);
+    }
+
+    static Duration patience(Optional<Duration> timeout) {
         long millis = timeout.orElse(MAX_PATIENCE).toMillis();
-        return new Streams(
-                client.withDeadline(Duration.ofMillis(Math.clamp(millis - millis / 20, 1, MAX_PATIENCE.toMillis()))),
-                pass);
+        return Duration.ofMillis(Math.clamp(millis - millis / 20, 1, MAX_PATIENCE.toMillis()));
     }
 
     /** For a change that has just become whole. Its time runs from when its call began to reach this machine. */

@@ -1,5 +1,10 @@
 package io.streamlift.kurrent;
 
+import io.streamlift.client.sharing.SharedBatch;
+import io.streamlift.client.sharing.SharedTails;
+import io.streamlift.client.sharing.TailListener;
+import io.streamlift.client.sharing.TailReader;
+import io.streamlift.client.sharing.TailStart;
 import io.streamlift.client.EventBatch;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
@@ -9,12 +14,22 @@ import io.streamlift.kurrent.schema.ReadRequest;
 import io.streamlift.protocol.access.Right;
 
 /**
- * A subscription, which outlasts moves and failovers as the Java client's does. A batch counts against its window until
- * the caller has taken it. The listener's methods move to the call's thread, in order.
+ * A subscription, which outlasts moves and failovers as the Java client's does. It shares its events with the port's other
+ * subscriptions to the stream. The listener's methods move to the call's thread, in order.
  */
-final class SubscribeCall implements SubscriptionListener {
+final class SubscribeCall implements TailListener {
     private static final long NEVER = Long.MAX_VALUE;
 
+    /** Twice a subscription's window, so only a caller that is slower than others of its stream has to pause. */
+    private static final int MAX_BACKLOG_BYTES = 256 << 10;
+
+    /** The two ways in which a caller can ask for events. */
+    private enum Format {
+        IDS_AS_TEXT,
+        IDS_AS_NUMBERS
+    }
+
+    private final TailReader reader;
     private final Call call;
     private final Streams streams;
     private final Source source;
@@ -24,26 +39,26 @@ final class SubscribeCall implements SubscriptionListener {
     /** Where the stream ended when the subscription opened, until the caller has been told that it got there. */
     private long caughtUpAt = NEVER;
 
-    SubscribeCall(Call call, Streams streams, Source source) {
+    SubscribeCall(Call call, Streams streams, Source source, SharedTails tails) {
         this.call = call;
         this.streams = streams;
         this.source = source;
+        reader = tails.newReader(
+                streams.client(),
+                Streams.patience(call.timeout()),
+                streams.pass().identity(call.remoteAddress()),
+                MAX_BACKLOG_BYTES);
     }
 
     void start(ReadRequest.Start start) {
         long from = Source.subscribedFrom(start);
         fromEnd = from == StreamliftClient.END;
         boolean create = streams.pass().allows(Right.APPEND, source.stream());
-        try {
-            StreamliftClient client = streams.client().onBehalfOf(streams.pass().identity(call.remoteAddress()));
-            call.whenGone(client.subscribe(source.stream(), from, create, this)::close);
-        } catch (StreamliftException invalid) {
-            throw Problem.from(invalid);
-        }
+        call.whenGone(reader.follow(source.stream(), TailStart.at(from), create, this)::close);
     }
 
     @Override
-    public void onOpen(long from) {
+    public void onOpen(long from, int recoveryEpoch) {
         call.thread().execute(() -> {
             nextPosition = from;
             call.send(Source.subscribed());
@@ -56,15 +71,16 @@ final class SubscribeCall implements SubscriptionListener {
     }
 
     @Override
-    public void onEvents(EventBatch batch) {
-        Runnable release = batch.hold();
-        call.hold(batch.block().sizeBytes());
+    public void onEvents(SharedBatch batch) {
+        call.hold(batch.sizeBytes());
         call.thread().execute(() -> {
-            call.release(batch.block().sizeBytes());
+            call.release(batch.sizeBytes());
             if (call.hasEnded()) {
                 return;
             }
-            call.send(source.answers(batch.events()), release);
+            Format format = source.idsAsText() ? Format.IDS_AS_TEXT : Format.IDS_AS_NUMBERS;
+            byte[] framed = batch.encoded(format, first -> Call.frame(source.answers(first.events())));
+            call.sendFramed(framed, () -> reader.taken(batch));
             nextPosition = batch.nextPosition();
             tellIfCaughtUp();
         });

@@ -1,5 +1,6 @@
 package io.streamlift.cli.stream;
 
+import java.time.Instant;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
@@ -34,6 +35,14 @@ public final class ReadCommand implements Runnable {
     @Nullable
     Long from;
 
+    @Option(
+            names = "--from-time",
+            converter = TimeConverter.class,
+            paramLabel = "TIME",
+            description = "Begin at a time instead, " + TimeConverter.FORMS + ".")
+    @Nullable
+    Instant fromTime;
+
     @Option(names = "--limit", paramLabel = "N", description = "Default: all of them.")
     long limit = Long.MAX_VALUE;
 
@@ -50,9 +59,20 @@ public final class ReadCommand implements Runnable {
 
     @Override
     public void run() {
+        if (from != null && fromTime != null) {
+            throw new IllegalArgumentException("give --from or --from-time, not both");
+        }
         try (Session session = target.connect()) {
             BlockingClient client = session.client().blocking();
             long next = Objects.requireNonNullElse(from, backward ? StreamliftClient.END : 0);
+            if (fromTime != null) {
+                next = backward ? client.positionAt(stream, fromTime.plusNanos(1)) - 1 : client.positionAt(stream, fromTime);
+                if (next < 0) {
+                    // Only to fail if there is no such stream.
+                    var _ = client.read(stream, 0, 1);
+                    return;
+                }
+            }
             long left = limit;
             do {
                 int count = Math.clamp(left, 0, PAGE_EVENTS);

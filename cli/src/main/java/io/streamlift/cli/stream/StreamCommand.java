@@ -17,6 +17,7 @@ import picocli.CommandLine.Parameters;
         header = "See where streams live and how they are; delete from them, and limit what they keep.",
         subcommands = {
             ListStreamsCommand.class,
+            HeadsCommand.class,
             RetentionCommands.Keep.class,
             RetentionCommands.Truncate.class,
             RetentionCommands.Delete.class,

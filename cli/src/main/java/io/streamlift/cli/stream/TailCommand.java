@@ -1,5 +1,8 @@
 package io.streamlift.cli.stream;
 
+import java.time.Instant;
+import io.streamlift.client.BlockingClient;
+import org.jspecify.annotations.Nullable;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
@@ -29,6 +32,14 @@ public final class TailCommand implements Callable<Integer> {
             description = "Begin in history. Default: only new events.")
     long from = StreamliftClient.END;
 
+    @Option(
+            names = "--from-time",
+            converter = TimeConverter.class,
+            paramLabel = "TIME",
+            description = "Begin at a time instead, " + TimeConverter.FORMS + ".")
+    @Nullable
+    Instant fromTime;
+
     @Option(names = "--limit", paramLabel = "N", description = "Stop after this many. Default: never.")
     long limit = Long.MAX_VALUE;
 
@@ -40,8 +51,11 @@ public final class TailCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
+        if (from != StreamliftClient.END && fromTime != null) {
+            throw new IllegalArgumentException("give --from or --from-time, not both");
+        }
         try (Session session = target.connect();
-                EventCursor cursor = session.client().blocking().subscribe(stream, from)) {
+                EventCursor cursor = subscribe(session.client().blocking())) {
             long next = cursor.startPosition();
             for (long left = limit; left > 0; ) {
                 List<StoredEvent> events = cursor.poll(Duration.ofMinutes(1));
@@ -58,5 +72,9 @@ public final class TailCommand implements Callable<Integer> {
             }
         }
         return 0;
+    }
+
+    private EventCursor subscribe(BlockingClient client) {
+        return client.subscribe(stream, fromTime == null ? from : client.positionAt(stream, fromTime));
     }
 }

@@ -114,6 +114,23 @@ public final class Call {
 
     /** Runs {@code sent} once the socket has taken the messages, which is when the caller has room; or never. */
     public void send(List<? extends MessageLite> messages, Runnable sent) {
+        if (!hasEnded()) {
+            sendFramed(frame(messages), sent);
+        }
+    }
+
+    /** The messages as they travel, for {@link #sendFramed} on any number of calls. */
+    public static byte[] frame(List<? extends MessageLite> messages) {
+        int bytes = messages.stream()
+                .mapToInt(message -> Deframer.PREFIX_BYTES + message.getSerializedSize())
+                .sum();
+        ByteBuffer framed = ByteBuffer.allocate(bytes);
+        messages.forEach(message ->
+                framed.put((byte) 0).putInt(message.getSerializedSize()).put(message.toByteArray()));
+        return framed.array();
+    }
+
+    public void sendFramed(byte[] framed, Runnable sent) {
         if (hasEnded()) {
             return;
         }
@@ -121,16 +138,11 @@ public final class Call {
             opened = true;
             var _ = stream.write(new DefaultHttp2HeadersFrame(Headers.opening()));
         }
-        int bytes = messages.stream()
-                .mapToInt(message -> Deframer.PREFIX_BYTES + message.getSerializedSize())
-                .sum();
+        int bytes = framed.length;
         if (!hold(bytes)) {
             return;
         }
-        ByteBuffer framed = ByteBuffer.allocate(bytes);
-        messages.forEach(message ->
-                framed.put((byte) 0).putInt(message.getSerializedSize()).put(message.toByteArray()));
-        var _ = stream.writeAndFlush(new DefaultHttp2DataFrame(Unpooled.wrappedBuffer(framed.array())))
+        var _ = stream.writeAndFlush(new DefaultHttp2DataFrame(Unpooled.wrappedBuffer(framed)))
                 .addListener(write -> {
                     release(bytes);
                     if (write.isSuccess()) {

@@ -29,11 +29,12 @@ import org.slf4j.LoggerFactory;
 public final class GrpcServer {
     private static final Logger LOG = LoggerFactory.getLogger(GrpcServer.class);
 
-    /** A client keeps all its subscriptions on one connection, and a call costs a few kilobytes. */
-    private static final int MAX_CALLS_A_CONNECTION = 10_000;
+    private static final int MAX_CALLS = 200_000;
 
-    private static final int MAX_CALLS = 20_000;
-    private static final int HEAP_BYTES_A_CALL = 24 << 10;
+    /** Beyond the node's own limit, since a client keeps all its subscriptions on one connection, and at this limit waits without a word. */
+    private static final int MAX_CALLS_A_CONNECTION = 2 * MAX_CALLS;
+
+    private static final int HEAP_BYTES_A_CALL = 10_000;
 
     /** A connection is closed once this many of its calls in a row have been turned away. */
     private static final int MAX_TURNED_AWAY = 1_000;

@@ -122,10 +122,12 @@ final class ApiException extends RuntimeException {
     }
 
     Reply.Whole toReply() {
-        return new Reply.Whole(status, Json.CONTENT_TYPE, headers, Json.object(out -> {
-            out.writeStringProperty("error", code);
-            out.writeStringProperty("message", getMessage());
-            details.accept(out);
-        }));
+        return new Reply.Whole(status, Json.CONTENT_TYPE, headers, Json.object(this::writeFields));
+    }
+
+    void writeFields(JsonGenerator out) {
+        out.writeStringProperty("error", code);
+        out.writeStringProperty("message", getMessage());
+        details.accept(out);
     }
 }

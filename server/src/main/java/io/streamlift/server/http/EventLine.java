@@ -17,15 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One line of an export or an import: an event as the HTTP API shows it, with the name of its stream. */
 public final class EventLine {
-    /** ISO 8601, with the zone as Z, +02, +0200 or +02:00. */
-    private static final DateTimeFormatter TIME = new DateTimeFormatterBuilder()
-            .parseCaseInsensitive()
-            .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
-            .parseLenient()
-            .appendOffset("+HH", "Z")
-            .toFormatter(Locale.ROOT)
-            .withResolverStyle(ResolverStyle.STRICT);
-
     private @Nullable StreamName stream;
     private long position = Request.ANY_POSITION;
     private long timeMillis;
@@ -93,19 +84,10 @@ public final class EventLine {
     }
 
     private static long millisOf(String time) {
-        try {
-            // RFC 3339 allows a space for the T, and SQL databases write one.
-            long millis = OffsetDateTime.parse(time.replace(' ', 'T'), TIME)
-                    .toInstant()
-                    .toEpochMilli();
-            if (millis < 1 || millis > Limits.MAX_TIME_MILLIS) {
-                throw ApiException.malformed("the time " + time + " is not between the years 1970 and 9999");
-            }
-            return millis;
-        } catch (DateTimeParseException | ArithmeticException e) {
-            throw ApiException.malformed(
-                    "a time needs its zone, as in 2024-05-01T09:30:00Z or 2024-05-01T11:30:00+02:00; this one is '"
-                            + time + "'");
+        long millis = Times.parse(time).toEpochMilli();
+        if (millis < 1 || millis > Limits.MAX_TIME_MILLIS) {
+            throw Times.outOfRange(time);
         }
+        return millis;
     }
 }

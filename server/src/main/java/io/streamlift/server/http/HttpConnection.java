@@ -312,15 +312,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         switch (reply) {
             case Reply.Whole whole -> sendWhole(arrival, whole);
             case Reply.Tail tail ->
-                new EventStream(
-                                channel,
-                                arrival.head.protocolVersion(),
-                                slot,
-                                worker,
-                                traffic,
-                                failure -> sendWhole(arrival, replyTo(arrival.head, failure)))
-                        .start(tail);
+                new EventStream(connectionFor(arrival), tail, failure -> sendWhole(arrival, replyTo(arrival.head, failure)))
+                        .start();
+            case Reply.Tails tails -> new TailSet(connectionFor(arrival), tails).start(tails.first());
         }
+    }
+
+    private SseResponse.Connection connectionFor(Arrival arrival) {
+        return new SseResponse.Connection(channel, arrival.head.protocolVersion(), slot, traffic);
     }
 
     private void sendWhole(Arrival arrival, Reply.Whole outcome) {

@@ -1,5 +1,6 @@
 package io.streamlift.server.http;
 
+import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashSet;
@@ -57,6 +58,20 @@ record JsonInput(JsonParser parser) {
             throw ApiException.malformed(parser.streamReadContext().pathAsPointer() + " holds half a surrogate pair");
         }
         return text;
+    }
+
+    boolean isString(String text) {
+        return parser.currentToken() == JsonToken.VALUE_STRING && parser.getString().equals(text);
+    }
+
+    String streamName() {
+        String name = string();
+        try {
+            var _ = StreamName.of(name);
+            return name;
+        } catch (IllegalArgumentException e) {
+            throw ApiException.malformed(parser.streamReadContext().pathAsPointer() + ": " + e.getMessage());
+        }
     }
 
     long number(long least, long most) {

@@ -1,5 +1,6 @@
 package io.streamlift.server.http;
 
+import io.streamlift.client.sharing.TailStart;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.server.access.Caller;
 import java.util.Map;
@@ -11,16 +12,16 @@ sealed interface Reply {
     /** An answer that is complete. */
     record Whole(int status, String contentType, Map<String, String> headers, byte[] body) implements Reply {}
 
-    /** An answer that is to be a stream's events from a position or its end, for as long as the caller stays. */
-    record Tail(
-            StreamliftClient client,
-            Caller caller,
-            String stream,
-            long from,
-            boolean resumes,
-            int recoveryEpoch,
-            boolean create)
+    /**
+     * An answer that is to be a stream's events, for as long as the caller stays.
+     *
+     * @param tellsStart whether the caller does not know the position at which it starts
+     */
+    record Tail(StreamliftClient client, Caller caller, String stream, TailStart start, boolean tellsStart, boolean create)
             implements Reply {}
+
+    /** The same, for many streams. */
+    record Tails(StreamliftClient client, Caller caller, TailChanges first) implements Reply {}
 
     static Whole ok(String contentType, byte[] body) {
         return new Whole(200, contentType, Map.of(), body);

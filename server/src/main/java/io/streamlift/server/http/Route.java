@@ -38,6 +38,10 @@ record Route(
         return of("PUT", template, handler);
     }
 
+    static Route patch(String template, Handler handler) {
+        return of("PATCH", template, handler);
+    }
+
     static Route delete(String template, Handler handler) {
         return of("DELETE", template, handler);
     }

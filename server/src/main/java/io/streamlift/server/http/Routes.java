@@ -1,5 +1,6 @@
 package io.streamlift.server.http;
 
+import static io.streamlift.server.http.Route.patch;
 import static io.streamlift.server.http.Route.delete;
 import static io.streamlift.server.http.Route.get;
 import static io.streamlift.server.http.Route.post;
@@ -40,7 +41,7 @@ final class Routes {
             get("/metrics", (request, _) -> asCaller(request, _ -> completedFuture(nodeMetrics()))),
             get("/metrics/cluster", cluster((routes, _) -> routes.metrics())),
             post("/v1/streams/{name}/events", streams(StreamRoutes::append)).withBody(),
-            get("/v1/streams/{name}/events", streams(StreamRoutes::read)).withParameters("from", "limit", "direction"),
+            get("/v1/streams/{name}/events", streams(StreamRoutes::read)).withParameters("from", "from_time", "limit", "direction"),
             get("/v1/streams/{name}", streams(StreamRoutes::describe)),
             delete("/v1/streams/{name}", retention(RetentionRoutes::delete))
                     .withParameters(RetentionRoutes.EXPECTED, RetentionRoutes.FOR_GOOD),
@@ -52,6 +53,9 @@ final class Routes {
             get("/v1/streams/{name}/replicas", diagnosis(DiagnosisRoutes::replicas)),
             get("/v1/streams", api(ListingRoutes::new, (routes, _) -> routes.list()))
                     .withParameters("prefix", "condition", "wave", "after", "limit"),
+            post("/v1/heads", many((routes, _) -> routes.heads())).withBody(),
+            post("/v1/tails", many((routes, _) -> routes.openTails())).withBody(),
+            patch("/v1/tails/{id}", many(ManyStreamsRoutes::changeTails)).withBody(),
             get("/v1/waves", cluster((routes, _) -> routes.listWaves())),
             post("/v1/waves", cluster((routes, _) -> routes.startWave())).withBody(),
             get("/v1/waves/{id}", wave(Admin::wave)),
@@ -110,6 +114,10 @@ final class Routes {
 
     private Route.Handler streams(Operation<StreamRoutes> operation) {
         return api(StreamRoutes::new, operation);
+    }
+
+    private Route.Handler many(Operation<ManyStreamsRoutes> operation) {
+        return api(ManyStreamsRoutes::new, operation);
     }
 
     private Route.Handler retention(Operation<RetentionRoutes> operation) {

@@ -1,5 +1,9 @@
 package io.streamlift.server.http;
 
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.streamlift.client.sharing.TailStart;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.AppendResult;
@@ -14,7 +18,7 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
     /** Long enough to ride out a failover, and short enough that a caller hears from us within the 2 s of P4. */
     private static final Duration DEADLINE = Duration.ofMillis(1_800);
 
-    private static final Duration TAIL_DEADLINE = Duration.ofSeconds(10);
+    private static final String FROM_TIME = "from_time";
     private static final int DEFAULT_LIMIT = 1_000;
 
     CompletableFuture<Reply> append(String stream) {
@@ -49,33 +53,54 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
             case "backward" -> true;
             default -> throw ApiException.malformed("direction must be forward or backward");
         };
-        if (request.header("accept").contains(EventStream.CONTENT_TYPE)) {
-            return completedFuture(tail(stream, backward));
+        if (!request.parameter("from").isEmpty() && !request.parameter(FROM_TIME).isEmpty()) {
+            throw ApiException.malformed("give from or " + FROM_TIME + ", not both");
+        }
+        if (request.header("accept").contains(SseText.CONTENT_TYPE)) {
+            return tail(stream, backward);
         }
         long from = from(backward ? StreamliftClient.END : 0);
         if (from == StreamliftClient.END && !backward) {
             throw ApiException.malformed("only a backward read or a tail can start at the end");
         }
+        int limit = limit();
         long dueNanos =
                 System.nanoTime() + request.requester().timeLeft(DEADLINE).toNanos();
+        Instant time = fromTime();
+        if (time == null) {
+            return read(stream, from, limit, backward, dueNanos);
+        }
+        // Like a position, a time is inclusive in both directions.
+        return positionAt(stream, backward ? time.plusNanos(1) : time).thenCompose(position -> {
+            if (backward && position == 0) {
+                // The read tells a stream that has no events from one that has only later ones.
+                return read(stream, 0, 1, true, dueNanos).thenApply(_ -> page(new Gathering.Page(List.of(), false)));
+            }
+            return read(stream, backward ? position - 1 : position, limit, backward, dueNanos);
+        });
+    }
+
+    private CompletableFuture<Reply> read(String stream, long from, int limit, boolean backward, long dueNanos) {
         Gathering.Source source = (start, count, maxBytes) -> {
             long leftMillis = Math.max(1, (dueNanos - System.nanoTime()) / 1_000_000);
             StreamliftClient reader =
                     client.withDeadline(Duration.ofMillis(leftMillis)).withMaxReadBytes(maxBytes);
             return backward ? reader.readBackward(stream, start, count) : reader.read(stream, start, count);
         };
-        Gathering gathering = new Gathering(request.traffic(), request.connection(), source, limit(), backward);
+        Gathering gathering = new Gathering(request.traffic(), request.connection(), source, limit, backward);
         return gathering
                 .from(from)
-                .<Reply>thenApplyAsync(
-                        page -> Reply.json(out -> {
-                            Json.objects(out, "events", page.events(), EventJson::write);
-                            if (page.cutShort()) {
-                                out.writeBooleanProperty("more", true);
-                            }
-                        }),
-                        request.thread())
+                .thenApplyAsync(StreamRoutes::page, request.thread())
                 .whenComplete((_, _) -> gathering.release());
+    }
+
+    private static Reply page(Gathering.Page page) {
+        return Reply.json(out -> {
+            Json.objects(out, "events", page.events(), EventJson::write);
+            if (page.cutShort()) {
+                out.writeBooleanProperty("more", true);
+            }
+        });
     }
 
     CompletableFuture<Reply> describe(String stream) {
@@ -100,25 +125,37 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
                 }));
     }
 
-    private Reply tail(String stream, boolean backward) {
+    private CompletableFuture<Reply> tail(String stream, boolean backward) {
         if (backward) {
             throw ApiException.malformed("a tail runs forward");
         }
         if (!request.parameter("limit").isEmpty()) {
             throw ApiException.malformed("a tail takes no limit; close it when you have enough");
         }
-        long start = from(0);
+        long from = from(0);
+        Instant time = fromTime();
         String lastSeen = request.header("last-event-id");
-        EventId after = lastSeen.isEmpty() ? new EventId(start - 1, 0) : EventId.parse(lastSeen);
         boolean create = caller.may(Right.APPEND, stream) && !SiteCheck.isFromAnUnknownPage(request);
-        return new Reply.Tail(
-                client.withDeadline(TAIL_DEADLINE),
-                caller,
-                stream,
-                after.position() + 1,
-                !lastSeen.isEmpty(),
-                after.recoveryEpoch(),
-                create);
+        if (!lastSeen.isEmpty()) {
+            TailStart start = EventId.parse("Last-Event-ID", lastSeen).next();
+            return completedFuture(new Reply.Tail(client, caller, stream, start, false, create));
+        }
+        boolean tellsStart = time != null || from == StreamliftClient.END;
+        return (time == null ? completedFuture(from) : positionAt(stream, time))
+                .thenApply(position -> new Reply.Tail(client, caller, stream, TailStart.at(position), tellsStart, create));
+    }
+
+    private CompletableFuture<Long> positionAt(String stream, Instant time) {
+        return client.withDeadline(request.requester().timeLeft(DEADLINE)).positionAt(stream, time);
+    }
+
+    private @Nullable Instant fromTime() {
+        String text = request.parameter(FROM_TIME);
+        try {
+            return text.isEmpty() ? null : Times.parse(text);
+        } catch (IllegalArgumentException e) {
+            throw ApiException.malformed(FROM_TIME + ": " + e.getMessage() + "; in a query, + is written %2B");
+        }
     }
 
     private long from(long unlessGiven) {

@@ -1,5 +1,7 @@
 package io.streamlift.server.http;
 
+import io.streamlift.client.sharing.SharedTails;
+import java.util.concurrent.ConcurrentHashMap;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.registry.wire.Descriptors;
 import java.util.HashMap;
@@ -10,12 +12,20 @@ import java.util.concurrent.atomic.LongAdder;
 /** What all HTTP connections share: their budgets and their counts. */
 final class Traffic {
     private static final int HEAP_BYTES_A_CONNECTION = 256 << 10;
+    private static final int HEAP_BYTES_A_TAIL = 2_400;
 
     final Budget connections = Budget.ofHeap(HEAP_BYTES_A_CONNECTION, 1, Descriptors.forHttpPort());
 
     /** Request bodies, unsent answers and the backlogs of tails. The least leaves room to pin the largest body. */
     final Budget memory = Budget.ofHeap(8, 20 << 20, 128 << 20);
 
+    /** The tails of all {@link TailSet}s. One set can pin half of them. */
+    final Budget tailsInSets = Budget.ofHeap(HEAP_BYTES_A_TAIL, 2, Integer.MAX_VALUE);
+
+    /** By id. Each has a connection, which bounds them. */
+    final Map<String, TailSet> tailSets = new ConcurrentHashMap<>();
+
+    final SharedTails sharedTails = new SharedTails();
     final AtomicInteger tails = new AtomicInteger();
     final AtomicInteger reads = new AtomicInteger();
 
@@ -33,6 +43,7 @@ final class Traffic {
         Map<String, Long> stats = new HashMap<>();
         stats.put("http_connections", connections.used());
         stats.put("http_tails", tails.longValue());
+        stats.put("http_subscriptions", (long) sharedTails.subscriptions());
         stats.put("http_held_bytes", memory.used());
         stats.put("http_requests_total", requests.sum());
         stats.put("http_server_errors_total", serverErrors.sum());

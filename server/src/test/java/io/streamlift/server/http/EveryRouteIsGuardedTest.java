@@ -41,6 +41,9 @@ class EveryRouteIsGuardedTest {
     private static final Set<String> FOR_ANY_TOKEN =
             Set.of("GET /metrics", "GET /metrics/cluster", "GET /v1/cluster", "GET /v1/waves");
 
+    /** These judge each stream of their body alone, which {@code ManyStreamsTest} checks on a real cluster. */
+    private static final Set<String> FOR_MANY_STREAMS = Set.of("POST /v1/heads", "POST /v1/tails", "PATCH /v1/tails/{id}");
+
     private final Token stranger = new Token(1, Secret.random());
     private final StreamliftClient client = StreamliftClient.connect("127.0.0.1:1");
     private final Routes routes;
@@ -79,6 +82,7 @@ class EveryRouteIsGuardedTest {
         assertThat(routes.table)
                 .filteredOn(route -> !OPEN.contains(nameOf(route)) && !FOR_ANY_TOKEN.contains(nameOf(route)))
                 .filteredOn(route -> !nameOf(route).contains("/v1/waves/{id}"))
+                .filteredOn(route -> !FOR_MANY_STREAMS.contains(nameOf(route)))
                 .isNotEmpty()
                 .allSatisfy(route -> assertThat(denialOf(route, stranger.text()))
                         .as(nameOf(route))

@@ -1,5 +1,6 @@
 package io.streamlift.server.http;
 
+import java.io.InputStream;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -254,6 +255,9 @@ class HttpApiTest {
                 "/v1/streams/1/events", "\"events\": [{\"data\": 1}, {\"data\": 2}]",
                 "/v1/streams/1/truncate", "\"before\": 1",
                 "/v1/streams/1/retention", "\"max_count\": 1",
+                "/v1/heads", "\"streams\": []",
+                "/v1/tails", "\"add\": []",
+                "/v1/tails/1", "\"drop\": []",
                 "/v1/waves", "\"prefix\": \"\", \"factor\": 1");
         for (Route route : new Routes(Authenticator.open(), () -> client, () -> true, NodeMetrics::none).table) {
             String method = route.method();
@@ -261,9 +265,12 @@ class HttpApiTest {
             String fields = route.readsBody() ? requireNonNull(bodies.get(path)) : "";
             String body = "{" + fields + "}";
             String query = path.equals("/v1/streams") ? "?condition=lost&" : "?";
-            assertThat(send(method, path + query, body))
-                    .as("%s %s", method, path)
-                    .doesNotStartWith("400");
+            // Only the status, since the answer with a set of tails has no end.
+            HttpResponse<InputStream> plain = http.send(
+                    request(path + query).method(method, HttpRequest.BodyPublishers.ofString(body)).build(),
+                    HttpResponse.BodyHandlers.ofInputStream());
+            plain.body().close();
+            assertThat(plain.statusCode()).as("%s %s", method, path).isNotEqualTo(400);
 
             List<String> answers = new ArrayList<>();
             answers.add(send(method, path + query + "unknown=1", body));

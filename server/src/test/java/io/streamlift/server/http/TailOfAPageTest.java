@@ -22,7 +22,7 @@ class TailOfAPageTest {
     private static boolean creates(String agent, String site) {
         HttpRequest head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/v1/streams/a/events");
         head.headers()
-                .set("accept", EventStream.CONTENT_TYPE)
+                .set("accept", SseText.CONTENT_TYPE)
                 .set("user-agent", agent)
                 .set("sec-fetch-site", site);
         var request = new ApiRequest(

@@ -88,7 +88,12 @@ final class SecuredCluster implements AutoCloseable {
 
     /** Returns once the tail is open. */
     Stream<String> tail(String stream, Token token) {
-        HttpRequest request = request("GET /v1/streams/" + stream.replace("/", "%2F") + "/events")
+        return events("GET /v1/streams/" + stream.replace("/", "%2F") + "/events", token);
+    }
+
+    /** The lines of an answer of server-sent events. */
+    Stream<String> events(String line, Token token) {
+        HttpRequest request = request(line)
                 .header("authorization", "Bearer " + token.text())
                 .header("accept", "text/event-stream")
                 .build();

@@ -1,0 +1,16 @@
+package io.streamlift.client.sharing;
+
+import io.streamlift.client.StreamliftException;
+import io.streamlift.client.SubscriptionListener;
+
+/** Hears one tail, as a {@link SubscriptionListener} does. It is called under a lock that all tails share, so it should only queue work. */
+public interface TailListener {
+    void onOpen(long from, int recoveryEpoch);
+
+    default void onSkip(long to) {}
+
+    /** The batch counts against the reader's backlog until it is {@linkplain TailReader#taken taken}. */
+    void onEvents(SharedBatch batch);
+
+    void onError(StreamliftException error);
+}

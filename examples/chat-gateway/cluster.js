@@ -1,0 +1,80 @@
+// Requests to a Streamlift cluster over HTTP. Any node serves any stream, so this stays with one until it fails.
+import { setTimeout as sleep } from "node:timers/promises";
+
+/** Well inside the two minutes for which an append's ids are remembered. */
+const PATIENCE_MILLIS = 60_000;
+const ATTEMPT_MILLIS = 12_000;
+
+export class StreamliftError extends Error {
+  constructor(status, { error, message }) {
+    super(message);
+    this.status = status;
+    this.code = error;
+  }
+}
+
+export class Cluster {
+  #nodes;
+  #token;
+  #current = 0;
+
+  /** Takes the nodes' HTTP addresses, and a token if the cluster is secured. */
+  constructor(nodes, token) {
+    this.#nodes = nodes;
+    this.#token = token;
+  }
+
+  get node() {
+    return this.#nodes[this.#current];
+  }
+
+  /** Moves on to the next node, unless another request has done so already. */
+  leave(node) {
+    if (node === this.node) this.#current = (this.#current + 1) % this.#nodes.length;
+  }
+
+  /** One attempt. It throws unless the status is 200. */
+  async send(node, method, path, body, signal = AbortSignal.timeout(ATTEMPT_MILLIS)) {
+    const headers = this.#token ? { authorization: `Bearer ${this.#token}` } : {};
+    const answer = await fetch(node + path, { method, headers, signal, body: body && JSON.stringify(body) });
+    if (!answer.ok) throw new StreamliftError(answer.status, await answer.json());
+    return answer;
+  }
+
+  /** Repeats the request until it has a final answer. That is safe for an append whose events have ids. */
+  async request(method, path, body) {
+    const deadline = Date.now() + PATIENCE_MILLIS;
+    for (let pause = 20; ; pause = Math.min(2 * pause, 1_000)) {
+      const node = this.node;
+      try {
+        return await (await this.send(node, method, path, body)).json();
+      } catch (error) {
+        if (error.status < 503 || Date.now() > deadline) throw error;
+        this.leave(node);
+      }
+      await sleep(pause * Math.random());
+    }
+  }
+
+  append(stream, events) {
+    return this.request("POST", `/v1/streams/${encodeURIComponent(stream)}/events`, { events });
+  }
+
+  async read(stream, query) {
+    try {
+      const path = `/v1/streams/${encodeURIComponent(stream)}/events?${new URLSearchParams(query)}`;
+      return (await this.request("GET", path)).events;
+    } catch (error) {
+      if (error.code === "no_such_stream") return [];
+      throw error;
+    }
+  }
+
+  async heads(streams) {
+    return (await this.request("POST", "/v1/heads", { streams })).heads;
+  }
+
+  list(query) {
+    return this.request("GET", `/v1/streams?${new URLSearchParams(query)}`);
+  }
+}

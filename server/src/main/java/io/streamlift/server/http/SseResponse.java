@@ -1,0 +1,234 @@
+package io.streamlift.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.sharing.SharedBatch;
+import io.streamlift.client.sharing.TailReader;
+import io.streamlift.protocol.budget.Budget;
+import io.streamlift.server.access.Caller;
+import io.streamlift.server.access.Denial;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * An answer of server-sent events, which lasts for as long as its reader stays. Any thread may queue messages. They leave in order, and
+ * those that gather during one write leave together in the next. They count against the port's memory until the socket has taken
+ * them, and an answer that is evicted from there is closed.
+ */
+final class SseResponse {
+    private static final Duration TAIL_DEADLINE = Duration.ofSeconds(10);
+
+    /** Keeps proxies from closing a quiet tail, and shows when the reader has gone. */
+    private static final int KEEP_ALIVE_SECONDS = 15;
+
+    /** Events are made into text only for the next write, since small ones take five times the room then. */
+    private static final int WRITE_BYTES = 64 << 10;
+
+    /** Roughly what the heap spends on a queued message beside its content. */
+    private static final int MESSAGE_OVERHEAD_BYTES = 128;
+
+    private sealed interface Message {}
+
+    private record Text(byte[] bytes, boolean last) implements Message {}
+
+    private record Events(SharedBatch batch, SseText.Format format) implements Message {}
+
+    final TailReader reader;
+
+    private final Channel channel;
+    private final HttpVersion version;
+    private final Traffic traffic;
+    private final Budget.Share slot;
+    private final Budget.Share backlog;
+    private final Queue<Message> queue = new ConcurrentLinkedQueue<>();
+
+    /** Whether a write is under way, or has been scheduled. */
+    private final AtomicBoolean writing = new AtomicBoolean();
+
+    private Runnable unwatch = () -> {};
+    private boolean begun;
+
+    /** Where an answer goes. */
+    record Connection(Channel channel, HttpVersion version, Budget.Share slot, Traffic traffic) {}
+
+    SseResponse(Connection connection, StreamliftClient client, Caller caller, int maxBacklogBytes) {
+        channel = connection.channel;
+        version = connection.version;
+        traffic = connection.traffic;
+        slot = connection.slot;
+        // Closed behind the opening, whose id a tail from the end needs in order to resume.
+        backlog = traffic.memory.open(() -> HttpPort.disconnect(channel)).identifyAs(slot);
+        reader = traffic.sharedTails.newReader(
+                client, TAIL_DEADLINE, caller.identity(channel.remoteAddress()), maxBacklogBytes);
+    }
+
+    /** The connection's thread. */
+    Executor thread() {
+        return channel.eventLoop();
+    }
+
+    /** Ends the answer if the caller loses its access, and runs the action when it has ended in any way. */
+    void watch(Caller caller, Runnable ended) {
+        Runnable forget = caller.onLostAccess(denial -> thread().execute(() -> denied(denial)));
+        ChannelFutureListener closed = _ -> {
+            ended.run();
+            backlog.close();
+            forget.run();
+        };
+        var _ = channel.closeFuture().addListener(closed);
+        unwatch = () -> {
+            forget.run();
+            backlog.close();
+            var _ = channel.closeFuture().removeListener(closed);
+        };
+    }
+
+    /** Leaves the connection to another answer. Nothing may have been sent. */
+    void abandon() {
+        unwatch.run();
+    }
+
+    /** The first message is preceded by the status. */
+    void send(byte[] text) {
+        enqueue(new Text(text, false));
+    }
+
+    void send(SharedBatch batch, SseText.Format format) {
+        enqueue(new Events(batch, format));
+    }
+
+    void endWith(byte[] text) {
+        enqueue(new Text(text, true));
+    }
+
+    private void enqueue(Message message) {
+        if (backlog.hold(heldBytes(message))) {
+            queue.add(message);
+            if (writing.compareAndSet(false, true)) {
+                thread().execute(this::write);
+            }
+        }
+    }
+
+    private void write() {
+        if (!begun) {
+            begin();
+        }
+        List<Message> messages = new ArrayList<>(1);
+        List<byte[]> parts = new ArrayList<>(1);
+        int textBytes = 0;
+        long queuedBytes = 0;
+        boolean last = false;
+        for (Message next; !last && textBytes < WRITE_BYTES && (next = queue.poll()) != null; ) {
+            byte[] text = switch (next) {
+                case Text(byte[] bytes, boolean _) -> bytes;
+                case Events(SharedBatch batch, SseText.Format format) -> batch.encoded(format, format::encode);
+            };
+            last = next instanceof Text whole && whole.last;
+            messages.add(next);
+            parts.add(text);
+            textBytes += text.length;
+            queuedBytes += heldBytes(next);
+        }
+        long held = Math.max(queuedBytes, textBytes);
+        if (held > queuedBytes) {
+            backlog.hold(held - queuedBytes);
+        }
+        ByteBuf text = join(parts, textBytes);
+        if (last) {
+            var _ = channel.write(new DefaultHttpContent(text));
+            var _ = channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).addListener(ChannelFutureListener.CLOSE);
+            return;
+        }
+        var _ = channel.writeAndFlush(new DefaultHttpContent(text)).addListener(write -> {
+            if (write.isSuccess()) {
+                written(messages, held);
+            } else {
+                var _ = channel.close();
+            }
+        });
+    }
+
+    private void written(List<Message> messages, long heldBytes) {
+        backlog.release(heldBytes);
+        slot.touch();
+        for (Message message : messages) {
+            if (message instanceof Events events) {
+                reader.taken(events.batch);
+            }
+        }
+        writing.set(false);
+        if (!queue.isEmpty() && writing.compareAndSet(false, true)) {
+            thread().execute(this::write);
+        }
+    }
+
+    /** A single part is not copied, so that the readers of a large event all wait on the same bytes. */
+    private static ByteBuf join(List<byte[]> parts, int bytes) {
+        if (parts.size() == 1) {
+            return Unpooled.wrappedBuffer(parts.getFirst());
+        }
+        ByteBuf joined = Unpooled.wrappedBuffer(new byte[bytes]).clear();
+        parts.forEach(joined::writeBytes);
+        return joined;
+    }
+
+    private static int heldBytes(Message message) {
+        return MESSAGE_OVERHEAD_BYTES
+                + switch (message) {
+                    case Text text -> text.bytes.length;
+                    case Events events -> events.batch.sizeBytes();
+                };
+    }
+
+    private void begin() {
+        begun = true;
+        HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+        head.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, SseText.CONTENT_TYPE)
+                .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+                // Otherwise nginx holds events back until they fill a buffer.
+                .set("x-accel-buffering", "no");
+        if (version.equals(HttpVersion.HTTP_1_0)) {
+            // It has no chunks: the body ends when the connection does.
+            head.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+        } else {
+            head.headers().set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+        }
+        var _ = channel.write(head);
+        var keepAlive = channel.eventLoop()
+                .scheduleWithFixedDelay(
+                        () -> send(SseText.KEEP_ALIVE), KEEP_ALIVE_SECONDS, KEEP_ALIVE_SECONDS, TimeUnit.SECONDS);
+        traffic.answered(HttpResponseStatus.OK.code());
+        var _ = channel.closeFuture().addListener(_ -> keepAlive.cancel(false));
+    }
+
+    /**
+     * Closes without waiting for the reason to be written, which a reader that has stopped could put off for ever. A reader whose
+     * token may still be good is sent no error, so that it reconnects.
+     */
+    private void denied(Denial denial) {
+        if (begun && denial.kind() != Denial.Kind.UNSURE) {
+            var _ = channel.write(new DefaultHttpContent(Unpooled.wrappedBuffer(SseText.error(ApiException.of(denial)))));
+            var _ = channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
+        }
+        var _ = channel.close();
+    }
+}

@@ -1,0 +1,46 @@
+package io.streamlift.server.http;
+
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
+import java.util.Locale;
+
+/** Times as people and other programs write them. */
+public final class Times {
+    private static final int LAST_YEAR = 9_999;
+
+    /** ISO 8601, with the zone as Z, +02, +0200 or +02:00. */
+    private static final DateTimeFormatter FORM = new DateTimeFormatterBuilder()
+            .parseCaseInsensitive()
+            .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+            .parseLenient()
+            .appendOffset("+HH", "Z")
+            .toFormatter(Locale.ROOT)
+            .withResolverStyle(ResolverStyle.STRICT);
+
+    private Times() {}
+
+    /** Throws {@link IllegalArgumentException} with what is wrong. */
+    public static Instant parse(String text) {
+        try {
+            // RFC 3339 allows a space for the T, and SQL databases write one.
+            OffsetDateTime time = OffsetDateTime.parse(text.replace(' ', 'T'), FORM);
+            if (Math.abs(time.getYear()) > LAST_YEAR) {
+                throw outOfRange(text);
+            }
+            return time.toInstant();
+        } catch (DateTimeParseException e) {
+            throw new IllegalArgumentException(
+                    "a time needs its zone, as in 2024-05-01T09:30:00Z or 2024-05-01T11:30:00+02:00; this one is '"
+                            + text + "'",
+                    e);
+        }
+    }
+
+    static IllegalArgumentException outOfRange(String text) {
+        return new IllegalArgumentException("the time " + text + " is not between the years 1970 and " + LAST_YEAR);
+    }
+}

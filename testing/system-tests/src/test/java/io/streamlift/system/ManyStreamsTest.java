@@ -1,0 +1,236 @@
+package io.streamlift.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.client.Events;
+import io.streamlift.client.Head;
+import io.streamlift.protocol.access.Grant;
+import io.streamlift.protocol.access.Right;
+import io.streamlift.protocol.access.Token;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamName;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.security.GeneralSecurityException;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Sets of tails, heads and times, as a gateway with a token uses them. Each test has a prefix of its own. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(300)
+class ManyStreamsTest {
+    private final SecuredCluster secured;
+    private final TestCluster cluster;
+
+    ManyStreamsTest() throws IOException, GeneralSecurityException {
+        secured = new SecuredCluster("many-streams");
+        cluster = secured.cluster;
+    }
+
+    @AfterAll
+    void stop() {
+        secured.close();
+    }
+
+    @Test
+    void tailsAreAddedDroppedAndResumed() {
+        Token token = reader("set/");
+        cluster.appendToEach(List.of("set/a", "set/a", "set/b"));
+        try (SseReader set = open(token, "{'add': [{'stream': 'set/a', 'from': 1}]}")) {
+            String patch = "PATCH /v1/tails/" + idOf(set) + " ";
+            assertThat(next(set, 2)).containsExactly("open set/a 0", "message set/a 1");
+
+            String both = "{'add': [{'stream': 'set/a'}, {'stream': 'set/b', 'from': 'end'}]}";
+            assertThat(call(patch + both, token)).hasToString("{\"tails\":2}");
+            assertThat(next(set, 1)).as("a stream that is in the set goes on").containsExactly("open set/b 0");
+
+            call(patch + "{'drop': ['set/a', 'set/never']}", token);
+            cluster.appendToEach(List.of("set/a"));
+            cluster.appendToEach(List.of("set/b"));
+            assertThat(next(set, 2)).containsExactly("dropped set/a", "message set/b 1");
+        }
+        try (SseReader set = open(token, "{'add': [{'stream': 'set/a', 'after': '1'}]}")) {
+            assertThat(next(set, 3)).containsExactly("tails", "open set/a 1", "message set/a 2");
+        }
+    }
+
+    @Test
+    void eachTailFailsAloneAndARevocationEndsThemAll() {
+        Token token = reader("alone/");
+        cluster.appendToEach(List.of("alone/gone", "alone/short", "alone/well", "secret"));
+        String body = "{'add': [{'stream': 'secret'}, {'stream': 'alone/short', 'after': '5'},"
+                + " {'stream': 'alone/gone', 'from': 'end'}, {'stream': 'alone/well', 'from': 'end'}]}";
+        try (SseReader set = open(token, body)) {
+            String patch = "PATCH /v1/tails/" + idOf(set) + " {}";
+            assertThat(next(set, 4))
+                    .containsExactlyInAnyOrder(
+                            "failed secret forbidden", "failed alone/short lost", "open alone/gone 0", "open alone/well 0");
+            assertThat(secured.status(patch, reader("alone/"))).as("another token").isEqualTo(404);
+
+            cluster.client.retention("alone/gone").deleteForGood().join();
+            assertThat(next(set, 1)).containsExactly("failed alone/gone deleted");
+            cluster.appendToEach(List.of("alone/well"));
+            assertThat(next(set, 1)).containsExactly("message alone/well 1");
+            assertThat(call(patch, token)).hasToString("{\"tails\":1}");
+
+            cluster.client.admin().revokeToken(token.id()).join();
+            assertThat(next(set, 1)).containsExactly("error  unauthenticated");
+        }
+    }
+
+    /** The backlog is three times the port's memory, and the stalled reader must hold up no other. */
+    @Test
+    void aReaderThatStallsIsPausedAndMissesNothing() throws InterruptedException {
+        Token token = reader("stalled/");
+        List<String> streams = TestCluster.names("stalled/", 1_000);
+        cluster.appendToEach(streams);
+        String body = streams.stream()
+                .map(stream -> "{'stream': '" + stream + "', 'from': 1}")
+                .collect(Collectors.joining(",", "{'add': [", "]}"));
+        byte[] data = new byte[50_000];
+        try (SseReader stalled = open(token, body);
+                SseReader quick = open(token, body)) {
+            next(stalled, 1 + streams.size());
+            next(quick, 1 + streams.size());
+            TestCluster.eventually("they share", () -> gauge("http_subscriptions", token) == streams.size());
+            assertThat(gauge("http_tails", token)).isGreaterThanOrEqualTo(2 * streams.size());
+
+            Thread writer = Thread.ofVirtual().start(() -> {
+                for (int round = 0; round < 4; round++) {
+                    streams.forEach(stream -> cluster.blocking.append(stream, List.of(Events.binary("", data))));
+                }
+            });
+            Map<String, Long> stalledAt = new HashMap<>();
+            Map<String, Long> quickAt = new HashMap<>();
+            for (int events = 0; events < 4 * streams.size(); events++) {
+                requireNext(quick.next(), quickAt);
+                if (events % 20 == 0) {
+                    // A reader that takes nothing for a minute is cut off.
+                    requireNext(stalled.next(), stalledAt);
+                }
+            }
+            writer.join();
+            while (!stalledAt.equals(quickAt)) {
+                requireNext(stalled.next(), stalledAt);
+            }
+            TestCluster.eventually("they share again", () -> gauge("http_subscriptions", token) == streams.size());
+        }
+        TestCluster.eventually("all is given back", () -> gauge("http_subscriptions", token) == 0 && gauge("http_tails", token) == 0);
+    }
+
+    @Test
+    void headsAreReadAloneAndWithinTheTokensRights() {
+        Token token = reader("heads/");
+        cluster.appendToEach(List.of("heads/a", "heads/a", "heads/a", "heads/gone", "other"));
+        cluster.client.retention("heads/a").truncateBefore(1).join();
+        cluster.client.retention("heads/gone").deleteForGood().join();
+
+        JsonNode heads = call("POST /v1/heads {'streams': ['heads/a', 'other', 'heads/gone', 'heads/none', 'heads/a']}", token);
+
+        assertThat(heads.get("heads").valueStream())
+                .map(head -> head.has("error")
+                        ? head.get("error").asString()
+                        : head.get("first_position") + " to " + head.get("next_position"))
+                .containsExactly("1 to 3", "forbidden", "deleted", "0 to 0", "1 to 3");
+        String tooMany = String.join(",", Collections.nCopies(Head.MAX_STREAMS + 1, "\"heads/a\""));
+        assertThat(secured.status("POST /v1/heads {\"streams\": [" + tooMany + "]}", token)).isEqualTo(400);
+        try (var client = secured.connect(token)) {
+            assertThat(client.blocking().heads(List.of("heads/a", "other")))
+                    .satisfiesExactly(
+                            head -> assertThat(head).isEqualTo(new Head.Found("heads/a", 1, 3)),
+                            head -> assertThat(head).isInstanceOf(Head.Failed.class));
+        }
+        Cli command = cluster.cli("stream heads heads/a heads/gone");
+        assertThat(command.out()).startsWith("heads/a  1  3\nheads/gone  deleted");
+        assertThat(command.exitCode()).isEqualTo(1);
+    }
+
+    @Test
+    void readsAndTailsBeginAtATime() {
+        Token token = reader("time/");
+        // Positions 0 to 99, two at each even second.
+        for (int position = 0; position < 100; position++) {
+            cluster.client
+                    .transfer(StreamName.of("time/a"))
+                    .importEvents(position, EventBlock.timed(Events.json("t", "{}"), 2_000 + position / 2 * 2_000L))
+                    .join();
+        }
+        cluster.client.retention("time/a").truncateBefore(10).join();
+
+        for (int second = 0; second < 105; second++) {
+            assertThat(cluster.blocking.positionAt("time/a", Instant.ofEpochSecond(second)))
+                    .isEqualTo(Math.clamp((second - 1) / 2 * 2, 10, 100));
+        }
+        assertThat(cluster.blocking.positionAt("time/none", Instant.EPOCH)).isZero();
+        String read = "GET /v1/streams/time%2Fa/events?limit=1&from_time=";
+        assertThat(positions(read + "1970-01-01T01:00:20%2B01:00", token)).containsExactly(18L);
+        assertThat(positions(read + "1970-01-01T00:00:20.0001Z", token)).containsExactly(20L);
+        assertThat(positions(read + "1970-01-01T00:00:20Z&direction=backward", token)).containsExactly(19L);
+        assertThat(positions(read + "1970-01-01T00:00:01Z&direction=backward", token)).isEmpty();
+        assertThat(positions(read + "2999-01-01T00:00:00Z", token)).isEmpty();
+        assertThat(secured.status(read + "1970-01-01T00:00:20", token)).as("no zone").isEqualTo(400);
+        assertThat(secured.status(read + "1970-01-01T00:00:20Z&from=3", token)).isEqualTo(400);
+        try (Stream<String> lines = secured.events("GET /v1/streams/time%2Fa/events?from_time=1970-01-01T00:00:20Z", token)) {
+            assertThat(lines.filter(line -> line.startsWith("id: ")).limit(2)).containsExactly("id: 17", "id: 18");
+        }
+        for (String command : List.of("read", "tail")) {
+            assertThat(cluster.json(command + " time/a --limit 1 --from-time 1970-01-01T00:00:20Z").get("position").asLong())
+                    .isEqualTo(18);
+        }
+        assertThat(cluster.json("read time/a --limit 1 --backward --from-time 1h").get("position").asLong()).isEqualTo(99);
+    }
+
+    private static void requireNext(SseReader.Message message, Map<String, Long> reached) {
+        long expected = reached.merge(message.stream(), 1L, Long::sum);
+        assertThat(message).hasToString("message " + message.stream() + " " + expected);
+    }
+
+    private Token reader(String prefix) {
+        return secured.token(new Grant(Right.READ, prefix));
+    }
+
+    private SseReader open(Token token, String body) {
+        return new SseReader(secured.events("POST /v1/tails " + body.replace('\'', '"'), token));
+    }
+
+    private static String idOf(SseReader set) {
+        return set.next().data().get("id").asString();
+    }
+
+    private static List<String> next(SseReader set, int count) {
+        return Stream.generate(set::next).limit(count).map(SseReader.Message::toString).toList();
+    }
+
+    private List<Long> positions(String line, Token token) {
+        return call(line, token).get("events").valueStream().map(event -> event.get("position").asLong()).toList();
+    }
+
+    private JsonNode call(String line, Token token) {
+        return JsonMapper.shared().readTree(text(line.replace('\'', '"'), token));
+    }
+
+    private double gauge(String name, Token token) {
+        return Double.parseDouble(text("GET /metrics", token).replaceFirst("(?s).*\\nstreamlift_" + name + " (\\S+).*", "$1"));
+    }
+
+    /** A busy machine may refuse. */
+    private String text(String line, Token token) {
+        HttpResponse<String> answer;
+        do {
+            answer = secured.send(secured.request(line).header("authorization", "Bearer " + token.text()));
+        } while (answer.statusCode() == 503 || answer.body().contains("\"refused\""));
+        assertThat(answer.statusCode()).as(answer.body()).isEqualTo(200);
+        return answer.body();
+    }
+}

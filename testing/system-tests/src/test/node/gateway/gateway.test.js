@@ -1,0 +1,107 @@
+// The example in examples/chat-gateway, as its users see it. It kills the node that the gateway uses.
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { eventually, gauge, http, nodes, range } from "../kurrent/cluster.js";
+
+const script = new URL("../../../../../../examples/chat-gateway/gateway.js", import.meta.url).pathname;
+const child = spawn("node", [script, "0", ...nodes.map((node) => node.http)], { stdio: ["ignore", "pipe", "inherit"] });
+const gateway = { http: String((await once(child.stdout, "data"))[0]).trim() };
+after(() => child.kill());
+
+const post = (channel, id) => http(gateway, `/channels/${channel}/messages`, { id, user: "ada", text: "h\u00e9\n\nllo" });
+
+/** Keeps all that it hears. Resolves once the gateway has said where it starts. */
+async function watch(channel, lastId) {
+  const aborter = new AbortController();
+  const headers = lastId === undefined ? {} : { "last-event-id": String(lastId) };
+  const answer = await fetch(`${gateway.http}/channels/${channel}/live`, { headers, signal: aborter.signal });
+  const watcher = { channel, first: undefined, messages: [], ended: false, stop: () => aborter.abort() };
+  const listen = async () => {
+    let rest = "";
+    for await (const text of answer.body.pipeThrough(new TextDecoderStream())) {
+      const parts = (rest + text).split("\n\n");
+      rest = parts.pop();
+      for (const [id, data] of parts.map((part) => part.split("\n"))) {
+        if (data) watcher.messages.push(JSON.parse(data.slice("data: ".length)));
+        else watcher.first = Number(id.slice("id: ".length)) + 1;
+      }
+    }
+  };
+  listen().catch(() => {}).finally(() => (watcher.ended = true));
+  await eventually("it has opened", () => watcher.first !== undefined);
+  return watcher;
+}
+
+test("channels are listed, counted and read from a time", async () => {
+  await post("quiet");
+  await sleep(5);
+  await Promise.all(range(0, 3).map(() => post("quiet")));
+  const { messages } = await http(gateway, "/channels/quiet/messages");
+
+  const later = await http(gateway, `/channels/quiet/messages?since=${messages[1].time}`);
+  assert.deepEqual(later.messages, messages.slice(1));
+  assert.deepEqual(await http(gateway, "/unread", { quiet: 1, unborn: 0 }), { quiet: 3, unborn: 0 });
+  assert.deepEqual(await http(gateway, "/channels"), { channels: ["quiet"] });
+});
+
+test("no watcher has a gap or a repeat, through a wave and the death of the gateway's node", async () => {
+  const channels = range(0, 40).map((n) => `c${n}`);
+  const posted = Object.fromEntries(channels.map((channel) => [channel, []]));
+  const steady = await Promise.all(channels.slice(10).flatMap((channel) => [watch(channel), watch(channel)]));
+  assert.equal(await gauge(nodes[0], "http_tails"), 30, "one tail for each channel, on the first node");
+
+  const state = { over: false };
+  const write = async (channel) => {
+    while (!state.over) {
+      const id = crypto.randomUUID();
+      const { position } = await post(channel, id);
+      assert.equal(posted[channel].push(id) - 1, position, "stored once");
+      await sleep(100 * Math.random());
+    }
+  };
+  // These come and go, so their channels are dropped and added all along.
+  const visit = async (channel) => {
+    const seen = [];
+    while (!state.over || seen.length < posted[channel].length) {
+      const watcher = await watch(channel, seen.length - 1);
+      await sleep(300 * Math.random());
+      assert.ok(!watcher.ended);
+      watcher.stop();
+      seen.push(...watcher.messages.map((message) => message.id));
+      await sleep(20 * Math.random());
+    }
+    return seen;
+  };
+  const writers = Promise.all(channels.map(write));
+  const visitors = Promise.all(channels.slice(0, 10).map(visit));
+  const progress = (what) => {
+    const goals = channels.map((channel) => posted[channel].length + 10);
+    const reached = () => channels.every((channel, n) => posted[channel].length >= goals[n]);
+    return Promise.race([writers, visitors, eventually(what, reached)]);
+  };
+
+  await progress("they write at factor 1");
+  const wave = await http(nodes[1], "/v1/waves", { prefix: "channel/", factor: 3 });
+  await eventually("the wave ends", async () => (await http(nodes[1], `/v1/waves/${wave.id}`)).state === "done");
+  await progress("they write at factor 3");
+  const tails = await Promise.all(nodes.map((node) => gauge(node, "http_tails")));
+  assert.equal(tails.filter((count) => count > 0).length, 1);
+  process.kill(nodes[tails.findIndex((count) => count > 0)].pid, "SIGKILL");
+  await progress("they write after the death");
+  state.over = true;
+  await writers;
+
+  for (const [n, seen] of (await visitors).entries()) {
+    assert.deepEqual(seen, posted[channels[n]].slice(0, seen.length));
+    assert.ok(seen.length >= posted[channels[n]].length - 1, "all but a message that was still being posted");
+  }
+  for (const watcher of steady) {
+    const all = posted[watcher.channel];
+    await eventually("it has heard all", () => watcher.ended || watcher.messages.length >= all.length);
+    assert.deepEqual([watcher.ended, watcher.messages.map((message) => message.id)], [false, all]);
+    watcher.stop();
+  }
+});
