@@ -19,9 +19,12 @@ final class SseText {
         byte[] encode(SharedBatch batch) {
             ByteArrayOutputStream text = new ByteArrayOutputStream();
             for (StoredEvent event : batch.events()) {
-                byte[] json = this == WITH_STREAM
-                        ? EventLine.write(batch.stream(), event)
-                        : Json.object(out -> EventJson.write(event, out));
+                byte[] json = Json.object(out -> {
+                    if (this == WITH_STREAM) {
+                        out.writeStringProperty("stream", batch.stream());
+                    }
+                    EventJson.write(event, out);
+                });
                 text.writeBytes(message("id: " + new EventId(event.position(), batch.recoveryEpoch()), json));
             }
             return text.toByteArray();
