@@ -34,6 +34,7 @@ import picocli.CommandLine.Option;
             StressTrials.OfLeaderLoss.class,
             StormTrials.OfStorm.class,
             StormTrials.OfStampede.class,
+            BenchInterfacesCommand.class,
             BenchRegistryCommand.class
         })
 public final class BenchCommand extends MeasuringCommand {

@@ -40,6 +40,15 @@ class TrialTest {
     }
 
     @Test
+    void everyInterfaceIsMeasured() {
+        JsonNode figures = bench("interfaces --seconds 1 --subscribers 30");
+        assertThat(figures.propertyNames())
+                .filteredOn(name -> name.endsWith("_per_server_cpu_second"))
+                .hasSize(12)
+                .allMatch(name -> figures.get(name).asLong() > 0);
+    }
+
+    @Test
     void anOverloadIsComparedWithTheCeiling() {
         JsonNode figures = bench("overload --streams 60 --ceiling 200 --seconds 2 --large");
         assertThat(figures.get("best_goodput").asInt()).isEqualTo(200);

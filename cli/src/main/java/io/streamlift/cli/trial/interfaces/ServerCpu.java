@@ -1,0 +1,45 @@
+package io.streamlift.cli.trial.interfaces;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import io.streamlift.local.LocalCluster;
+import io.streamlift.local.LocalProcess;
+
+/** The processor time of a cluster's nodes and registry. On Linux it leaves out their compilers, which a short run would mostly measure. */
+final class ServerCpu {
+    private static final double TICKS_A_SECOND = 100;
+
+    /** Where user and system time are in a thread's {@code stat}, counted from the field after its name. */
+    private static final int USER_TICKS = 11;
+
+    private ServerCpu() {}
+
+    static double seconds(LocalCluster cluster) {
+        return cluster.cpuSeconds() - cluster.processes().stream().mapToDouble(ServerCpu::compilerSeconds).sum();
+    }
+
+    private static double compilerSeconds(LocalProcess process) {
+        Path threads = Path.of("/proc", Long.toString(process.pid().orElseThrow()), "task");
+        if (!Files.isDirectory(threads)) {
+            return 0;
+        }
+        try (Stream<Path> all = Files.list(threads)) {
+            return all.mapToLong(ServerCpu::ticksIfCompiler).sum() / TICKS_A_SECOND;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static long ticksIfCompiler(Path thread) {
+        try {
+            String stat = Files.readString(thread.resolve("stat"));
+            String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+            return stat.contains(" Compiler") ? Long.parseLong(fields[USER_TICKS]) + Long.parseLong(fields[USER_TICKS + 1]) : 0;
+        } catch (IOException ended) {
+            return 0;
+        }
+    }
+}
