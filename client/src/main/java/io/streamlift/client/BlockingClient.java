@@ -1,6 +1,5 @@
 package io.streamlift.client;
 
-import java.time.Instant;
 import static io.streamlift.protocol.Invariants.check;
 
 import io.streamlift.client.nio.IoLoop;
@@ -8,6 +7,7 @@ import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,5 @@
 package io.streamlift.client;
 
-import java.time.Instant;
 import io.streamlift.client.core.ClientCore;
 import io.streamlift.client.core.Consent;
 import io.streamlift.client.core.RetentionChange;
@@ -18,6 +17,7 @@ import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -52,7 +52,8 @@ final class AppendGroup {
         long slackNanos = (first.deadlineNanos - System.nanoTime()) / DEADLINE_FRACTION;
         for (Member last = first, next = queue.peek(); next != null; last = next, next = queue.peek()) {
             last.draft.events().forEach(event -> group.ids.add(event.id()));
-            if (Math.abs(next.deadlineNanos - first.deadlineNanos) >= slackNanos || !group.mayEndWith(next.draft, expected)) {
+            if (Math.abs(next.deadlineNanos - first.deadlineNanos) >= slackNanos
+                    || !group.mayEndWith(next.draft, expected)) {
                 break;
             }
             group.add(queue.remove());

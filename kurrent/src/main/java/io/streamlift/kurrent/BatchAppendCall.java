@@ -1,28 +1,26 @@
 package io.streamlift.kurrent;
 
-import java.util.Deque;
-import java.util.ArrayList;
-import io.streamlift.kurrent.AppendGroup.Member;
-import io.streamlift.kurrent.grpc.Status;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.streamlift.kurrent.AppendGroup.Member;
 import io.streamlift.kurrent.grpc.Call;
 import io.streamlift.kurrent.grpc.Receiver;
+import io.streamlift.kurrent.grpc.Status;
 import io.streamlift.kurrent.schema.BatchAnswer;
 import io.streamlift.kurrent.schema.BatchPart;
-import io.streamlift.kurrent.schema.Id;
 import io.streamlift.kurrent.schema.Name;
 import io.streamlift.kurrent.schema.Target;
 import io.streamlift.kurrent.schema.Time;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -118,7 +116,9 @@ final class BatchAppendCall implements Receiver {
     private void startTimer(Line line, Member append) {
         if (!call.hasEnded()) {
             long leftNanos = append.deadlineNanos() - System.nanoTime();
-            timers.put(append.draft(), call.thread().schedule(() -> expire(line, append), leftNanos, TimeUnit.NANOSECONDS));
+            timers.put(
+                    append.draft(),
+                    call.thread().schedule(() -> expire(line, append), leftNanos, TimeUnit.NANOSECONDS));
         }
     }
 
@@ -133,7 +133,8 @@ final class BatchAppendCall implements Receiver {
             lines.remove(line.stream);
             return;
         }
-        AppendGroup group = line.alone > 0 ? AppendGroup.ofOne(line.waiting.remove()) : AppendGroup.takeFrom(line.waiting);
+        AppendGroup group =
+                line.alone > 0 ? AppendGroup.ofOne(line.waiting.remove()) : AppendGroup.takeFrom(line.waiting);
         line.alone = Math.max(0, line.alone - 1);
         for (Member append : group.members()) {
             Future<?> timer = timers.remove(append.draft());
@@ -148,7 +149,8 @@ final class BatchAppendCall implements Receiver {
         Draft first = group.members().getFirst().draft();
         Duration left = Duration.ofNanos(group.deadlineNanos() - System.nanoTime());
         CompletableFuture<Streams.Outcome> outcome = left.isPositive()
-                ? group.submit(streams.within(Optional.of(left)).forChangeIn(call, group.begunNanos(), group.deadlineNanos()))
+                ? group.submit(
+                        streams.within(Optional.of(left)).forChangeIn(call, group.begunNanos(), group.deadlineNanos()))
                 : CompletableFuture.failedFuture(tooLate());
         CompletableFuture<Runnable> ending = outcome.handle((result, failure) -> () -> {
             if (failure != null) {
@@ -157,7 +159,8 @@ final class BatchAppendCall implements Receiver {
                 stored(group, result.nextPosition());
             } else {
                 String stream = Wire.stream(line.stream);
-                turnedDown(line, group, Problem.conflict(stream, Expectation.of(first.target()), result.nextPosition()));
+                turnedDown(
+                        line, group, Problem.conflict(stream, Expectation.of(first.target()), result.nextPosition()));
             }
             submitNext(line);
         });
@@ -169,7 +172,9 @@ final class BatchAppendCall implements Receiver {
         long later = group.eventCount();
         for (Member append : group.members()) {
             later -= append.draft().events().size();
-            answers.add(answerTo(append).setWritten(Wire.written(nextPosition - later)).build());
+            answers.add(answerTo(append)
+                    .setWritten(Wire.written(nextPosition - later))
+                    .build());
         }
         send(group.members(), answers);
     }
@@ -192,12 +197,15 @@ final class BatchAppendCall implements Receiver {
         send(
                 appends,
                 appends.stream()
-                        .map(append -> answerTo(append).setProblem(problem.asBatchAnswer()).build())
+                        .map(append -> answerTo(append)
+                                .setProblem(problem.asBatchAnswer())
+                                .build())
                         .toList());
     }
 
     private void send(List<Member> appends, List<BatchAnswer> answers) {
-        long bytes = appends.stream().mapToLong(append -> append.draft().heldBytes()).sum();
+        long bytes =
+                appends.stream().mapToLong(append -> append.draft().heldBytes()).sum();
         call.send(answers, () -> {
             call.release(bytes);
             owe(-bytes);

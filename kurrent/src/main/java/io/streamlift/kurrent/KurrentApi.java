@@ -1,8 +1,8 @@
 package io.streamlift.kurrent;
 
-import io.streamlift.client.sharing.SharedTails;
 import io.netty.channel.ChannelPipeline;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.sharing.SharedTails;
 import io.streamlift.kurrent.grpc.Call;
 import io.streamlift.kurrent.grpc.CallException;
 import io.streamlift.kurrent.grpc.GrpcServer;

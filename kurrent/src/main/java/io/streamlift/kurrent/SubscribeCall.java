@@ -1,14 +1,12 @@
 package io.streamlift.kurrent;
 
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.StreamliftException;
 import io.streamlift.client.sharing.SharedBatch;
 import io.streamlift.client.sharing.SharedTails;
 import io.streamlift.client.sharing.TailListener;
 import io.streamlift.client.sharing.TailReader;
 import io.streamlift.client.sharing.TailStart;
-import io.streamlift.client.EventBatch;
-import io.streamlift.client.StreamliftClient;
-import io.streamlift.client.StreamliftException;
-import io.streamlift.client.SubscriptionListener;
 import io.streamlift.kurrent.grpc.Call;
 import io.streamlift.kurrent.schema.ReadRequest;
 import io.streamlift.protocol.access.Right;

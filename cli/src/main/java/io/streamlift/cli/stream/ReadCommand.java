@@ -1,12 +1,12 @@
 package io.streamlift.cli.stream;
 
-import java.time.Instant;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
 import io.streamlift.client.BlockingClient;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.stream.StoredEvent;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +66,9 @@ public final class ReadCommand implements Runnable {
             BlockingClient client = session.client().blocking();
             long next = Objects.requireNonNullElse(from, backward ? StreamliftClient.END : 0);
             if (fromTime != null) {
-                next = backward ? client.positionAt(stream, fromTime.plusNanos(1)) - 1 : client.positionAt(stream, fromTime);
+                next = backward
+                        ? client.positionAt(stream, fromTime.plusNanos(1)) - 1
+                        : client.positionAt(stream, fromTime);
                 if (next < 0) {
                     // Only to fail if there is no such stream.
                     var _ = client.read(stream, 0, 1);

@@ -1,17 +1,17 @@
 package io.streamlift.cli.stream;
 
-import java.time.Instant;
-import io.streamlift.client.BlockingClient;
-import org.jspecify.annotations.Nullable;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
+import io.streamlift.client.BlockingClient;
 import io.streamlift.client.EventCursor;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

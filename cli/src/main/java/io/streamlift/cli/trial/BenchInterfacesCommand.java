@@ -12,18 +12,26 @@ import picocli.CommandLine.Option;
 @Command(
         name = "interfaces",
         header = "Compare what reads, appends and deliveries cost through the Java client, HTTP and gRPC.",
-        description = "Starts three nodes at factor 3, and checks the position of every event that comes back. Takes about five minutes.")
+        description =
+                "Starts three nodes at factor 3, and checks the position of every event that comes back. Takes about five minutes.")
 final class BenchInterfacesCommand extends MeasuringCommand {
-    @Option(names = "--seconds", paramLabel = "S", description = "The length of each measurement, and of its warm-up. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--seconds",
+            paramLabel = "S",
+            description = "The length of each measurement, and of its warm-up. Default: ${DEFAULT-VALUE}.")
     int seconds = 10;
 
     @Option(
             names = "--subscribers",
             paramLabel = "N",
-            description = "Of ten streams together. Single tails over HTTP need a connection each. Default: ${DEFAULT-VALUE}.")
+            description =
+                    "Of ten streams together. Single tails over HTTP need a connection each. Default: ${DEFAULT-VALUE}.")
     int subscribers = 8_400;
 
-    @Option(names = "--only", paramLabel = "REGEX", description = "Only the measurements with this in their names, such as deliveries.")
+    @Option(
+            names = "--only",
+            paramLabel = "REGEX",
+            description = "Only the measurements with this in their names, such as deliveries.")
     Pattern only = Pattern.compile("");
 
     @Override

@@ -117,7 +117,8 @@ final class Feed implements SubscriptionListener {
                 SharedTail tail = tails.get(i);
                 if (!tail.reader.offer(tail, batch)) {
                     remove(tail);
-                    tail.start = TailStart.resuming(events.firstPosition(), Math.max(BEFORE_ANY_RECOVERY, recoveryEpoch));
+                    tail.start =
+                            TailStart.resuming(events.firstPosition(), Math.max(BEFORE_ANY_RECOVERY, recoveryEpoch));
                     tail.reader.pause(tail, batch.sizeBytes());
                 }
             }

@@ -4,7 +4,6 @@ import io.streamlift.client.EventBatch;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 
 /** Consecutive events that are given to every tail of a feed. Any thread may use it. */
@@ -12,7 +11,7 @@ public final class SharedBatch {
     private final String stream;
     private final EventBatch batch;
     private final int recoveryEpoch;
-    private final Map<Object, byte[]> encodings = new IdentityHashMap<>(1);
+    private final IdentityHashMap<Object, byte[]> encodings = new IdentityHashMap<>(1);
     final Feed.Hold hold;
 
     SharedBatch(String stream, EventBatch batch, int recoveryEpoch, Feed.Hold hold) {

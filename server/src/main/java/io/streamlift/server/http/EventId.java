@@ -1,6 +1,7 @@
 package io.streamlift.server.http;
 
 import io.streamlift.client.sharing.TailStart;
+
 /**
  * The id of a server-sent event: its position, or {@code position@epoch} once the stream has been recovered by force. A recovery may
  * use positions again, and the epoch says which of their events a subscriber has had.
@@ -9,9 +10,8 @@ record EventId(long position, int recoveryEpoch) {
     static EventId parse(String what, String text) {
         String[] parts = text.split("@", 2);
         long position = ApiRequest.number(what, parts[0], -1, Long.MAX_VALUE - 1);
-        long epoch = parts.length == 1
-                ? 0
-                : ApiRequest.number("the epoch in " + what, parts[1], 1, Integer.MAX_VALUE - 1);
+        long epoch =
+                parts.length == 1 ? 0 : ApiRequest.number("the epoch in " + what, parts[1], 1, Integer.MAX_VALUE - 1);
         return new EventId(position, (int) epoch);
     }
 

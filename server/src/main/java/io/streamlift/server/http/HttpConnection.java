@@ -312,7 +312,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         switch (reply) {
             case Reply.Whole whole -> sendWhole(arrival, whole);
             case Reply.Tail tail ->
-                new EventStream(connectionFor(arrival), tail, failure -> sendWhole(arrival, replyTo(arrival.head, failure)))
+                new EventStream(
+                                connectionFor(arrival),
+                                tail,
+                                failure -> sendWhole(arrival, replyTo(arrival.head, failure)))
                         .start();
             case Reply.Tails tails -> new TailSet(connectionFor(arrival), tails).start(tails.first());
         }

@@ -61,7 +61,8 @@ record JsonInput(JsonParser parser) {
     }
 
     boolean isString(String text) {
-        return parser.currentToken() == JsonToken.VALUE_STRING && parser.getString().equals(text);
+        return parser.currentToken() == JsonToken.VALUE_STRING
+                && parser.getString().equals(text);
     }
 
     String streamName() {

@@ -82,7 +82,9 @@ record ManyStreamsRoutes(StreamliftClient client, ApiRequest request, Caller cal
                 out.writeNumberProperty("next_position", found.nextPosition());
             }
             case Head.Failed failed -> ApiException.of(failed.error(), false).writeFields(out);
-            case null -> ApiException.forbidden("the token has no read right on this stream").writeFields(out);
+            case null ->
+                ApiException.forbidden("the token has no read right on this stream")
+                        .writeFields(out);
         }
     }
 }

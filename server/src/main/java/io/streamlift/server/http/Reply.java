@@ -1,7 +1,7 @@
 package io.streamlift.server.http;
 
-import io.streamlift.client.sharing.TailStart;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.sharing.TailStart;
 import io.streamlift.server.access.Caller;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -17,7 +17,8 @@ sealed interface Reply {
      *
      * @param tellsStart whether the caller does not know the position at which it starts
      */
-    record Tail(StreamliftClient client, Caller caller, String stream, TailStart start, boolean tellsStart, boolean create)
+    record Tail(
+            StreamliftClient client, Caller caller, String stream, TailStart start, boolean tellsStart, boolean create)
             implements Reply {}
 
     /** The same, for many streams. */

@@ -1,8 +1,8 @@
 package io.streamlift.server.http;
 
-import static io.streamlift.server.http.Route.patch;
 import static io.streamlift.server.http.Route.delete;
 import static io.streamlift.server.http.Route.get;
+import static io.streamlift.server.http.Route.patch;
 import static io.streamlift.server.http.Route.post;
 import static io.streamlift.server.http.Route.put;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -41,7 +41,8 @@ final class Routes {
             get("/metrics", (request, _) -> asCaller(request, _ -> completedFuture(nodeMetrics()))),
             get("/metrics/cluster", cluster((routes, _) -> routes.metrics())),
             post("/v1/streams/{name}/events", streams(StreamRoutes::append)).withBody(),
-            get("/v1/streams/{name}/events", streams(StreamRoutes::read)).withParameters("from", "from_time", "limit", "direction"),
+            get("/v1/streams/{name}/events", streams(StreamRoutes::read))
+                    .withParameters("from", "from_time", "limit", "direction"),
             get("/v1/streams/{name}", streams(StreamRoutes::describe)),
             delete("/v1/streams/{name}", retention(RetentionRoutes::delete))
                     .withParameters(RetentionRoutes.EXPECTED, RetentionRoutes.FOR_GOOD),

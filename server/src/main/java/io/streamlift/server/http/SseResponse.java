@@ -226,7 +226,8 @@ final class SseResponse {
      */
     private void denied(Denial denial) {
         if (begun && denial.kind() != Denial.Kind.UNSURE) {
-            var _ = channel.write(new DefaultHttpContent(Unpooled.wrappedBuffer(SseText.error(ApiException.of(denial)))));
+            var _ = channel.write(
+                    new DefaultHttpContent(Unpooled.wrappedBuffer(SseText.error(ApiException.of(denial)))));
             var _ = channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
         }
         var _ = channel.close();

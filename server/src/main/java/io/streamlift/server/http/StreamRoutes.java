@@ -1,17 +1,17 @@
 package io.streamlift.server.http;
 
-import java.time.Instant;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.streamlift.client.sharing.TailStart;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.sharing.TailStart;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.server.access.Caller;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Appending to, reading and describing one stream. */
 record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) {
@@ -53,7 +53,8 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
             case "backward" -> true;
             default -> throw ApiException.malformed("direction must be forward or backward");
         };
-        if (!request.parameter("from").isEmpty() && !request.parameter(FROM_TIME).isEmpty()) {
+        if (!request.parameter("from").isEmpty()
+                && !request.parameter(FROM_TIME).isEmpty()) {
             throw ApiException.malformed("give from or " + FROM_TIME + ", not both");
         }
         if (request.header("accept").contains(SseText.CONTENT_TYPE)) {
@@ -142,7 +143,8 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
         }
         boolean tellsStart = time != null || from == StreamliftClient.END;
         return (time == null ? completedFuture(from) : positionAt(stream, time))
-                .thenApply(position -> new Reply.Tail(client, caller, stream, TailStart.at(position), tellsStart, create));
+                .thenApply(
+                        position -> new Reply.Tail(client, caller, stream, TailStart.at(position), tellsStart, create));
     }
 
     private CompletableFuture<Long> positionAt(String stream, Instant time) {

@@ -40,7 +40,8 @@ record TailChanges(List<Add> add, List<String> drop) {
             switch (field) {
                 case "stream" -> stream = in.streamName();
                 case "from" -> start = once(start, TailStart.at(position(in)));
-                case "after" -> start = once(start, EventId.parse(field, in.string()).next());
+                case "after" ->
+                    start = once(start, EventId.parse(field, in.string()).next());
                 default -> throw in.unknownField();
             }
         }

@@ -1,11 +1,11 @@
 package io.streamlift.server.http;
 
 import io.streamlift.client.sharing.SharedTails;
-import java.util.concurrent.ConcurrentHashMap;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.registry.wire.Descriptors;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 

@@ -1,6 +1,5 @@
 package io.streamlift.server.http;
 
-import java.io.InputStream;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.Limits;
 import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.metrics.NodeMetrics;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -267,7 +267,9 @@ class HttpApiTest {
             String query = path.equals("/v1/streams") ? "?condition=lost&" : "?";
             // Only the status, since the answer with a set of tails has no end.
             HttpResponse<InputStream> plain = http.send(
-                    request(path + query).method(method, HttpRequest.BodyPublishers.ofString(body)).build(),
+                    request(path + query)
+                            .method(method, HttpRequest.BodyPublishers.ofString(body))
+                            .build(),
                     HttpResponse.BodyHandlers.ofInputStream());
             plain.body().close();
             assertThat(plain.statusCode()).as("%s %s", method, path).isNotEqualTo(400);

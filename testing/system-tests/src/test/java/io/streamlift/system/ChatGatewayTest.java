@@ -11,7 +11,11 @@ class ChatGatewayTest {
         try (TestCluster cluster = new TestCluster("chat-gateway", 4)) {
             NodeJs.run(
                     "gateway/gateway.test.js",
-                    Map.of("CLUSTER", Cli.run("cluster status --json --dir " + cluster.local.dir()).json().toString()));
+                    Map.of(
+                            "CLUSTER",
+                            Cli.run("cluster status --json --dir " + cluster.local.dir())
+                                    .json()
+                                    .toString()));
         }
     }
 }

@@ -75,8 +75,13 @@ class ManyStreamsTest {
             String patch = "PATCH /v1/tails/" + idOf(set) + " {}";
             assertThat(next(set, 4))
                     .containsExactlyInAnyOrder(
-                            "failed secret forbidden", "failed alone/short lost", "open alone/gone 0", "open alone/well 0");
-            assertThat(secured.status(patch, reader("alone/"))).as("another token").isEqualTo(404);
+                            "failed secret forbidden",
+                            "failed alone/short lost",
+                            "open alone/gone 0",
+                            "open alone/well 0");
+            assertThat(secured.status(patch, reader("alone/")))
+                    .as("another token")
+                    .isEqualTo(404);
 
             cluster.client.retention("alone/gone").deleteForGood().join();
             assertThat(next(set, 1)).containsExactly("failed alone/gone deleted");
@@ -126,7 +131,8 @@ class ManyStreamsTest {
             }
             TestCluster.eventually("they share again", () -> gauge("http_subscriptions", token) == streams.size());
         }
-        TestCluster.eventually("all is given back", () -> gauge("http_subscriptions", token) == 0 && gauge("http_tails", token) == 0);
+        TestCluster.eventually(
+                "all is given back", () -> gauge("http_subscriptions", token) == 0 && gauge("http_tails", token) == 0);
     }
 
     @Test
@@ -136,7 +142,8 @@ class ManyStreamsTest {
         cluster.client.retention("heads/a").truncateBefore(1).join();
         cluster.client.retention("heads/gone").deleteForGood().join();
 
-        JsonNode heads = call("POST /v1/heads {'streams': ['heads/a', 'other', 'heads/gone', 'heads/none', 'heads/a']}", token);
+        JsonNode heads =
+                call("POST /v1/heads {'streams': ['heads/a', 'other', 'heads/gone', 'heads/none', 'heads/a']}", token);
 
         assertThat(heads.get("heads").valueStream())
                 .map(head -> head.has("error")
@@ -144,7 +151,8 @@ class ManyStreamsTest {
                         : head.get("first_position") + " to " + head.get("next_position"))
                 .containsExactly("1 to 3", "forbidden", "deleted", "0 to 0", "1 to 3");
         String tooMany = String.join(",", Collections.nCopies(Head.MAX_STREAMS + 1, "\"heads/a\""));
-        assertThat(secured.status("POST /v1/heads {\"streams\": [" + tooMany + "]}", token)).isEqualTo(400);
+        assertThat(secured.status("POST /v1/heads {\"streams\": [" + tooMany + "]}", token))
+                .isEqualTo(400);
         try (var client = secured.connect(token)) {
             assertThat(client.blocking().heads(List.of("heads/a", "other")))
                     .satisfiesExactly(
@@ -170,25 +178,35 @@ class ManyStreamsTest {
 
         for (int second = 0; second < 105; second++) {
             assertThat(cluster.blocking.positionAt("time/a", Instant.ofEpochSecond(second)))
-                    .isEqualTo(Math.clamp((second - 1) / 2 * 2, 10, 100));
+                    .isEqualTo(Math.clamp((second - 1) / 2 * 2L, 10, 100));
         }
         assertThat(cluster.blocking.positionAt("time/none", Instant.EPOCH)).isZero();
         String read = "GET /v1/streams/time%2Fa/events?limit=1&from_time=";
         assertThat(positions(read + "1970-01-01T01:00:20%2B01:00", token)).containsExactly(18L);
         assertThat(positions(read + "1970-01-01T00:00:20.0001Z", token)).containsExactly(20L);
-        assertThat(positions(read + "1970-01-01T00:00:20Z&direction=backward", token)).containsExactly(19L);
-        assertThat(positions(read + "1970-01-01T00:00:01Z&direction=backward", token)).isEmpty();
+        assertThat(positions(read + "1970-01-01T00:00:20Z&direction=backward", token))
+                .containsExactly(19L);
+        assertThat(positions(read + "1970-01-01T00:00:01Z&direction=backward", token))
+                .isEmpty();
         assertThat(positions(read + "2999-01-01T00:00:00Z", token)).isEmpty();
-        assertThat(secured.status(read + "1970-01-01T00:00:20", token)).as("no zone").isEqualTo(400);
+        assertThat(secured.status(read + "1970-01-01T00:00:20", token))
+                .as("no zone")
+                .isEqualTo(400);
         assertThat(secured.status(read + "1970-01-01T00:00:20Z&from=3", token)).isEqualTo(400);
-        try (Stream<String> lines = secured.events("GET /v1/streams/time%2Fa/events?from_time=1970-01-01T00:00:20Z", token)) {
+        try (Stream<String> lines =
+                secured.events("GET /v1/streams/time%2Fa/events?from_time=1970-01-01T00:00:20Z", token)) {
             assertThat(lines.filter(line -> line.startsWith("id: ")).limit(2)).containsExactly("id: 17", "id: 18");
         }
         for (String command : List.of("read", "tail")) {
-            assertThat(cluster.json(command + " time/a --limit 1 --from-time 1970-01-01T00:00:20Z").get("position").asLong())
+            assertThat(cluster.json(command + " time/a --limit 1 --from-time 1970-01-01T00:00:20Z")
+                            .get("position")
+                            .asLong())
                     .isEqualTo(18);
         }
-        assertThat(cluster.json("read time/a --limit 1 --backward --from-time 1h").get("position").asLong()).isEqualTo(99);
+        assertThat(cluster.json("read time/a --limit 1 --backward --from-time 1h")
+                        .get("position")
+                        .asLong())
+                .isEqualTo(99);
     }
 
     private static void requireNext(SseReader.Message message, Map<String, Long> reached) {
@@ -209,11 +227,18 @@ class ManyStreamsTest {
     }
 
     private static List<String> next(SseReader set, int count) {
-        return Stream.generate(set::next).limit(count).map(SseReader.Message::toString).toList();
+        return Stream.generate(set::next)
+                .limit(count)
+                .map(SseReader.Message::toString)
+                .toList();
     }
 
     private List<Long> positions(String line, Token token) {
-        return call(line, token).get("events").valueStream().map(event -> event.get("position").asLong()).toList();
+        return call(line, token)
+                .get("events")
+                .valueStream()
+                .map(event -> event.get("position").asLong())
+                .toList();
     }
 
     private JsonNode call(String line, Token token) {
@@ -221,7 +246,8 @@ class ManyStreamsTest {
     }
 
     private double gauge(String name, Token token) {
-        return Double.parseDouble(text("GET /metrics", token).replaceFirst("(?s).*\\nstreamlift_" + name + " (\\S+).*", "$1"));
+        return Double.parseDouble(
+                text("GET /metrics", token).replaceFirst("(?s).*\\nstreamlift_" + name + " (\\S+).*", "$1"));
     }
 
     /** A busy machine may refuse. */

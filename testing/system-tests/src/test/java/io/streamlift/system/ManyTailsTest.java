@@ -23,7 +23,8 @@ class ManyTailsTest {
     private static final int OVER_GRPC = 50_000;
     private static final int A_REQUEST = 10_000;
 
-    private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     @Test
     @Timeout(900)
@@ -31,7 +32,9 @@ class ManyTailsTest {
         NodeJs.install();
         try (TestCluster cluster = new TestCluster("many-tails", 3)) {
             followOverHttp(cluster);
-            String status = Cli.run("cluster status --json --dir " + cluster.local.dir()).json().toString();
+            String status = Cli.run("cluster status --json --dir " + cluster.local.dir())
+                    .json()
+                    .toString();
             NodeJs.run("kurrent/many.test.js", Map.of("CLUSTER", status, "SUBSCRIPTIONS", Integer.toString(OVER_GRPC)));
         } finally {
             http.shutdownNow();
@@ -40,20 +43,27 @@ class ManyTailsTest {
 
     private void followOverHttp(TestCluster cluster) throws IOException, InterruptedException {
         String tails = cluster.local.nodes().getFirst().http() + "/v1/tails";
-        try (SseReader set = new SseReader(http.send(request("POST", tails, List.of()), HttpResponse.BodyHandlers.ofLines()).body())) {
+        try (SseReader set =
+                new SseReader(http.send(request("POST", tails, List.of()), HttpResponse.BodyHandlers.ofLines())
+                        .body())) {
             String patch = tails + "/" + set.next().data().get("id").asString();
-            for (List<String> streams : TestCluster.names("many/", OVER_HTTP).stream().gather(Gatherers.windowFixed(A_REQUEST)).toList()) {
+            for (List<String> streams : TestCluster.names("many/", OVER_HTTP).stream()
+                    .gather(Gatherers.windowFixed(A_REQUEST))
+                    .toList()) {
                 add(set, patch, streams);
             }
 
-            Set<String> written = IntStream.range(0, OVER_HTTP / 100).mapToObj(n -> "many/" + 100 * n).collect(Collectors.toSet());
+            Set<String> written = IntStream.range(0, OVER_HTTP / 100)
+                    .mapToObj(n -> "many/" + 100 * n)
+                    .collect(Collectors.toSet());
             cluster.appendToEach(List.copyOf(written));
             while (!written.isEmpty()) {
                 SseReader.Message message = set.next();
                 assertThat(message).hasToString("message " + message.stream() + " 0");
                 assertThat(written.remove(message.stream())).isTrue();
             }
-            assertThat(http.send(request("PATCH", patch, List.of()), HttpResponse.BodyHandlers.ofString()).body())
+            assertThat(http.send(request("PATCH", patch, List.of()), HttpResponse.BodyHandlers.ofString())
+                            .body())
                     .isEqualTo("{\"tails\":" + OVER_HTTP + "}");
         }
     }
@@ -62,11 +72,13 @@ class ManyTailsTest {
     private void add(SseReader set, String patch, List<String> streams) throws IOException, InterruptedException {
         Set<String> unopened = new HashSet<>(streams);
         while (!unopened.isEmpty()) {
-            assertThat(http.send(request("PATCH", patch, List.copyOf(unopened)), HttpResponse.BodyHandlers.discarding()).statusCode())
+            assertThat(http.send(request("PATCH", patch, List.copyOf(unopened)), HttpResponse.BodyHandlers.discarding())
+                            .statusCode())
                     .isEqualTo(200);
             for (int owed = unopened.size(); owed > 0; owed--) {
                 SseReader.Message message = set.next();
-                assertThat(unopened).matches(all -> all.contains(message.stream()), "holds the stream of " + message.data());
+                assertThat(unopened)
+                        .matches(all -> all.contains(message.stream()), "holds the stream of " + message.data());
                 if (message.event().equals("open")) {
                     unopened.remove(message.stream());
                 } else {
@@ -80,6 +92,8 @@ class ManyTailsTest {
         String body = add.stream()
                 .map(stream -> "{\"stream\": \"" + stream + "\"}")
                 .collect(Collectors.joining(",", "{\"add\": [", "]}"));
-        return HttpRequest.newBuilder(URI.create(uri)).method(method, HttpRequest.BodyPublishers.ofString(body)).build();
+        return HttpRequest.newBuilder(URI.create(uri))
+                .method(method, HttpRequest.BodyPublishers.ofString(body))
+                .build();
     }
 }

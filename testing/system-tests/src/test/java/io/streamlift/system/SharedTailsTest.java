@@ -44,14 +44,16 @@ class SharedTailsTest {
 
             for (int round = 0; round < ROUNDS; round++) {
                 for (String stream : streams) {
-                    assertThat(cluster.blocking.append(stream, List.of(Events.binary("", new byte[random.nextInt(4_000)]))))
+                    assertThat(cluster.blocking.append(
+                                    stream, List.of(Events.binary("", new byte[random.nextInt(4_000)]))))
                             .isInstanceOf(AppendResult.Appended.class);
                 }
                 if (round % 5 == 0) {
                     followers.addAll(addReader(cluster.client, later, round < 50 ? 0 : 20, round));
                 }
                 if (round == 48) {
-                    streams.forEach(stream -> cluster.client.retention(stream).truncateBefore(20).join());
+                    streams.forEach(stream ->
+                            cluster.client.retention(stream).truncateBefore(20).join());
                 } else if (round == 100) {
                     cluster.wave("shared/", 3);
                 } else if (round == 200) {
@@ -67,15 +69,17 @@ class SharedTailsTest {
         }
     }
 
-    private List<Follower> addReader(StreamliftClient client, ScheduledExecutorService later, long firstKept, int round) {
+    private List<Follower> addReader(
+            StreamliftClient client, ScheduledExecutorService later, long firstKept, int round) {
         TailReader reader = shared.newReader(client, TestCluster.PATIENCE, "token", MAX_BACKLOG_BYTES);
         int delayMillis = random.nextBoolean() ? 0 : random.nextInt(200);
         List<Follower> followers = new ArrayList<>();
         for (String stream : streams) {
             long from = random.nextInt(3) == 0 ? StreamliftClient.END : random.nextInt(round + 2);
-            Follower follower = new Follower(from == StreamliftClient.END ? round + 1 : Math.max(from, firstKept), batch -> {
-                var _ = later.schedule(() -> reader.taken(batch), delayMillis, TimeUnit.MILLISECONDS);
-            });
+            Follower follower =
+                    new Follower(from == StreamliftClient.END ? round + 1 : Math.max(from, firstKept), batch -> {
+                        var _ = later.schedule(() -> reader.taken(batch), delayMillis, TimeUnit.MILLISECONDS);
+                    });
             follower.mayStartLater = from == StreamliftClient.END;
             reader.follow(stream, TailStart.at(from), true, follower);
             followers.add(follower);
@@ -96,7 +100,9 @@ class SharedTailsTest {
 
         @Override
         public void onOpen(long from, int recoveryEpoch) {
-            require(next == -1 && (from == start || (from > start && (mayStartLater || from == 20))), "opened at " + from);
+            require(
+                    next == -1 && (from == start || (from > start && (mayStartLater || from == 20))),
+                    "opened at " + from);
             next = from;
         }
 
@@ -109,7 +115,9 @@ class SharedTailsTest {
         @Override
         public void onEvents(SharedBatch batch) {
             List<StoredEvent> events = batch.events();
-            require(events.getFirst().position() == next, "given " + events.getFirst().position());
+            require(
+                    events.getFirst().position() == next,
+                    "given " + events.getFirst().position());
             next = batch.nextPosition();
             take.accept(batch);
         }

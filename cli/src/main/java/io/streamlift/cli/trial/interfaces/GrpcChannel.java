@@ -1,8 +1,5 @@
 package io.streamlift.cli.trial.interfaces;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.net.URI;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -29,6 +26,9 @@ import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2StreamChannelBootstrap;
 import io.netty.handler.codec.http2.Http2StreamFrame;
+import java.net.URI;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** One connection, with as much of a gRPC client as a measurement needs. */
 final class GrpcChannel {
@@ -48,7 +48,9 @@ final class GrpcChannel {
                         Http2Settings settings = Http2Settings.defaultSettings().initialWindowSize(WINDOW_BYTES);
                         channel.pipeline()
                                 .addLast(
-                                        Http2FrameCodecBuilder.forClient().initialSettings(settings).build(),
+                                        Http2FrameCodecBuilder.forClient()
+                                                .initialSettings(settings)
+                                                .build(),
                                         new Http2MultiplexHandler(new ChannelInboundHandlerAdapter()));
                     }
                 })
@@ -61,9 +63,14 @@ final class GrpcChannel {
     /** The listener is called on the connection's thread. */
     <T> Call<T> start(String method, Parser<T> parser, Consumer<T> listener) {
         Call<T> call = new Call<>(parser, listener);
-        Channel stream = new Http2StreamChannelBootstrap(connection).handler(call).open().syncUninterruptibly().getNow();
+        Channel stream = new Http2StreamChannelBootstrap(connection)
+                .handler(call)
+                .open()
+                .syncUninterruptibly()
+                .getNow();
         call.stream.complete(stream);
-        Http2Headers headers = new DefaultHttp2Headers().method("POST").scheme("http").path(STREAMS + method);
+        Http2Headers headers =
+                new DefaultHttp2Headers().method("POST").scheme("http").path(STREAMS + method);
         var _ = stream.write(new DefaultHttp2HeadersFrame(headers.set("content-type", "application/grpc")));
         return call;
     }
@@ -92,12 +99,14 @@ final class GrpcChannel {
         }
 
         @Override
-        protected void channelRead0(ChannelHandlerContext context, Http2StreamFrame frame) throws InvalidProtocolBufferException {
+        protected void channelRead0(ChannelHandlerContext context, Http2StreamFrame frame)
+                throws InvalidProtocolBufferException {
             if (frame instanceof Http2DataFrame data) {
                 unread.discardSomeReadBytes().writeBytes(data.content());
                 while (unread.readableBytes() >= PREFIX_BYTES
                         && unread.readableBytes() >= PREFIX_BYTES + unread.getInt(unread.readerIndex() + 1)) {
-                    listener.accept(parser.parseFrom(ByteBufUtil.getBytes(unread.readSlice(unread.skipBytes(1).readInt()))));
+                    listener.accept(parser.parseFrom(ByteBufUtil.getBytes(
+                            unread.readSlice(unread.skipBytes(1).readInt()))));
                 }
             } else if (frame instanceof Http2HeadersFrame head && head.isEndStream()) {
                 if (!head.headers().contains("grpc-status", "0")) {

@@ -1,27 +1,30 @@
 package io.streamlift.cli.trial.interfaces;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.ObjLongConsumer;
-import java.util.function.Consumer;
-import java.util.concurrent.Flow;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Collectors;
+import io.streamlift.local.LocalCluster;
+import io.streamlift.local.LocalProcess;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import io.streamlift.local.LocalCluster;
-import io.streamlift.local.LocalProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Flow;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.Collectors;
 
 /** HTTP/1.1. It finds what it needs in the answers without parsing them, so as to leave the cores to the servers. */
 final class HttpCaller implements Api {
     private static final String POSITION = "\"position\":";
     private static final String STREAM = "{\"stream\":\"";
 
-    private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).executor(Runnable::run).build();
+    private final HttpClient http = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .executor(Runnable::run)
+            .build();
     private final List<String> nodes;
     private final boolean inSets;
     private final AtomicInteger turn = new AtomicInteger();
@@ -40,14 +43,17 @@ final class HttpCaller implements Api {
 
     @Override
     public CompletableFuture<List<Long>> read(String stream, long from, int limit) {
-        return send(request("/v1/streams/" + stream + "/events?from=" + from + "&limit=" + limit)).thenApply(HttpCaller::positionsIn);
+        return send(request("/v1/streams/" + stream + "/events?from=" + from + "&limit=" + limit))
+                .thenApply(HttpCaller::positionsIn);
     }
 
     @Override
     public CompletableFuture<?> follow(List<String> streams, ObjLongConsumer<String> listener) {
         return inSets
                 ? followSet(streams, listener)
-                : CompletableFuture.allOf(streams.stream().map(stream -> followOne(stream, listener)).toArray(CompletableFuture<?>[]::new));
+                : CompletableFuture.allOf(streams.stream()
+                        .map(stream -> followOne(stream, listener))
+                        .toArray(CompletableFuture<?>[]::new));
     }
 
     @Override
@@ -56,7 +62,8 @@ final class HttpCaller implements Api {
     }
 
     private CompletableFuture<?> followOne(String stream, ObjLongConsumer<String> listener) {
-        HttpRequest.Builder request = request("/v1/streams/" + stream + "/events?from=end").header("accept", "text/event-stream");
+        HttpRequest.Builder request =
+                request("/v1/streams/" + stream + "/events?from=end").header("accept", "text/event-stream");
         CompletableFuture<Boolean> opened = new CompletableFuture<>();
         listen(request, opened, line -> {
             if (line.startsWith("id: ")) {
@@ -104,7 +111,8 @@ final class HttpCaller implements Api {
             public void onComplete() {}
         };
         var _ = http.sendAsync(request.build(), HttpResponse.BodyHandlers.fromLineSubscriber(reader))
-                .whenComplete((_, failure) -> opened.completeExceptionally(new IllegalStateException("a tail has ended", failure)));
+                .whenComplete((_, failure) ->
+                        opened.completeExceptionally(new IllegalStateException("a tail has ended", failure)));
     }
 
     private HttpRequest.Builder request(String path) {
@@ -112,12 +120,13 @@ final class HttpCaller implements Api {
     }
 
     private CompletableFuture<String> send(HttpRequest.Builder request) {
-        return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).thenApply(answer -> {
-            if (answer.statusCode() != 200) {
-                throw new IllegalStateException(answer.body());
-            }
-            return answer.body();
-        });
+        return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
+                .thenApply(answer -> {
+                    if (answer.statusCode() != 200) {
+                        throw new IllegalStateException(answer.body());
+                    }
+                    return answer.body();
+                });
     }
 
     private static List<Long> positionsIn(String text) {

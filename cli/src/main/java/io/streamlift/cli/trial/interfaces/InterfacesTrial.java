@@ -1,9 +1,18 @@
 package io.streamlift.cli.trial.interfaces;
 
+import io.streamlift.client.AppendResult;
+import io.streamlift.client.Events;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.local.ClusterOptions;
+import io.streamlift.local.LocalCluster;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.workload.display.Display;
+import io.streamlift.workload.run.OwnCluster;
+import io.streamlift.workload.run.Site;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,16 +31,6 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import io.streamlift.client.AppendResult;
-import io.streamlift.client.Events;
-import io.streamlift.client.StreamliftClient;
-import io.streamlift.local.ClusterOptions;
-import io.streamlift.local.LocalCluster;
-import io.streamlift.protocol.registry.AdminRequest;
-import io.streamlift.protocol.registry.RegistryReply;
-import io.streamlift.workload.display.Display;
-import io.streamlift.workload.run.OwnCluster;
-import io.streamlift.workload.run.Site;
 import org.jspecify.annotations.Nullable;
 
 /** Does the same work through each interface of three nodes at factor 3. Each measurement runs twice, and the first warms the nodes up. */
@@ -48,7 +47,8 @@ public final class InterfacesTrial {
     private static final int HISTORY_PAGES = 100;
     private static final int STREAMS_A_FOLLOWER = 10;
     private static final long PATIENCE_SECONDS = 60;
-    private static final List<String> WORDS = List.of("the", "deploy", "is", "on", "its", "way", "café", "\\\"quoted\\\"", "tomorrow", "thanks");
+    private static final List<String> WORDS =
+            List.of("the", "deploy", "is", "on", "its", "way", "café", "\\\"quoted\\\"", "tomorrow", "thanks");
 
     private final Duration length;
     private final int subscribers;
@@ -77,12 +77,14 @@ public final class InterfacesTrial {
             apis.put("http", () -> new HttpCaller(cluster, false));
             apis.put("grpc", () -> new GrpcCaller(cluster, false));
             apis.forEach((name, api) -> measure("events_read_" + name, api, this::reads, cluster, display));
-            apis.forEach((name, api) -> measure("appends_" + name, api, each -> appends(each, APPEND_STREAMS), cluster, display));
+            apis.forEach((name, api) ->
+                    measure("appends_" + name, api, each -> appends(each, APPEND_STREAMS), cluster, display));
             Supplier<Api> batch = () -> new GrpcCaller(cluster, true);
             measure("appends_grpc_batch", batch, each -> appends(each, APPEND_STREAMS), cluster, display);
             measure("appends_to_one_stream_grpc_batch", batch, each -> appends(each, 1), cluster, display);
             apis.put("http_sets", () -> new HttpCaller(cluster, true));
-            apis.forEach((name, api) -> measure("deliveries_" + name, api, each -> deliveries(each, name), cluster, display));
+            apis.forEach((name, api) ->
+                    measure("deliveries_" + name, api, each -> deliveries(each, name), cluster, display));
         }
         figures.put("failed", failed.sum());
         figures.put("passed", wrong.sum() == 0);
@@ -90,22 +92,29 @@ public final class InterfacesTrial {
     }
 
     private static void fill(LocalCluster cluster) {
-        try (StreamliftClient client = StreamliftClient.connect(cluster.addresses().toArray(String[]::new))) {
-            client.admin().send(new AdminRequest.SetDefaultFactor(NODES), RegistryReply.class).join();
+        try (StreamliftClient client =
+                StreamliftClient.connect(cluster.addresses().toArray(String[]::new))) {
+            client.admin()
+                    .send(new AdminRequest.SetDefaultFactor(NODES), RegistryReply.class)
+                    .join();
             for (int page = 0; page < HISTORY_PAGES; page++) {
-                var events = IntStream.range(0, PAGE_EVENTS).mapToObj(_ -> Events.json("posted", message())).toList();
+                var events = IntStream.range(0, PAGE_EVENTS)
+                        .mapToObj(_ -> Events.json("posted", message()))
+                        .toList();
                 if (!(client.blocking().append("history", events) instanceof AppendResult.Appended)) {
                     throw new IllegalStateException("the cluster does not take appends");
                 }
             }
             IntStream.range(0, APPEND_STREAMS)
-                    .mapToObj(index -> client.waitingForRoom().append("chat-" + index, List.of(Events.json("posted", message()))))
+                    .mapToObj(index ->
+                            client.waitingForRoom().append("chat-" + index, List.of(Events.json("posted", message()))))
                     .toList()
                     .forEach(CompletableFuture::join);
         }
     }
 
-    private void measure(String name, Supplier<Api> connect, Function<Api, Work> prepare, LocalCluster cluster, Display display) {
+    private void measure(
+            String name, Supplier<Api> connect, Function<Api, Work> prepare, LocalCluster cluster, Display display) {
         if (!only.matcher(name).find()) {
             return;
         }
@@ -148,7 +157,8 @@ public final class InterfacesTrial {
         return new Work(READERS, () -> {
             long from = (long) PAGE_EVENTS * ThreadLocalRandom.current().nextInt(HISTORY_PAGES);
             List<Long> positions = await(api.read("history", from, PAGE_EVENTS));
-            check(positions.equals(LongStream.range(from, from + PAGE_EVENTS).boxed().toList()));
+            check(positions.equals(
+                    LongStream.range(from, from + PAGE_EVENTS).boxed().toList()));
             return positions.size();
         });
     }
@@ -162,7 +172,9 @@ public final class InterfacesTrial {
 
     /** Each event is delivered to all before the next is appended, so no two travel together. */
     private Work deliveries(Api api, String name) {
-        List<String> streams = IntStream.range(0, STREAMS_A_FOLLOWER).mapToObj(index -> name + "-" + index).toList();
+        List<String> streams = IntStream.range(0, STREAMS_A_FOLLOWER)
+                .mapToObj(index -> name + "-" + index)
+                .toList();
         int followers = subscribers / STREAMS_A_FOLLOWER;
         Semaphore delivered = new Semaphore(0);
         for (int i = 0; i < followers; i++) {
@@ -197,7 +209,9 @@ public final class InterfacesTrial {
     /** A chat message of about 200 bytes. */
     private static String message() {
         ThreadLocalRandom random = ThreadLocalRandom.current();
-        List<String> words = random.ints(random.nextInt(5, 40), 0, WORDS.size()).mapToObj(WORDS::get).toList();
+        List<String> words = random.ints(random.nextInt(5, 40), 0, WORDS.size())
+                .mapToObj(WORDS::get)
+                .toList();
         return "{\"user\":" + random.nextInt(1_000_000) + ",\"thread\":null,\"mentions\":[" + random.nextInt(1_000_000)
                 + "],\"edited\":false,\"text\":\"" + String.join(" ", words) + "\"}";
     }

@@ -1,8 +1,5 @@
 package io.streamlift.cli.trial.interfaces;
 
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.ObjLongConsumer;
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.EventBatch;
 import io.streamlift.client.Events;
@@ -11,12 +8,16 @@ import io.streamlift.client.StreamliftException;
 import io.streamlift.client.SubscriptionListener;
 import io.streamlift.local.LocalCluster;
 import io.streamlift.protocol.stream.StoredEvent;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjLongConsumer;
 
 final class JavaApi implements Api {
     private final StreamliftClient client;
 
     JavaApi(LocalCluster cluster) {
-        client = StreamliftClient.connect(cluster.addresses().toArray(String[]::new)).waitingForRoom();
+        client = StreamliftClient.connect(cluster.addresses().toArray(String[]::new))
+                .waitingForRoom();
     }
 
     @Override
@@ -30,12 +31,14 @@ final class JavaApi implements Api {
 
     @Override
     public CompletableFuture<List<Long>> read(String stream, long from, int limit) {
-        return client.read(stream, from, limit).thenApply(events -> events.stream().map(StoredEvent::position).toList());
+        return client.read(stream, from, limit)
+                .thenApply(events -> events.stream().map(StoredEvent::position).toList());
     }
 
     @Override
     public CompletableFuture<?> follow(List<String> streams, ObjLongConsumer<String> listener) {
-        return CompletableFuture.allOf(streams.stream().map(stream -> follow(stream, listener)).toArray(CompletableFuture<?>[]::new));
+        return CompletableFuture.allOf(
+                streams.stream().map(stream -> follow(stream, listener)).toArray(CompletableFuture<?>[]::new));
     }
 
     private CompletableFuture<?> follow(String stream, ObjLongConsumer<String> listener) {

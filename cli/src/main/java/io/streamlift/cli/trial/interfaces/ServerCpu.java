@@ -1,12 +1,12 @@
 package io.streamlift.cli.trial.interfaces;
 
+import io.streamlift.local.LocalCluster;
+import io.streamlift.local.LocalProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
-import io.streamlift.local.LocalCluster;
-import io.streamlift.local.LocalProcess;
 
 /** The processor time of a cluster's nodes and registry. On Linux it leaves out their compilers, which a short run would mostly measure. */
 final class ServerCpu {
@@ -18,7 +18,10 @@ final class ServerCpu {
     private ServerCpu() {}
 
     static double seconds(LocalCluster cluster) {
-        return cluster.cpuSeconds() - cluster.processes().stream().mapToDouble(ServerCpu::compilerSeconds).sum();
+        return cluster.cpuSeconds()
+                - cluster.processes().stream()
+                        .mapToDouble(ServerCpu::compilerSeconds)
+                        .sum();
     }
 
     private static double compilerSeconds(LocalProcess process) {
@@ -37,7 +40,9 @@ final class ServerCpu {
         try {
             String stat = Files.readString(thread.resolve("stat"));
             String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
-            return stat.contains(" Compiler") ? Long.parseLong(fields[USER_TICKS]) + Long.parseLong(fields[USER_TICKS + 1]) : 0;
+            return stat.contains(" Compiler")
+                    ? Long.parseLong(fields[USER_TICKS]) + Long.parseLong(fields[USER_TICKS + 1])
+                    : 0;
         } catch (IOException ended) {
             return 0;
         }
