@@ -2,7 +2,6 @@ package io.streamlift.node;
 
 import io.streamlift.node.call.Caller;
 import io.streamlift.node.host.ClientLink;
-import io.streamlift.node.replica.Prefetcher;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.shard.Shard;
 import io.streamlift.node.shard.Shards;
@@ -12,6 +11,7 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -21,7 +21,12 @@ import org.jspecify.annotations.Nullable;
 public final class ClientSession {
     private static final long NANOS_BETWEEN_CLOCKS = 1_000_000_000;
 
-    private record Received(Request request, long deadlineMillis) {}
+    private record Received(Request request, long deadlineMillis) {
+        @Nullable
+        StreamName stream() {
+            return request instanceof Request.Routed routed ? routed.stream() : null;
+        }
+    }
 
     private final ClientLink link;
     private final Supplier<Node.@Nullable Running> node;
@@ -85,42 +90,40 @@ public final class ClientSession {
     private void serve(Shard shard, List<Received> requests, long arrivedNanos, long readNanos) {
         ShardContext context = shard.context();
         Caller caller = callerOn(shard);
-        Prefetcher prefetcher = context.cache.prefetcher();
-        for (Received received : requests) {
-            if (received.request() instanceof Request.Routed routed) {
-                prefetcher.want(routed.stream());
-            }
+        context.cache
+                .prefetcher()
+                .forEach(requests, Received::stream, each -> serve(shard, caller, each, arrivedNanos, readNanos));
+    }
+
+    private void serve(Shard shard, Caller caller, Received received, long arrivedNanos, long readNanos) {
+        ShardContext context = shard.context();
+        Request request = received.request();
+        long nowNanos = context.host.nanoTime();
+        long clockMillis = (nowNanos - acceptedNanos) / 1_000_000;
+        if (clockMillis > received.deadlineMillis() && Request.Deadline.appliesTo(request)) {
+            // The client may only have misjudged the clock.
+            caller.send(new Response.Clock(clockMillis));
+            caller.send(
+                    new Response.Failure(request.id(), ErrorCode.REFUSED, "the request arrived after its deadline"));
+            return;
         }
-        prefetcher.fetchWanted();
-        for (Received received : requests) {
-            Request request = received.request();
-            long nowNanos = context.host.nanoTime();
-            long clockMillis = (nowNanos - acceptedNanos) / 1_000_000;
-            if (clockMillis > received.deadlineMillis() && Request.Deadline.appliesTo(request)) {
-                // The client may only have misjudged the clock.
-                caller.send(new Response.Clock(clockMillis));
-                caller.send(new Response.Failure(
-                        request.id(), ErrorCode.REFUSED, "the request arrived after its deadline"));
-                continue;
-            }
-            Response refusal = refusalIfStale(request, nowNanos - arrivedNanos);
-            if (refusal != null) {
-                caller.send(refusal);
-                continue;
-            }
-            if (request instanceof Request.Append) {
-                context.stats.record(Timing.APPEND_QUEUE, nowNanos - readNanos);
-            }
-            switch (request) {
-                case Request.ForStream about -> shard.serve(caller, about);
-                case Request.Ping(var id) ->
-                    caller.send(new Response.Pong(id, context.membership.view().version()));
-                case Request.SyncTokens sync ->
-                    caller.send(new Response.Failure(sync.id(), ErrorCode.INVALID, "this node checks no tokens"));
-                case Request.Deadline _ -> caller.send(new Response.Clock(clockMillis));
-                case Request.FetchView(var id) -> caller.send(new Response.View(id, context.membership.view()));
-                case Request.Administer administer -> shard.forward(caller, administer);
-            }
+        Response refusal = refusalIfStale(request, nowNanos - arrivedNanos);
+        if (refusal != null) {
+            caller.send(refusal);
+            return;
+        }
+        if (request instanceof Request.Append) {
+            context.stats.record(Timing.APPEND_QUEUE, nowNanos - readNanos);
+        }
+        switch (request) {
+            case Request.ForStream about -> shard.serve(caller, about);
+            case Request.Ping(var id) ->
+                caller.send(new Response.Pong(id, context.membership.view().version()));
+            case Request.SyncTokens sync ->
+                caller.send(new Response.Failure(sync.id(), ErrorCode.INVALID, "this node checks no tokens"));
+            case Request.Deadline _ -> caller.send(new Response.Clock(clockMillis));
+            case Request.FetchView(var id) -> caller.send(new Response.View(id, context.membership.view()));
+            case Request.Administer administer -> shard.forward(caller, administer);
         }
     }
 

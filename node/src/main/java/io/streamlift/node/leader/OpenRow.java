@@ -99,14 +99,15 @@ final class OpenRow {
     private @Nullable LeaderTerm successor;
 
     /** The row's log must be committed to its end. */
-    OpenRow(ShardContext shard, int row, StreamName stream, Consumer<OpenRow> onClosed) {
+    OpenRow(ShardContext shard, int row, StreamName stream, Voters voters, Consumer<OpenRow> onClosed) {
         this.shard = shard;
         this.row = row;
         this.stream = stream;
         this.onClosed = onClosed;
         group = shard.rows.group(row);
         quorum = group.record().quorum();
-        voters = new Voters(group.record(), false);
+        this.voters = voters;
+        shard.rows.pin(row, 1);
         end = shard.rows.end(row);
         committed = end;
         held = new long[quorum.size()];
@@ -213,6 +214,7 @@ final class OpenRow {
             Entry notice = entryOf(EventBlock.EMPTY);
             send(notice, new Receipt(notice));
         }
+        shard.rows.pin(row, -1);
         onClosed.accept(this);
     }
 }

@@ -3,11 +3,13 @@ package io.streamlift.node.leader;
 import io.streamlift.node.call.Call;
 import io.streamlift.node.dedup.RecentIds;
 import io.streamlift.node.dedup.RetryDetector;
+import io.streamlift.node.log.Group;
 import io.streamlift.node.outbox.Receipt;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.Rows;
 import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.replication.Voters;
 import io.streamlift.node.row.RowIds;
 import io.streamlift.node.row.RowTable;
 import io.streamlift.node.stats.Stat;
@@ -15,6 +17,7 @@ import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -28,6 +31,9 @@ public final class RowLeaders {
     private final ShardContext shard;
     private final Leaders leaders;
     private final Map<Integer, OpenRow> open = new LinkedHashMap<>();
+
+    /** For the groups that were used since the last tick. No row's member needs another, so they can be shared. */
+    private final Map<Group, Voters> voters = new HashMap<>();
 
     RowLeaders(ShardContext shard, Leaders leaders) {
         this.shard = shard;
@@ -60,7 +66,8 @@ public final class RowLeaders {
             shard.stats.count(Stat.APPENDS_ON_ROWS);
             OpenRow opened = open.get(row);
             if (opened == null) {
-                opened = new OpenRow(shard, row, append.stream(), closed -> open.remove(closed.row));
+                opened = new OpenRow(
+                        shard, row, append.stream(), votersOf(rows.group(row)), closed -> open.remove(closed.row));
                 open.put(row, opened);
             }
             opened.append(call, events);
@@ -85,8 +92,13 @@ public final class RowLeaders {
     }
 
     void tick() {
+        voters.clear();
         long now = shard.nowMillis();
         unfold(row -> row.isOverdue(now));
+    }
+
+    private Voters votersOf(Group group) {
+        return voters.computeIfAbsent(group, each -> new Voters(each.record(), false));
     }
 
     private void unfold(Predicate<OpenRow> test) {

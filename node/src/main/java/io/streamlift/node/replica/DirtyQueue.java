@@ -1,7 +1,5 @@
 package io.streamlift.node.replica;
 
-import static java.util.Objects.requireNonNull;
-
 import io.streamlift.node.row.RowTable;
 import org.jspecify.annotations.Nullable;
 
@@ -49,14 +47,12 @@ final class DirtyQueue {
         return replicas[slot(place)];
     }
 
-    /** Removes the oldest, which must be a replica. */
-    Replica remove() {
-        Replica oldest = requireNonNull(replicaAt(head));
+    /** Removes the oldest. */
+    void remove() {
         replicas[slot(head++)] = null;
         if (size() < rows.length / 16 && rows.length > MIN_CAPACITY) {
             resize(rows.length / 2);
         }
-        return oldest;
     }
 
     /** The place of the oldest, which is also how many have ever been removed. */

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Folder {
     /** Folding and unfolding copy this much of the log at most, however often a stream changes form. */
-    private static final int MAX_UNSEALED_BYTES = 8 << 10;
+    static final int MAX_UNSEALED_BYTES = 8 << 10;
 
     /** Told of each unfolding, before anyone else sees the replica. */
     public interface Listener {
@@ -111,6 +111,7 @@ public final class Folder {
         rows.set(row, Column.BIRTH_OFFSET, state.births().marks().getLast().offsetMillis());
         rows.set(row, Column.EXPIRED_BELOW, state.expiredBelow());
         rows.set(row, Column.LAST_BATCH, replica.lastBatch);
+        rows.set(row, Column.PINS, 0);
         rows.set(row, Column.USED_AT_MILLIS, replica.usedAtMillis);
         shard.sealer.folded(replica, row);
         shard.cache.accountRowIds(0, ids == null ? 0 : ids.sizeBytes());
@@ -134,7 +135,15 @@ public final class Folder {
         long usedAtMillis = rows.get(row, Column.USED_AT_MILLIS);
         long dirtyPlace = rows.get(row, Column.DIRTY_PLACE);
         long unsealedBytes = rows.get(row, Column.UNSEALED_BYTES);
-        Replica replica = new Replica(rows.take(row, stream));
+        Sealing sealing = shard.sealer.takeSealing(row);
+        ReplicaState state = sealing == null ? rows.decodeState(row, stream) : sealing.state;
+        state.grow(rows.takeGrowth(row));
+        rows.remove(row, stream);
+        Replica replica = new Replica(state);
+        if (sealing != null) {
+            sealing.replica = replica;
+            replica.pins++;
+        }
         replica.lastBatch = lastBatch;
         replica.usedAtMillis = usedAtMillis;
         replica.dirtyPlace = dirtyPlace;
@@ -162,8 +171,8 @@ public final class Folder {
     private void visit(int row, boolean underPressure) {
         long now = shard.cache.tickMillis();
         long usedAtMillis = rows.get(row, Column.USED_AT_MILLIS);
-        boolean clean = rows.get(row, Column.DIRTY_PLACE) == DirtyQueue.CLEAN;
-        boolean goes = clean && usedAtMillis <= (underPressure ? roundBeganMillis : now - ReplicaCache.IDLE_MILLIS);
+        boolean idle = rows.get(row, Column.DIRTY_PLACE) == DirtyQueue.CLEAN && rows.get(row, Column.PINS) == 0;
+        boolean goes = idle && usedAtMillis <= (underPressure ? roundBeganMillis : now - ReplicaCache.IDLE_MILLIS);
         RowIds ids = rows.ids(row);
         if (ids != null) {
             long before = ids.sizeBytes();

@@ -6,6 +6,8 @@ import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 public final class Prefetcher {
     /** A smaller batch has too few misses to overlap. */
     private static final int MIN_BATCH = 4;
+
+    /** What is fetched for more would leave the nearest caches before it was used. */
+    private static final int MAX_BATCH = 64;
+
+    private static final int CHAIN_STEPS = 16;
 
     private final ReplicaTable table;
     private final RowTable rows;
@@ -34,13 +41,29 @@ public final class Prefetcher {
         this.rows = rows;
     }
 
-    public void want(StreamName stream) {
-        wanted.add(stream);
+    /** Does the work for each item in order, and fetches the streams of the next few beforehand. */
+    public <T> void forEach(List<T> items, Function<T, @Nullable StreamName> streamOf, Consumer<T> work) {
+        for (int from = 0; from < items.size(); from += MAX_BATCH) {
+            int to = Math.min(items.size(), from + MAX_BATCH);
+            for (int i = from; i < to; i++) {
+                StreamName stream = streamOf.apply(items.get(i));
+                if (stream != null) {
+                    wanted.add(stream);
+                }
+            }
+            fetchWanted();
+            for (int i = from; i < to; i++) {
+                work.accept(items.get(i));
+            }
+        }
     }
 
-    /** Fetches those that were wanted since the last call. */
-    public void fetchWanted() {
+    private void fetchWanted() {
         if (wanted.size() >= MIN_BATCH) {
+            // Hashing comes first, since a miss can overlap only with the few hundred instructions after it.
+            for (StreamName stream : wanted) {
+                sum += stream.keyedHash();
+            }
             for (StreamName stream : wanted) {
                 sum += table.touch(stream) + rows.touchIndex(stream);
             }
@@ -72,22 +95,37 @@ public final class Prefetcher {
         }
     }
 
-    private void fetchFound(boolean toUnfold) {
+    private void fetchFound(boolean toSeal) {
         long read = sum;
         for (int i = 0; i < rowCount; i++) {
             read += rows.touchCells(foundRows[i]);
         }
         for (int i = 0; i < rowCount; i++) {
-            read += rows.touchName(foundRows[i]) + (toUnfold ? rows.touchAddition(foundRows[i]) : 0);
+            read += rows.touchName(foundRows[i]);
         }
-        for (int i = 0; i < rowCount; i++) {
-            RowIds ids = rows.ids(foundRows[i]);
-            read += ids == null ? 0 : ids.sizeBytes();
+        if (toSeal) {
+            fetchAdditions();
+        } else {
+            for (int i = 0; i < rowCount; i++) {
+                RowIds ids = rows.ids(foundRows[i]);
+                read += ids == null ? 0 : ids.sizeBytes();
+            }
         }
         sum = read;
         rowCount = 0;
         fetch(found);
         found.clear();
+    }
+
+    /** A row's additions are a chain, so all the rows' chains are walked side by side. */
+    private void fetchAdditions() {
+        long[] addresses = new long[rowCount];
+        Arrays.setAll(addresses, i -> rows.touchState(foundRows[i]));
+        for (int step = 0; step < CHAIN_STEPS; step++) {
+            for (int i = 0; i < addresses.length; i++) {
+                addresses[i] = addresses[i] < 0 ? addresses[i] : rows.touchAddition(addresses[i]);
+            }
+        }
     }
 
     void fetch(List<Replica> replicas) {

@@ -122,10 +122,6 @@ public final class ReplicaCache {
         }
     }
 
-    void unfoldToSeal(int row) {
-        requireNonNull(folder).unfold(row, rows.stream(row));
-    }
-
     /** Storage has taken a seal of the replica. */
     void sealed(Replica replica) {
         account(replica);

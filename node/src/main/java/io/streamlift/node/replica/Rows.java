@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The only way a row changes, as {@link Replicas} is for a replica. It journals what that would, so neither the disk nor a
  * peer can tell which form a stream had.
  *
- * <p>A row's number holds only until the stream is next asked of the cache, or the turn ends.
+ * <p>A row's number holds only until the stream is next asked of the cache, and unless it is pinned, until the turn ends.
  */
 public final class Rows {
     /** More than this in one append is left to a replica, whose uncommitted bytes have a bound of their own. */
@@ -59,6 +59,11 @@ public final class Rows {
 
     public @Nullable RowIds ids(int row) {
         return table.ids(row);
+    }
+
+    /** Keeps the row from being evicted, or with a negative count lets it be again. Unfolding ends that. */
+    public void pin(int row, int count) {
+        table.add(row, Column.PINS, count);
     }
 
     /** Takes note that the row's ids, which took that much, have grown. */

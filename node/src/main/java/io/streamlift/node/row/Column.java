@@ -18,5 +18,7 @@ public enum Column {
     DIRTY_PLACE,
     /** What the sealer counts for it. */
     UNSEALED_BYTES,
+    /** How many things will come back to it by its number, and so keep it from being evicted. */
+    PINS,
     USED_AT_MILLIS
 }

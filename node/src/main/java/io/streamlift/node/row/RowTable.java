@@ -45,12 +45,18 @@ public final class RowTable {
 
     private static final int GROUP_BYTES = 400;
 
+    private static final int CACHE_LINE_BYTES = 64;
+    private static final int USUAL_ADDITION_BYTES = 5 * CACHE_LINE_BYTES;
+
     private final Cells cells = new Cells(WIDTH);
     private final RowIndex index = new RowIndex();
     private final Groups groups = new Groups();
     private final Arena states;
     private final Arena additions;
     private final int segmentBytes;
+
+    /** Kept only so that the compiler cannot leave the reading out. */
+    int touched;
 
     /** {@code limitBytes} is about the most that it will be given to hold. */
     public RowTable(long limitBytes) {
@@ -73,17 +79,7 @@ public final class RowTable {
     /** Adds a row for a stream that has none. Its columns are yet to be set. */
     public int add(StreamName stream, Group group, WireWriter state, @Nullable RowIds ids) {
         int row = cells.add();
-        byte[] name = stream.utf8();
-        int size = NAME + name.length + state.size();
-        long address = states.allocate(size);
-        byte[] bytes = states.bytesOf(address);
-        int at = Arena.offsetOf(address);
-        Bytes.putInt(bytes, at, size);
-        Bytes.putInt(bytes, at + STATE_ROW, row);
-        bytes[at + NAME_LENGTH] = (byte) name.length;
-        System.arraycopy(name, 0, bytes, at + NAME, name.length);
-        System.arraycopy(state.array(), 0, bytes, at + NAME + name.length, state.size());
-        cells.set(row, STATE, address);
+        putState(row, stream, state.array(), state.size());
         cells.set(row, LAST_ADDITION, Arena.NOWHERE);
         cells.set(row, ADDED_EVENT_BYTES, 0);
         cells.set(row, GROUP, groups.join(group));
@@ -103,17 +99,47 @@ public final class RowTable {
         addToChain(row, -out.size(), out.array());
     }
 
-    /** Removes the stream's row, and returns the replica that it stood for. */
-    public ReplicaState take(int row, StreamName stream) {
+    /** The state that the row was last given, without what has been added since. */
+    public ReplicaState decodeState(int row, StreamName stream) {
         long address = cells.get(row, STATE);
         byte[] bytes = states.bytesOf(address);
         int at = Arena.offsetOf(address);
         int start = NAME + stream.utf8().length;
-        ReplicaState state =
-                ReplicaState.read(stream, new WireReader(bytes, at + start, Bytes.getInt(bytes, at) - start));
-        state.grow(takeGrowth(row));
-        remove(row, stream);
-        return state;
+        return ReplicaState.read(stream, new WireReader(bytes, at + start, Bytes.getInt(bytes, at) - start));
+    }
+
+    /** Takes away what has been added to the row. The caller must then replace its state, or remove it. */
+    public Growth takeGrowth(int row) {
+        byte[] events = new byte[(int) cells.get(row, ADDED_EVENT_BYTES)];
+        List<Births.Mark> marks = new ArrayList<>(0);
+        int filledFrom = events.length;
+        for (long address = cells.get(row, LAST_ADDITION); address != Arena.NOWHERE; ) {
+            byte[] bytes = additions.bytesOf(address);
+            int at = Arena.offsetOf(address);
+            int signedSize = Bytes.getInt(bytes, at + Long.BYTES);
+            if (signedSize < 0) {
+                marks.add(Births.Mark.read(new WireReader(bytes, at + ADDITION_HEADER_BYTES, -signedSize)));
+            } else {
+                filledFrom -= signedSize;
+                System.arraycopy(bytes, at + ADDITION_HEADER_BYTES, events, filledFrom, signedSize);
+            }
+            additions.free(address, ADDITION_HEADER_BYTES + Math.abs(signedSize));
+            address = Bytes.getLong(bytes, at);
+        }
+        cells.set(row, LAST_ADDITION, Arena.NOWHERE);
+        cells.set(row, ADDED_EVENT_BYTES, 0);
+        return new Growth(
+                marks.reversed(),
+                EventBlock.decode(events),
+                get(row, Column.COMMITTED),
+                get(row, Column.IN_SYNC) != 0,
+                get(row, Column.VERSION));
+    }
+
+    /** Gives the row a state that has all that was {@linkplain #takeGrowth taken} from it. */
+    public void replaceState(int row, StreamName stream, byte[] state) {
+        freeState(cells.get(row, STATE));
+        putState(row, stream, state, state.length);
     }
 
     /** Removes the stream's row, which must have nothing added. */
@@ -131,6 +157,10 @@ public final class RowTable {
 
     public void set(int row, Column column, long value) {
         cells.set(row, FIRST_COLUMN + column.ordinal(), value);
+    }
+
+    public void add(int row, Column column, long amount) {
+        set(row, column, get(row, column) + amount);
     }
 
     public Group group(int row) {
@@ -222,10 +252,28 @@ public final class RowTable {
         return states.bytesOf(address)[Arena.offsetOf(address) + NAME];
     }
 
-    /** For prefetching: reads the row's latest addition. */
-    public int touchAddition(int row) {
-        long address = cells.get(row, LAST_ADDITION);
-        return address == Arena.NOWHERE ? 0 : additions.bytesOf(address)[Arena.offsetOf(address)];
+    /** For prefetching: reads the row's state, and gives the address of its latest addition or a negative number. */
+    public long touchState(int row) {
+        long address = cells.get(row, STATE);
+        touch(
+                states.bytesOf(address),
+                Arena.offsetOf(address),
+                Bytes.getInt(states.bytesOf(address), Arena.offsetOf(address)));
+        return cells.get(row, LAST_ADDITION);
+    }
+
+    /** For prefetching: reads the start of an addition, and gives the address of the one before in the same way. */
+    public long touchAddition(long address) {
+        byte[] bytes = additions.bytesOf(address);
+        touch(bytes, Arena.offsetOf(address), USUAL_ADDITION_BYTES);
+        return Bytes.getLong(bytes, Arena.offsetOf(address));
+    }
+
+    private void touch(byte[] bytes, int from, int size) {
+        int end = Math.min(bytes.length, from + size);
+        for (int at = from; at < end; at += CACHE_LINE_BYTES) {
+            touched += bytes[at];
+        }
     }
 
     private boolean isNamed(int row, byte[] name) {
@@ -245,30 +293,18 @@ public final class RowTable {
         cells.set(row, LAST_ADDITION, address);
     }
 
-    private Growth takeGrowth(int row) {
-        byte[] events = new byte[(int) cells.get(row, ADDED_EVENT_BYTES)];
-        List<Births.Mark> marks = new ArrayList<>(0);
-        int filledFrom = events.length;
-        for (long address = cells.get(row, LAST_ADDITION); address != Arena.NOWHERE; ) {
-            byte[] bytes = additions.bytesOf(address);
-            int at = Arena.offsetOf(address);
-            int signedSize = Bytes.getInt(bytes, at + Long.BYTES);
-            if (signedSize < 0) {
-                marks.add(Births.Mark.read(new WireReader(bytes, at + ADDITION_HEADER_BYTES, -signedSize)));
-            } else {
-                filledFrom -= signedSize;
-                System.arraycopy(bytes, at + ADDITION_HEADER_BYTES, events, filledFrom, signedSize);
-            }
-            additions.free(address, ADDITION_HEADER_BYTES + Math.abs(signedSize));
-            address = Bytes.getLong(bytes, at);
-        }
-        cells.set(row, LAST_ADDITION, Arena.NOWHERE);
-        return new Growth(
-                marks.reversed(),
-                EventBlock.decode(events),
-                get(row, Column.COMMITTED),
-                get(row, Column.IN_SYNC) != 0,
-                get(row, Column.VERSION));
+    private void putState(int row, StreamName stream, byte[] state, int stateBytes) {
+        byte[] name = stream.utf8();
+        int size = NAME + name.length + stateBytes;
+        long address = states.allocate(size);
+        byte[] bytes = states.bytesOf(address);
+        int at = Arena.offsetOf(address);
+        Bytes.putInt(bytes, at, size);
+        Bytes.putInt(bytes, at + STATE_ROW, row);
+        bytes[at + NAME_LENGTH] = (byte) name.length;
+        System.arraycopy(name, 0, bytes, at + NAME, name.length);
+        System.arraycopy(state, 0, bytes, at + NAME + name.length, stateBytes);
+        cells.set(row, STATE, address);
     }
 
     private void freeState(long address) {

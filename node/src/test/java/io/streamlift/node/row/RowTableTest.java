@@ -43,11 +43,11 @@ class RowTableTest {
         }
         for (int step = 0; step < 20_000; step++) {
             ReplicaState model = models.get(random.nextInt(models.size()));
-            if (random.nextInt(4) == 0) {
+            if (random.nextInt(8) == 0) {
                 unfoldAndCompare(model);
-                model.seal(new WireWriter(), List.of());
-                model.log().release(model.log().sealed());
                 fold(model);
+            } else if (random.nextInt(4) == 0) {
+                sealAndCompare(model);
                 table.compact();
             } else {
                 grow(model, random);
@@ -115,8 +115,23 @@ class RowTableTest {
     private void unfoldAndCompare(ReplicaState model) {
         int row = table.find(model.stream());
         assertThat(table.stream(row)).isEqualTo(model.stream());
-        assertThat(bytesOf(table.take(row, model.stream()))).isEqualTo(bytesOf(model));
+        assertThat(bytesOf(decode(row, model))).isEqualTo(bytesOf(model));
+        table.remove(row, model.stream());
         assertThat(table.find(model.stream())).isEqualTo(RowTable.NONE);
+    }
+
+    private ReplicaState decode(int row, ReplicaState model) {
+        ReplicaState state = table.decodeState(row, model.stream());
+        state.grow(table.takeGrowth(row));
+        return state;
+    }
+
+    private void sealAndCompare(ReplicaState model) {
+        int row = table.find(model.stream());
+        byte[] sealed = decode(row, model).seal(new WireWriter(), List.of()).state();
+        table.replaceState(row, model.stream(), sealed);
+        assertThat(sealed).isEqualTo(model.seal(new WireWriter(), List.of()).state());
+        model.log().release(model.log().sealed());
     }
 
     private static ReplicaState blank(StreamName stream) {

@@ -192,7 +192,7 @@ class RowsTest {
         cluster.healAndVerify();
     }
 
-    /** A row is sealed after ten seconds, by way of a replica. */
+    /** A row is sealed after ten seconds. */
     @ParameterizedTest
     @ValueSource(ints = {0, 9_900, 9_950, 10_000, 10_020, 10_050, 10_100, 11_000})
     void aPowerCutAroundASealLosesNothing(int afterMillis) {
@@ -219,6 +219,23 @@ class RowsTest {
         assertThat(count("rows_taken_up")).isEqualTo(1);
         assertThat(count("appends_repeated")).isEqualTo(repeated);
         assertThat(stream.readAll()).containsExactly("at rest", "1", "2");
+    }
+
+    /** Storage takes a seal only after the journal's flush, for which the other stream's append makes it wait. */
+    @Test
+    void aRowCanBeReadWhileItsSealIsUnderWay() {
+        SimStream other = cluster.createStreamOn("a");
+        comeToRest(1);
+        cluster.runFor(ofSeconds(15));
+        requireOnRows(0, () -> stream.appendAndAwaitAck("x".repeat(2_000)));
+        cluster.runFor(ofMillis(9_900));
+        long sealed = count("replicas_sealed");
+        a.disk().slowTo(ofMillis(400));
+        var unused = other.append("slow");
+        cluster.runUntil(() -> count("replicas_sealed") > sealed);
+
+        assertThat(stream.readAll()).containsExactly("at rest", "x".repeat(2_000));
+        cluster.healAndVerify();
     }
 
     @Test
