@@ -77,6 +77,7 @@ final class ClientConnection extends Connection implements ClientLink {
 
     private final InputWatch arrivals;
     private final Loop loop;
+    private final DirectWriter direct;
     private final Intake intake;
     private final Budget.Share slot;
     private final Budget memory;
@@ -117,6 +118,7 @@ final class ClientConnection extends Connection implements ClientLink {
             Budget memory) {
         super(channel, Limits.MAX_FRAME_BYTES);
         arrivals = InputWatch.of(channel);
+        direct = new DirectWriter(channel);
         this.node = node;
         this.gate = gate;
         this.caller = caller;
@@ -246,7 +248,9 @@ final class ClientConnection extends Connection implements ClientLink {
         for (int next = 0; next < responses.size() && !closed; ) {
             out.clear();
             next = ClientCodec.writeResponseFrame(responses, next, out);
-            queue(out);
+            if (!sendAtOnce(out)) {
+                queue(out);
+            }
         }
         if (out.array().length > SCRATCH_KEPT_BYTES) {
             SCRATCH.remove();
@@ -255,6 +259,9 @@ final class ClientConnection extends Connection implements ClientLink {
             if (response instanceof Response.View) {
                 viewsOwed.decrementAndGet();
             }
+        }
+        if (outbox.isEmpty()) {
+            return;
         }
         if (loop.isCurrent()) {
             write();
@@ -274,6 +281,17 @@ final class ClientConnection extends Connection implements ClientLink {
         return !closed
                 && (unsent < UNWRITABLE_WHEN_TIGHT_BYTES
                         || (unsent < UNWRITABLE_BYTES && memory.used() <= memory.capacity() / 2));
+    }
+
+    /** Says whether the frame has been seen to. If the socket takes only a part, no other loop's frame comes before the rest. */
+    private boolean sendAtOnce(WireWriter frame) {
+        int sent = loop.isCurrent() && unsentBytes.get() == 0 ? direct.offer(frame.array(), frame.size()) : 0;
+        int left = frame.size() - sent;
+        if (sent > 0 && left > 0) {
+            unsentBytes.addAndGet(left);
+            write(new Unsent(channel.alloc().directBuffer(left).writeBytes(frame.array(), sent, left), false));
+        }
+        return sent > 0;
     }
 
     /** One frame at a time, and charged before it is copied, so that no turn's answers can outgrow the budget. */
@@ -309,12 +327,15 @@ final class ClientConnection extends Connection implements ClientLink {
     private void write() {
         writeScheduled.set(false);
         for (Unsent next = outbox.poll(); next != null; next = outbox.poll()) {
-            int bytes = next.frames().readableBytes();
-            boolean charged = next.charged();
-            var _ = channel.write(next.frames()).addListener(_ -> sent(bytes, charged));
+            write(next);
         }
-        loop.flushSoon(channel);
         updateReading();
+    }
+
+    private void write(Unsent unsent) {
+        int bytes = unsent.frames().readableBytes();
+        var _ = channel.write(unsent.frames()).addListener(_ -> sent(bytes, unsent.charged()));
+        loop.flushSoon(channel);
     }
 
     private void sent(int bytes, boolean charged) {

@@ -1,5 +1,8 @@
 package io.streamlift.server.net;
 
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslContext;
@@ -78,6 +81,7 @@ final class PeerLink {
         private final List<byte[]> waiting = new ArrayList<>();
         private long waitingBytes;
         private @Nullable Channel open;
+        private @Nullable DirectWriter direct;
         private boolean failed;
 
         void send(byte[] frame) {
@@ -140,6 +144,7 @@ final class PeerLink {
             tls.ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc(), OFF_LOOP)));
             channel.pipeline().addLast(new Replies(channel));
             open = channel;
+            direct = new DirectWriter(channel);
             Endpoint self = node.join();
             write(channel, Hello.peer(self.cluster(), self.id(), peer).encode());
             WireWriter index = new WireWriter();
@@ -151,13 +156,15 @@ final class PeerLink {
         }
 
         private void write(Channel channel, byte[] frame) {
-            var _ = channel.write(
-                    channel.alloc()
-                            .directBuffer(Frames.HEADER_BYTES + frame.length)
-                            .writeLong(Frames.header(frame, 0, frame.length))
-                            .writeBytes(frame),
-                    channel.voidPromise());
-            loop.flushSoon(channel);
+            long header = Frames.header(frame, 0, frame.length);
+            int bytes = Frames.HEADER_BYTES + frame.length;
+            int sent = requireNonNull(direct).offer(header, frame);
+            if (sent < bytes) {
+                ByteBuf whole =
+                        channel.alloc().directBuffer(bytes).writeLong(header).writeBytes(frame);
+                var _ = channel.write(whole.skipBytes(sent), channel.voidPromise());
+                loop.flushSoon(channel);
+            }
         }
     }
 

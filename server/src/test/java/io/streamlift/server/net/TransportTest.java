@@ -92,6 +92,43 @@ class TransportTest {
     }
 
     @Test
+    void smallFramesThatOverfillAPeersSocketArriveWholeAndInOrder() throws Exception {
+        port.serve(receiver);
+        senderLoop.execute(() -> links.send(peer(2), noise(1)));
+        assertThat(receiver.frames.take()).hasSize(1);
+        CountDownLatch release = new CountDownLatch(1);
+        loops.get(1).execute(() -> awaitQuietly(release));
+        List<byte[]> frames =
+                IntStream.range(8_000, 10_000).mapToObj(TransportTest::noise).toList();
+        CompletableFuture.runAsync(() -> frames.forEach(frame -> links.send(peer(2), frame)), senderLoop)
+                .join();
+        release.countDown();
+        for (byte[] frame : frames) {
+            assertThat(Arrays.equals(receiver.frames.take(), frame)).isTrue();
+        }
+    }
+
+    @Test
+    void smallAnswersFromTwoLoopsThatOverfillAClientsSocketArriveWholeAndInOrder() throws Exception {
+        port.serve(receiver);
+        try (Socket client = greet()) {
+            ClientLink link = receiver.clients.take();
+            String text = "x".repeat(9_001);
+            int each = 1_000;
+            // The connection's own loop is first, so that it is the one to fill the socket.
+            for (int loop : List.of(1, 0)) {
+                Runnable answer = () -> IntStream.range(loop * each, (loop + 1) * each)
+                        .forEach(id -> link.send(List.of(new Response.Failure(id, ErrorCode.REFUSED, text))));
+                CompletableFuture.runAsync(answer, loops.get(loop)).join();
+            }
+            for (int i = 0; i < 2 * each; i++) {
+                assertThat(ClientCodec.decodeResponses(readFrame(client)))
+                        .containsExactly(new Response.Failure((i + each) % (2 * each), ErrorCode.REFUSED, text));
+            }
+        }
+    }
+
+    @Test
     void aFrameNeverReachesAnotherNodeAtTheSameAddress() throws Exception {
         port.serve(receiver);
         senderLoop.execute(() -> links.send(peer(7), noise(10)));
