@@ -1,6 +1,7 @@
 package io.streamlift.server;
 
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.ResourceLeakDetector;
 import io.streamlift.client.ClientOptions;
 import io.streamlift.client.Credentials;
 import io.streamlift.client.StreamliftClient;
@@ -90,6 +91,10 @@ public final class NodeServer {
     /** Takes the data directory and the ports, or throws a sentence for the operator. */
     public NodeServer(NodeOptions options) {
         this.options = options;
+        // It takes a stack trace for one buffer in 128.
+        if (System.getProperty("io.netty.leakDetection.level") == null) {
+            ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+        }
         // A third of the heap is the core's to account for; the collector needs the rest to stay ahead without pauses.
         // Socket buffers are outside the heap, under a limit that is by default as large.
         long heapBytes = Runtime.getRuntime().maxMemory();
@@ -104,7 +109,7 @@ public final class NodeServer {
 
         acceptor.repeat(MachineLoad.MEASURE_MILLIS, machine::measure);
         loops = IntStream.range(0, options.loops())
-                .mapToObj(index -> new Loop("shard-" + index, machine::excessShare))
+                .mapToObj(index -> new Loop("shard-" + index, machine::spacingNanos))
                 .toList();
         registry = new RegistryLink(
                 options.registry(),
@@ -273,6 +278,8 @@ public final class NodeServer {
 
     private NodeMetrics stats() {
         Map<String, Long> stats = new TreeMap<>(node.stats().snapshot());
+        loops.forEach(loop -> loop.counters.addTo(stats));
+        stats.put("loop_spacing_micros", machine.spacingNanos() / 1000);
         stats.put("connections", port.connections());
         if (options.tls() != null) {
             stats.put(

@@ -2,9 +2,9 @@ package io.streamlift.cli.serve;
 
 import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.tls.Tls;
-import io.streamlift.server.Compilers;
 import io.streamlift.server.NodeOptions;
 import io.streamlift.server.NodeServer;
+import io.streamlift.server.ThreadPriorities;
 import io.streamlift.sim.rehearsal.Rehearsal;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -56,8 +56,11 @@ public final class RunNodeCommand implements Callable<Integer> {
     @Nullable
     String advertiseHttp;
 
-    @Option(names = "--loops", paramLabel = "N", description = "Event loops. Default: half the cores, and at most 16.")
-    int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 16);
+    @Option(
+            names = "--loops",
+            paramLabel = "N",
+            description = "Event loops. Default: two for every three cores beyond the first four, from 1 to 16.")
+    int loops = Math.clamp((Runtime.getRuntime().availableProcessors() - 4) * 2 / 3, 1, 16);
 
     @Option(
             names = "--cache-mib",
@@ -103,7 +106,7 @@ public final class RunNodeCommand implements Callable<Integer> {
             // As from a variable that was never set. Every replica of a stream could then be in one zone, unnoticed.
             throw new IllegalArgumentException("--zone is empty; name the zone, or leave the option out");
         }
-        Compilers.giveWay();
+        ThreadPriorities.keep();
         String advertised = options.advertised(listen);
         HttpAddress httpAddress = HttpAddress.of(listen, advertised, http, advertiseHttp);
         String httpListen = httpAddress.listen();

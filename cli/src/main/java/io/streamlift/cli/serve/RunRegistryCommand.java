@@ -6,8 +6,8 @@ import io.streamlift.protocol.tls.Tls;
 import io.streamlift.registry.raft.VoteWatermarkFile;
 import io.streamlift.registry.server.RegistryServer;
 import io.streamlift.registry.server.RegistrySettings;
-import io.streamlift.server.Compilers;
 import io.streamlift.server.RegistryHealth;
+import io.streamlift.server.ThreadPriorities;
 import io.streamlift.server.access.CertificateWatch;
 import io.streamlift.server.fault.FaultSwitch;
 import io.streamlift.server.loop.Halt;
@@ -76,7 +76,7 @@ public final class RunRegistryCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Compilers.giveWay();
+        ThreadPriorities.keep();
         Tls tls = security.load(Role.REGISTRY, listen, http);
         RegistrySettings settings = RegistrySettings.of(
                         options.name, options.dataDir, listen, options.advertised(listen), options.registry, create)

@@ -12,7 +12,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.DoubleSupplier;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 
 /**
  * One thread that works in turns: read the sockets, run the tasks that were waiting, then write once to each socket
@@ -22,19 +23,25 @@ import java.util.function.DoubleSupplier;
  * The queue here is bounded by those who fill it: sockets stop being read while loops are behind.
  */
 public final class Loop implements Executor {
+    /** About what parking oversleeps by. */
+    private static final long SLACK_NANOS = 60_000;
+
+    public final LoopCounters counters = new LoopCounters();
+
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final List<Runnable> turn = new ArrayList<>();
     private final Set<Channel> unflushed = new LinkedHashSet<>();
-    private final Linger linger;
+    private final LongSupplier spacingNanos;
     private final Turns thread;
+    private long turnBeganNanos = System.nanoTime();
 
     public Loop(String name) {
-        this(name, () -> -1);
+        this(name, () -> 0);
     }
 
-    /** {@code machineExcess} tells how much too busy the machine is, as {@link MachineLoad} does. */
-    public Loop(String name, DoubleSupplier machineExcess) {
-        linger = new Linger(machineExcess);
+    /** {@code spacingNanos} tells how long after one turn has begun the next may. See {@link Linger}. */
+    public Loop(String name, LongSupplier spacingNanos) {
+        this.spacingNanos = spacingNanos;
         thread = new Turns(name);
         thread.execute(() -> {}); // Netty starts the thread on its first task.
     }
@@ -61,6 +68,13 @@ public final class Loop implements Executor {
     /** Flushes one of this loop's channels at the end of the turn. Only on the loop. */
     public void flushSoon(Channel channel) {
         unflushed.add(channel);
+    }
+
+    /** Notes that a socket probably has more input than one turn reads. The next turn is then not put off. Only on the channel's loop. */
+    public static void noteInputLeft(Channel channel) {
+        if (channel.eventLoop() instanceof Turns turns) {
+            turns.inputLeft = true;
+        }
     }
 
     public boolean isCurrent() {
@@ -91,6 +105,15 @@ public final class Loop implements Executor {
         }
     }
 
+    /** The loop does not poll meanwhile, so nobody pays for waking it. */
+    private void awaitNextTurn(boolean inputLeft) {
+        long restNanos = turnBeganNanos + spacingNanos.getAsLong() - SLACK_NANOS - System.nanoTime();
+        if (restNanos > 0 && !inputLeft) {
+            LockSupport.parkNanos(restNanos);
+        }
+        turnBeganNanos = System.nanoTime();
+    }
+
     private void runWaiting() {
         for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
             turn.add(task);
@@ -100,6 +123,8 @@ public final class Loop implements Executor {
     }
 
     private final class Turns extends SingleThreadIoEventLoop {
+        private boolean inputLeft;
+
         Turns(String name) {
             super(null, new DefaultThreadFactory(name, true), Sockets.ioHandlers());
         }
@@ -117,14 +142,15 @@ public final class Loop implements Executor {
 
         @Override
         protected boolean runAllTasks(long timeoutNanos) {
-            long beganNanos = System.nanoTime();
             boolean ran = super.runAllTasks(timeoutNanos);
             try {
                 finishTurn();
             } catch (RuntimeException | Error broken) {
                 Halt.now("a task failed on " + Thread.currentThread().getName(), broken);
             }
-            linger.afterWork(beganNanos);
+            counters.turns.increment();
+            awaitNextTurn(inputLeft);
+            inputLeft = false;
             return ran;
         }
     }

@@ -1,7 +1,11 @@
 package io.streamlift.server.loop;
 
 import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
 
 /**
  * How busy the machine's processors are. On a small machine most of what packets and flushes cost is spent outside the
@@ -9,44 +13,66 @@ import java.lang.management.ManagementFactory;
  */
 public final class MachineLoad {
     /** How often {@link #measure} is to be called. */
-    public static final long MEASURE_MILLIS = 500;
+    public static final long MEASURE_MILLIS = 250;
 
-    private static final double WANTED_SHARE = 0.55;
-    /** A node with one core has no other to run its compiler and collector on, so it leaves room for their bursts. */
-    private static final double WANTED_OF_LONE_CORE = 0.4;
+    /** A node that uses less of a core than this is not what makes a machine busy. */
+    private static final double IDLE_CORES = 0.05;
+
+    /** Of the latest measurement. More would let the load and the spacing chase each other. */
+    private static final double WEIGHT = 0.3;
+
+    private static final String ALLOWED = "Cpus_allowed:";
 
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    private final int cores = Runtime.getRuntime().availableProcessors();
+    private final int cores = allowedCores();
     private long measuredNanos = System.nanoTime();
     private long usedNanos = system.getProcessCpuTime();
-    private volatile double excessShare = -WANTED_SHARE;
+    private volatile double busyShare;
+    private volatile long spacingNanos;
 
     /** Reads files, so not on a shard's loop. */
     public void measure() {
-        double own = ownShare();
-        // The files cost an idle node a tenth of what it uses, and no loop that idle would heed them.
-        double load = own < Linger.IDLE_SHARE ? 0 : system.getCpuLoad();
-        double excess = (load > 0 ? load : 0) - WANTED_SHARE;
-        excessShare = cores == 1 ? Math.max(excess, own - WANTED_OF_LONE_CORE) : excess;
+        double own = ownCores();
+        // The files would cost an idle node a tenth of what it uses.
+        double load = own < IDLE_CORES ? 0 : system.getCpuLoad();
+        double smoothed = busyShare;
+        smoothed += WEIGHT * (Math.max(load > 0 ? load : 0, own / cores) - smoothed);
+        busyShare = smoothed;
+        spacingNanos = Linger.spacingNanos(smoothed, cores);
     }
 
-    /** How much busier the processors are than they should be, as a share of them. Negative if there is time to spare. */
-    public double excessShare() {
-        return excessShare;
+    /** See {@link Linger}. Any thread. */
+    public long spacingNanos() {
+        return spacingNanos;
     }
 
     /** How many whole cores beside the busiest have nothing to do, roughly. */
     public double idleCores() {
-        return Math.min(cores - 1, cores * (1 - WANTED_SHARE - excessShare));
+        int usable = Runtime.getRuntime().availableProcessors();
+        return Math.min(usable - 1, usable * (1 - busyShare));
     }
 
-    /** In cores, since the last call. */
-    private double ownShare() {
+    /** Since the last call. */
+    private double ownCores() {
         long now = System.nanoTime();
         long used = system.getProcessCpuTime();
         double share = (double) (used - usedNanos) / (now - measuredNanos);
         measuredNanos = now;
         usedNanos = used;
         return share;
+    }
+
+    /** Those on which a thread may run. The JVM counts fewer under a quota, but that does not make threads queue. */
+    private static int allowedCores() {
+        try {
+            for (String line : Files.readAllLines(Path.of("/proc/self/status"))) {
+                if (line.startsWith(ALLOWED)) {
+                    return new BigInteger(line.substring(ALLOWED.length()).replaceAll("[\\s,]", ""), 16).bitCount();
+                }
+            }
+        } catch (IOException notLinux) {
+            // The JVM's count will do.
+        }
+        return Runtime.getRuntime().availableProcessors();
     }
 }

@@ -248,6 +248,7 @@ final class ClientConnection extends Connection implements ClientLink {
         for (int next = 0; next < responses.size() && !closed; ) {
             out.clear();
             next = ClientCodec.writeResponseFrame(responses, next, out);
+            loop.counters.clientFrames.increment();
             if (!sendAtOnce(out)) {
                 queue(out);
             }

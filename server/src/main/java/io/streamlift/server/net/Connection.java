@@ -7,10 +7,13 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.server.loop.Halt;
+import io.streamlift.server.loop.Loop;
 import java.io.IOException;
 
 /** The reading side of a connection, and the rule for what each kind of exception means. */
 abstract class Connection extends ChannelInboundHandlerAdapter {
+    private static final int FULL_READ_BYTES = 64 << 10;
+
     final Channel channel;
     final FrameAssembler frames;
 
@@ -45,6 +48,9 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         try {
             if (!beforeRead()) {
                 return;
+            }
+            if (in.readableBytes() >= FULL_READ_BYTES) {
+                Loop.noteInputLeft(channel);
             }
             for (byte[] payload = frames.next(in); payload != null; payload = frames.next(in)) {
                 onFrame(payload);

@@ -49,6 +49,7 @@ public final class PeerLinks {
         if (backlog > LINK_LIMIT_BYTES || (backlog > ALLOWANCE_BYTES && totalBacklogBytes() > budgetBytes)) {
             link.reset();
         }
+        loop.counters.peerFrames.increment();
         link.send(peer.address(), frame);
     }
 

@@ -157,15 +157,13 @@ final class Launcher {
         return cores.get((layout.entries().indexOf(node) - options.registryMembers()) % cores.size());
     }
 
-    /** A quarter of the cores go to the registry and clients, and two for each node to its disk and its JVM. */
+    /** As many as a node would choose on a machine with its share of the cores. */
     private int loops() {
 
         if (options.loops() != 0) {
             return options.loops();
         }
-        return options.small()
-                ? 1
-                : Math.clamp((3L * cores() / 4 - 2L * options.nodes()) / options.nodes(), 1, MAX_LOOPS);
+        return options.small() ? 1 : Math.clamp((cores() / options.nodes() - 4) * 2L / 3, 1, MAX_LOOPS);
     }
 
     private int nodeHeapMib() {

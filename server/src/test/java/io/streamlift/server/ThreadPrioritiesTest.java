@@ -8,34 +8,61 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
 @EnabledOnOs(OS.LINUX)
-class CompilersTest {
-    /** Prints each of its threads as the kernel sees it, once the compilers have been told to give way. */
+class ThreadPrioritiesTest {
+    private static final int NICENESS = 19;
+    private static final int POLICY = 41;
+
+    /** Prints each of its threads as the kernel sees it, once it has set their priorities. */
     static final class Server {
         private Server() {}
 
         public static void main(String[] arguments) throws IOException, InterruptedException {
-            Compilers.giveWay();
+            ThreadPriorities priorities = new ThreadPriorities();
+            priorities.applyToNewThreads();
+            startIdle("storage-merger-0");
+            startIdle("storage-journal-0");
+            priorities.applyToNewThreads();
             try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
                 for (Path thread : threads.toList()) {
-                    if (Files.readString(thread.resolve("comm")).matches("(?s)(C[12] |java).*")) {
+                    if (Files.readString(thread.resolve("comm")).matches("(?s)(C[12] |java|storage).*")) {
                         System.out.print(Files.readString(thread.resolve("stat")));
                     }
                 }
             }
         }
+
+        private static void startIdle(String name) throws InterruptedException {
+            CountDownLatch named = new CountDownLatch(1);
+            Thread.ofPlatform().name(name).daemon().start(() -> {
+                named.countDown();
+                new Semaphore(0).acquireUninterruptibly();
+            });
+            named.await();
+        }
+    }
+
+    @Test
+    void aLaterThreadIsInTheBackgroundOnlyIfNoClientWaitsForIt() throws IOException, InterruptedException {
+        List<String> threads = threadsOfAServerWith(8);
+
+        assertThat(fieldOf("storage-merger", POLICY, threads)).containsExactly(LinuxScheduler.BATCH);
+        assertThat(fieldOf("storage-journal", POLICY, threads)).containsExactly(LinuxScheduler.NORMAL);
+        assertThat(nicenessOf("storage", threads)).containsOnly(0);
     }
 
     @Test
     void everyOptimizingThreadGivesWayAndNoOther() throws IOException, InterruptedException {
         List<String> threads = threadsOfAServerWith(8);
 
-        assertThat(nicenessOf("C2 ", threads)).hasSizeGreaterThan(1).containsOnly(Compilers.NICENESS);
+        assertThat(nicenessOf("C2 ", threads)).hasSizeGreaterThan(1).containsOnly(ThreadPriorities.OPTIMIZER_NICENESS);
         assertThat(nicenessOf("C1 ", threads)).containsOnly(0);
         assertThat(nicenessOf("java", threads)).containsOnly(0);
     }
@@ -46,11 +73,12 @@ class CompilersTest {
     }
 
     private static List<String> threadsOfAServerWith(int cores) throws IOException, InterruptedException {
-        assumeTrue(niceness(Files.readString(Path.of("/proc/thread-self/stat"))) == 0);
+        assumeTrue(field(Files.readString(Path.of("/proc/thread-self/stat")), NICENESS) == 0);
         Process server = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-XX:ActiveProcessorCount=" + cores,
                         "-XX:-UseDynamicNumberOfCompilerThreads",
+                        "--enable-native-access=ALL-UNNAMED",
                         "-cp",
                         System.getProperty("java.class.path"),
                         Server.class.getName())
@@ -62,14 +90,18 @@ class CompilersTest {
     }
 
     private static List<Integer> nicenessOf(String name, List<String> threads) {
+        return fieldOf(name, NICENESS, threads);
+    }
+
+    private static List<Integer> fieldOf(String name, int number, List<String> threads) {
         return threads.stream()
                 .filter(stat -> stat.contains("(" + name))
-                .map(CompilersTest::niceness)
+                .map(stat -> field(stat, number))
                 .toList();
     }
 
-    /** The nineteenth field, where the second is a name that may hold spaces. */
-    private static int niceness(String stat) {
-        return Integer.parseInt(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[16]);
+    /** Counts from 1. The second field is a name that may hold spaces. */
+    private static int field(String stat, int number) {
+        return Integer.parseInt(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[number - 3]);
     }
 }

@@ -1,0 +1,102 @@
+package io.streamlift.server;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells Linux which of a server's threads clients wait for, by their names.
+ *
+ * <p>A loop that wakes on a core where the collector or a merge is running would wait out that thread's time slice, some
+ * milliseconds, even while other cores are idle. So the threads that serve ask for short slices, which lets them go first
+ * (from Linux 6.12 on), and background threads give up going first. Neither changes anybody's share of a full machine.
+ * See journal/thread-priorities.md.
+ *
+ * <p>The optimizing compiler does get a smaller share. For half a minute after a start its threads never rest, just when
+ * the loops have a backlog. The quick compiler keeps its share, since what waits for it is interpreted. See
+ * journal/bugs/healthy-before-it-is-fast.md.
+ */
+public final class ThreadPriorities {
+    /** A tenth of a loop's share when both want a core, and still all of one that nothing else wants. */
+    static final int OPTIMIZER_NICENESS = 10;
+
+    /** About one turn of a loop. */
+    static final long SERVING_SLICE_NANOS = 300_000;
+
+    private static final long CHECK_MILLIS = 2_000;
+    private static final Path THREADS = Path.of("/proc/self/task");
+    private static final String OPTIMIZER = "C2 Compiler";
+
+    /** The kernel keeps the first 15 characters of a name. */
+    private static final List<String> SERVING =
+            List.of("shard-", "storage-journal", "storage-witness", "storage-reader");
+
+    private static final List<String> BACKGROUND =
+            List.of("C1 Compiler", OPTIMIZER, "ZWorker", "storage-", "history", "warm-up");
+
+    private Set<Path> seen = Set.of();
+
+    ThreadPriorities() {}
+
+    /** Sees to the threads that exist, and to later ones within seconds. Does nothing on other systems. */
+    public static void keep() {
+        if (!Files.isDirectory(THREADS)) {
+            return;
+        }
+        Thread.ofPlatform().name("priorities").daemon().start(() -> {
+            try {
+                ThreadPriorities priorities = new ThreadPriorities();
+                while (true) {
+                    priorities.applyToNewThreads();
+                    Thread.sleep(CHECK_MILLIS);
+                }
+            } catch (IOException | UnsupportedOperationException failure) {
+                LoggerFactory.getLogger(ThreadPriorities.class)
+                        .warn(
+                                "Cannot set the priorities of threads, so appends may wait longer: {}",
+                                failure.toString());
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+            }
+        });
+    }
+
+    void applyToNewThreads() throws IOException {
+        Set<Path> present;
+        try (Stream<Path> threads = Files.list(THREADS)) {
+            present = threads.collect(Collectors.toSet());
+        }
+        for (Path thread : present) {
+            if (!seen.contains(thread)) {
+                apply(Integer.parseInt(thread.getFileName().toString()), nameOf(thread));
+            }
+        }
+        seen = present;
+    }
+
+    /** A thread inherits from the one that started it, so the others are set back. */
+    private static void apply(int thread, String name) {
+        if (SERVING.stream().anyMatch(name::startsWith)) {
+            LinuxScheduler.set(thread, LinuxScheduler.NORMAL, 0, SERVING_SLICE_NANOS);
+        } else if (BACKGROUND.stream().anyMatch(name::startsWith)) {
+            // A busy loop leaves none of a lone core over, and would run slow code for minutes.
+            boolean yields = name.startsWith(OPTIMIZER) && Runtime.getRuntime().availableProcessors() > 1;
+            LinuxScheduler.set(thread, LinuxScheduler.BATCH, yields ? OPTIMIZER_NICENESS : 0, 0);
+        } else {
+            LinuxScheduler.set(thread, LinuxScheduler.NORMAL, 0, 0);
+        }
+    }
+
+    private static String nameOf(Path thread) {
+        try {
+            return Files.readString(thread.resolve("comm"));
+        } catch (IOException ended) {
+            return "";
+        }
+    }
+}
