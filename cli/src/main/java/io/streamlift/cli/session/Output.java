@@ -43,6 +43,16 @@ public final class Output {
         out.flush();
     }
 
+    /** Prints a line for each, all in one write. */
+    public <T> void printEach(List<T> items, Function<T, Object> value, Function<T, String> text) {
+        StringBuilder lines = new StringBuilder();
+        for (T item : items) {
+            lines.append(json ? Json.MAPPER.writeValueAsString(value.apply(item)) : text.apply(item))
+                    .append(System.lineSeparator());
+        }
+        command.commandLine().getOut().append(lines).flush();
+    }
+
     /** Prints a name and its value on each line. */
     public void figures(Map<String, Object> figures) {
         print(

@@ -1,5 +1,7 @@
 package io.streamlift.cli.stream;
 
+import java.util.List;
+import io.streamlift.server.http.CompactJson;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import io.streamlift.cli.session.Output;
@@ -32,38 +34,60 @@ record EventView(
         @Nullable String metadataBase64,
         @JsonRawValue @Nullable String data,
         @Nullable String dataBase64) {
-    private static final JsonFactory JSON = new JsonFactory();
+    /** Apart, since it is slow to make and compact JSON does not need it. */
+    private static final class Parsers {
+        static final JsonFactory JSON = new JsonFactory();
+    }
 
-    static void print(StoredEvent stored, Output output) {
+    static void print(List<StoredEvent> events, Output output) {
+        output.printEach(events, EventView::of, EventView::line);
+    }
+
+    private static EventView of(StoredEvent stored) {
         Event event = stored.event();
         String json = event.json() ? asJson(event.data()) : null;
-        String metadata = asJson(event.metadata());
-        String time = Instant.ofEpochMilli(stored.timeMillis()).toString();
+        String metadata = event.metadata().length == 0 ? null : asJson(event.metadata());
+        return new EventView(
+                stored.position(),
+                event.id(),
+                event.type(),
+                Instant.ofEpochMilli(stored.timeMillis()).toString(),
+                metadata,
+                event.metadata().length == 0 ? null : base64Unless(metadata, event.metadata()),
+                json,
+                base64Unless(json, event.data()));
+    }
+
+    private static String line(StoredEvent stored) {
+        Event event = stored.event();
+        String json = event.json() ? asJson(event.data()) : null;
         String text = json == null ? new String(event.data(), StandardCharsets.UTF_8) : json;
         String type = event.type().isEmpty() ? "" : event.type() + "  ";
-        // What others wrote must not be able to command the operator's terminal.
-        String safe = (type + text).replaceAll("\\p{Cc}", "\uFFFD");
-        output.print(
-                new EventView(
-                        stored.position(),
-                        event.id(),
-                        event.type(),
-                        time,
-                        metadata,
-                        event.metadata().length == 0 ? null : base64Unless(metadata, event.metadata()),
-                        json,
-                        base64Unless(json, event.data())),
-                stored.position() + "  " + time + "  " + safe);
+        return stored.position() + "  " + Instant.ofEpochMilli(stored.timeMillis()) + "  " + withoutControls(type + text);
+    }
+
+    /** What others wrote must not be able to command the operator's terminal. */
+    private static String withoutControls(String text) {
+        char[] characters = text.toCharArray();
+        for (int i = 0; i < characters.length; i++) {
+            if (Character.isISOControl(characters[i])) {
+                characters[i] = '\uFFFD';
+            }
+        }
+        return new String(characters);
     }
 
     /** The bytes on one line, if they are exactly one JSON value in UTF-8. No number or string in it is converted. */
     static @Nullable String asJson(byte[] bytes) {
+        if (CompactJson.is(bytes)) {
+            return new String(bytes, StandardCharsets.UTF_8);
+        }
         try {
             String text = StandardCharsets.UTF_8
                     .newDecoder()
                     .decode(ByteBuffer.wrap(bytes))
                     .toString();
-            try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), text)) {
+            try (JsonParser parser = Parsers.JSON.createParser(ObjectReadContext.empty(), text)) {
                 if (parser.nextToken() == null) {
                     return null;
                 }

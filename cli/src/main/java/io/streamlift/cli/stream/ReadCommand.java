@@ -88,7 +88,7 @@ public final class ReadCommand implements Runnable {
                             + " was deleted during the read, which ends here; the next that is kept is at "
                             + page.getFirst().position());
                 }
-                page.forEach(event -> EventView.print(event, output));
+                EventView.print(page, output);
                 output.requireOpen();
                 left -= page.size();
                 next = page.getLast().position() + (backward ? -1 : 1);

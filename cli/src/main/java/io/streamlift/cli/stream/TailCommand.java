@@ -66,7 +66,7 @@ public final class TailCommand implements Callable<Integer> {
                     }
                     next = events.getLast().position() + 1;
                 }
-                events.stream().limit(left).forEach(event -> EventView.print(event, output));
+                EventView.print(events.stream().limit(left).toList(), output);
                 output.requireOpen();
                 left -= events.size();
             }

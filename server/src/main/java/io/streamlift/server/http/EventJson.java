@@ -79,6 +79,9 @@ final class EventJson {
 
     /** Any native client can call any bytes JSON. Passed on unchecked, they could forge fields, or whole events. */
     private static byte @Nullable [] asJson(byte[] content) {
+        if (CompactJson.is(content)) {
+            return content;
+        }
         try {
             return Json.parse(content, JsonInput::anyValue);
         } catch (ApiException notJson) {
