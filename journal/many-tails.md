@@ -38,6 +38,9 @@ Appends to one stream went one at a time, because a retry could overtake a later
 | Several in flight, with expected positions filled in | Another writer would make all of them fail, and one that is in doubt could land later. |
 | Join those that have queued up into one append | Chosen. It needs nothing of the leader, which also has less to do. A retry of any part is recognised by its ids. |
 
+A wrong guess: that the leader already took any run of stored ids for a retry. It did so only while a stream's ids were few. On a hot stream, which is where groups are large, a retry had to begin and end where an append did, so that of one
+member was told "invalid". A review found it, and `EventIdsTest.anyRunOfAHotStreamsIdsIsARetry` shows it. Both cases now follow the same rule.
+
 A group that meets a conflict, or mixes a retry with new events, has stored nothing. Its appends then go one at a time, so each gets the answer that it would have got alone.
 
 ## Reading from a time

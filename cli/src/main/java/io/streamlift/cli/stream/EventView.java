@@ -1,18 +1,18 @@
 package io.streamlift.cli.stream;
 
-import java.util.List;
-import io.streamlift.server.http.CompactJson;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import io.streamlift.cli.session.Output;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
+import io.streamlift.server.http.CompactJson;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -63,7 +63,8 @@ record EventView(
         String json = event.json() ? asJson(event.data()) : null;
         String text = json == null ? new String(event.data(), StandardCharsets.UTF_8) : json;
         String type = event.type().isEmpty() ? "" : event.type() + "  ";
-        return stored.position() + "  " + Instant.ofEpochMilli(stored.timeMillis()) + "  " + withoutControls(type + text);
+        return stored.position() + "  " + Instant.ofEpochMilli(stored.timeMillis()) + "  "
+                + withoutControls(type + text);
     }
 
     /** What others wrote must not be able to command the operator's terminal. */

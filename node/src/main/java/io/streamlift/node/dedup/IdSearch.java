@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Looks for one append's ids in the parts of the log that {@link BulkIds} suspects, each backward and a page at a time.
  * Once it has found one, it reads the place that the whole append would have, to tell a retry from a reuse of ids. That is
- * how the retry of an imported append is known, since the table does not hold an import's appends one by one.
+ * how the retry of a part of a large append is known: an import and a BatchAppend both join their writers' appends.
  *
  * <p>The stream takes no other append meanwhile, so the answer still holds when it comes.
  */
@@ -156,7 +156,7 @@ public final class IdSearch {
         for (long position = from; position < reached; position++) {
             int at = (int) (position - stored.firstPosition());
             long index = wanted.find(stored.halves()[2 * at], stored.halves()[2 * at + 1]);
-            if (found && !fits(position, index, stored.continued()[at])) {
+            if (found && index != position - first) {
                 first = RecentIds.OVERLAPPING;
                 suspects.clear();
                 return;
@@ -168,7 +168,7 @@ public final class IdSearch {
         reached = Math.min(reached, from);
     }
 
-    /** From here on only the append's own place is read, and the event before it. */
+    /** From here on only the append's own place is read. */
     private void found(long position) {
         found = true;
         suspects.clear();
@@ -177,13 +177,7 @@ public final class IdSearch {
             first = RecentIds.OVERLAPPING;
         } else {
             first = position;
-            suspects.add(new BulkIds.Suspect(position - 1, position + append.count(), true));
+            suspects.add(new BulkIds.Suspect(position, position + append.count(), true));
         }
-    }
-
-    /** A retry has the stored ids in their order, and begins and ends where appends do. */
-    private boolean fits(long position, long index, boolean continued) {
-        boolean endsAppend = position == first - 1 || position == first + append.count() - 1;
-        return (position < first || index == position - first) && !(endsAppend && continued);
     }
 }

@@ -26,7 +26,8 @@ class CompactJsonTest {
 
     @Test
     void whatIsBeyondTheParsersLimitsIsNot() {
-        assertThat(List.of("", "[".repeat(600) + "]".repeat(600), "1".repeat(2_000), "{\"" + "a".repeat(60_000) + "\":1}"))
+        assertThat(List.of(
+                        "", "[".repeat(600) + "]".repeat(600), "1".repeat(2_000), "{\"" + "a".repeat(60_000) + "\":1}"))
                 .noneMatch(text -> CompactJson.is(text.getBytes(UTF_8)));
     }
 
@@ -68,7 +69,9 @@ class CompactJsonTest {
     private static boolean isRecognisedRightly(byte[] text) {
         boolean compact = CompactJson.is(text);
         if (compact) {
-            assertThat(Json.parse(text, JsonInput::anyValue)).as(() -> new String(text, UTF_8)).isEqualTo(text);
+            assertThat(Json.parse(text, JsonInput::anyValue))
+                    .as(() -> new String(text, UTF_8))
+                    .isEqualTo(text);
         }
         return compact;
     }

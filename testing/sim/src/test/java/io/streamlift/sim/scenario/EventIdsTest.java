@@ -8,6 +8,7 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.sim.check.Append;
 import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimClient;
@@ -24,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** P6: what counts as a retry, and the bound on the memory that it takes to recognise one. */
 class EventIdsTest {
@@ -141,6 +143,7 @@ class EventIdsTest {
     @CsvSource({"0, false", "10, false", "19, false", "0, true", "19, true"})
     void anIdFromTheMiddleOfABulkAppendIsNotStoredAgain(int batch, boolean restarted) {
         List<Event> events = importBatches(20).get(batch).events();
+        long first = (long) batch * events.size();
         if (restarted) {
             a.kill();
             a.start();
@@ -148,10 +151,10 @@ class EventIdsTest {
         }
         long end = stream.inspectOn("a").committedEnd();
 
+        requireStoredAt(a, first + 1_000, events.subList(1_000, 1_001));
+        requireStoredAt(a, first + 1, events.subList(1, 1_999));
         Event fresh = emptyEvents(1).events().getFirst();
         for (List<Event> mixed : List.of(
-                events.subList(1_000, 1_001),
-                events.subList(1, 1_999),
                 List.of(events.get(1_000), fresh),
                 List.of(fresh, events.get(1_000)),
                 List.of(events.get(1_001), events.get(1_000)),
@@ -159,6 +162,29 @@ class EventIdsTest {
             requireFailure(ask(a, anywhere(mixed)), ErrorCode.INVALID);
         }
         assertThat(stream.inspectOn("a").committedEnd()).as("events").isEqualTo(end);
+    }
+
+    /** BatchAppend joins its caller's appends, and joins their retries in other ways. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anyRunOfAHotStreamsIdsIsARetry(boolean failedOver) {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        List<Event> events = importBatches(200, 100).stream()
+                .flatMap(group -> group.events().stream())
+                .toList();
+        if (failedOver) {
+            a.kill();
+            stream.appendAndAwaitAck("after the failover");
+        }
+        SimNode leader = failedOver ? cluster.node(stream.inspectOn("b").leading() ? "b" : "c") : a;
+
+        for (int group : List.of(0, 10_000, 19_800)) {
+            for (int[] run : new int[][] {{50, 51}, {0, 30}, {70, 100}, {90, 110}, {99, 101}, {1, 199}}) {
+                requireStoredAt(leader, group + run[0], events.subList(group + run[0], group + run[1]));
+            }
+        }
+
+        assertThat(stream.inspectOn(leader.name()).end()).as("events").isEqualTo(events.size() + (failedOver ? 1 : 0));
     }
 
     /** The filters of 700,000 ids would take more than the part of the budget that they may have. */
@@ -212,6 +238,15 @@ class EventIdsTest {
         requireFailure(ask(a, mixed), ErrorCode.INVALID);
         assertThat(ask(a, emptyEvents(1))).isInstanceOf(Response.Appended.class);
         assertThat(stream.inspectOn("a").committedEnd()).as("events").isEqualTo(40_001);
+    }
+
+    /** Not through the stream's history, which knows only of retries of whole appends. */
+    private void requireStoredAt(SimNode leader, long position, List<Event> retry) {
+        List<Response> answers = new ArrayList<>();
+        var request = new Request.Append(1, stream.name(), 0, true, Request.ANY_POSITION, EventBlock.of(retry));
+        leader.door().connect(answers::add).accept(List.of(request));
+        cluster.runUntil(() -> !answers.isEmpty());
+        assertThat(answers).containsExactly(new Response.Appended(1, position, position + retry.size()));
     }
 
     private List<Append> importBatches(int count) {
