@@ -62,6 +62,16 @@ public final class Subscription extends Call {
         return caller;
     }
 
+    /** Gives an open subscription to another source, which goes on where the last one was. */
+    public void moveTo(Source by) {
+        source = by;
+    }
+
+    /** Whether it is open, and has been given all before that position. */
+    public boolean isCaughtUpWith(long end) {
+        return opened && !reading && next >= end;
+    }
+
     /** Holds it unopened. It counts as a subscription, and no longer as an open call. */
     public void hold(Source by) {
         leaveQueue();

@@ -1,8 +1,8 @@
 package io.streamlift.node.dedup;
 
+import io.streamlift.node.row.RowRole;
 import io.streamlift.node.log.Births;
 import io.streamlift.node.replica.IdBudget;
-import io.streamlift.node.row.RowIds;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.storage.SealedIds;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Once the table is large, a large append takes only three entries: its first id, its last id, and a digest of all
  * its ids. That is enough for a retry. For an append that repeats only some of them, see {@link BulkIds}.
  */
-public final class RecentIds implements RowIds {
+public final class RecentIds implements RowRole {
     /** None of the append's ids is known. */
     public static final long ABSENT = -1;
 
@@ -264,6 +264,10 @@ public final class RecentIds implements RowIds {
     }
 
     @Override
+    public long idBytes() {
+        return sizeBytes();
+    }
+
     public long sizeBytes() {
         return previousBytes + (current == null ? 0 : current.sizeBytes()) + (bulk == null ? 0 : bulk.sizeBytes());
     }

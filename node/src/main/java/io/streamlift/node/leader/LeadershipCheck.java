@@ -27,8 +27,29 @@ final class LeadershipCheck {
     /** Long enough for several rounds, and for all to have confirmed since the trouble ended. */
     private static final long TROUBLE_MILLIS = 8_000;
 
+    /** A {@link Leader}, or the row that it has been folded into. */
+    interface Tailed {
+        boolean hasTails();
+
+        /** When it last asked for a round. */
+        long confirmedMillis();
+
+        /** Makes sure of the ballot with a round. */
+        void confirm();
+    }
+
+    /** One stream's place in the check, which it keeps when it changes form. */
+    static final class Patrol {
+        Tailed subject;
+        private NodeList quorum = NodeList.EMPTY;
+
+        Patrol(Tailed subject) {
+            this.subject = subject;
+        }
+    }
+
     private static final class Beat {
-        final ArrayDeque<Leader> leaders = new ArrayDeque<>();
+        final ArrayDeque<Patrol> leaders = new ArrayDeque<>();
         double visitsDue;
     }
 
@@ -43,9 +64,9 @@ final class LeadershipCheck {
     /** To be called when the leader gains a tail, and when its quorum may have changed. */
     void include(Leader leader) {
         NodeList quorum = leader.record().quorum();
-        if (leader.hasTails() && !quorum.equals(leader.patrolledIn)) {
-            leader.patrolledIn = quorum;
-            beats.computeIfAbsent(quorum, _ -> new Beat()).leaders.add(leader);
+        if (leader.hasTails() && !quorum.equals(leader.patrol().quorum)) {
+            leader.patrol().quorum = quorum;
+            beats.computeIfAbsent(quorum, _ -> new Beat()).leaders.add(leader.patrol());
         }
     }
 
@@ -78,19 +99,20 @@ final class LeadershipCheck {
     }
 
     private void visit(Beat beat, NodeList quorum, boolean steady) {
-        Leader leader = beat.leaders.remove();
-        if (!quorum.equals(leader.patrolledIn)) {
+        Patrol patrol = beat.leaders.remove();
+        Tailed leader = patrol.subject;
+        if (!quorum.equals(patrol.quorum)) {
             return;
         }
         if (!leader.hasTails()) {
-            leader.patrolledIn = NodeList.EMPTY;
+            patrol.quorum = NodeList.EMPTY;
             return;
         }
-        beat.leaders.add(leader);
+        beat.leaders.add(patrol);
         if (steady && quorum.size() == 1) {
             return;
         }
-        long sinceMillis = shard.nowMillis() - leader.confirmedMillis;
+        long sinceMillis = shard.nowMillis() - leader.confirmedMillis();
         if (sinceMillis > (steady ? CONFIRM_MILLIS : TROUBLED_CONFIRM_MILLIS)
                 || !quorum.majority(shard.peers::isAlive)) {
             leader.confirm();

@@ -1,5 +1,6 @@
 package io.streamlift.node.leader;
 
+import io.streamlift.node.stats.Stat;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.node.call.Call;
@@ -188,8 +189,13 @@ final class OpenRow {
         for (; uncommitted != null && uncommitted.end <= committed; uncommitted = uncommitted.next) {
             Call call = requireNonNull(uncommitted.call);
             uncommitted.call = null;
-            uncommittedBytes -= ((Request.Append) call.request()).events().sizeBytes();
+            EventBlock events = ((Request.Append) call.request()).events();
+            uncommittedBytes -= events.sizeBytes();
             call.answer(new Response.Appended(call.id(), uncommitted.position, uncommitted.end));
+            if (shard.rows.role(row) instanceof RowTails tails) {
+                shard.stats.count(Stat.APPENDS_DELIVERED_BY_ROWS);
+                tails.deliver(uncommitted.position, events, group.record().retention().firstKept(committed));
+            }
         }
         long settled = committed;
         boolean inSync = quorum.size() > 1;

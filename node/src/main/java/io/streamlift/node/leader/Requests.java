@@ -109,19 +109,32 @@ final class Requests {
 
     /** Whether anything would be lost with the leader even if it had no calls. */
     boolean hasLastingWork() {
-        return hasTails() || appends.isLoadingIds() || (retentionHandler != null && !retentionHandler.isIdle());
+        return hasTails() || hasWorkUnderWay();
+    }
+
+    /** Whether it has tails, and nothing else that a row could not keep. */
+    boolean hasOnlyTailsAtRest() {
+        return !hasCalls() && !hasWorkUnderWay() && hasTails() && tails().areAtRest();
+    }
+
+    private boolean hasWorkUnderWay() {
+        return appends.isLoadingIds() || (retentionHandler != null && !retentionHandler.isIdle());
     }
 
     long sizeBytes() {
         return appends.idBytes() + (tails == null ? 0 : tails.sizeBytes());
     }
 
-    private void openTail(Subscription subscription) {
+    Tails tails() {
         if (tails == null) {
             tails = new Tails(shard, replica, expiry(), () -> leaders.keepTicking(leader));
         }
+        return tails;
+    }
+
+    private void openTail(Subscription subscription) {
         leader.confirmedMillis = shard.nowMillis();
-        tails.add(subscription);
+        tails().add(subscription);
         leaders.leadershipCheck.include(leader);
     }
 

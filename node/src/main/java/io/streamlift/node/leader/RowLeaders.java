@@ -1,5 +1,6 @@
 package io.streamlift.node.leader;
 
+import io.streamlift.node.row.RowRole;
 import io.streamlift.node.call.Call;
 import io.streamlift.node.dedup.RecentIds;
 import io.streamlift.node.dedup.RetryDetector;
@@ -10,7 +11,6 @@ import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.Rows;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.replication.Voters;
-import io.streamlift.node.row.RowIds;
 import io.streamlift.node.row.RowTable;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.client.Request;
@@ -46,7 +46,8 @@ public final class RowLeaders {
         Rows rows = shard.rows;
         int row = rows.find(append.stream());
         // Only a row that this node leads has ids.
-        if (row == RowTable.NONE || !(rows.ids(row) instanceof RecentIds known)) {
+        RecentIds known = row == RowTable.NONE ? null : idsOf(rows.role(row));
+        if (known == null) {
             return false;
         }
         StreamRecord record = rows.group(row).record();
@@ -86,8 +87,9 @@ public final class RowLeaders {
         }
     }
 
-    /** Hands every open row to a leader. */
+    /** Hands every row that has calls or tails to a leader. */
     public void unfoldAll() {
+        shard.folder.unfoldTailed();
         unfold(_ -> true);
     }
 
@@ -121,14 +123,29 @@ public final class RowLeaders {
                 && !leaders.wouldHandOverAsSlow(record);
     }
 
-    private void unfolded(int row, Replica replica, @Nullable RowIds ids) {
-        if (ids instanceof RecentIds known) {
-            replica.setRole(new QuiescedLeader(shard, replica, known));
+    private void unfolded(int row, Replica replica, @Nullable RowRole role) {
+        RecentIds ids = idsOf(role);
+        if (ids != null) {
+            replica.setRole(new QuiescedLeader(shard, replica, ids));
         }
         OpenRow opened = open.isEmpty() ? null : open.remove(row);
-        if (opened != null) {
-            shard.stats.count(Stat.ROWS_TAKEN_UP);
-            new Leader(shard, leaders, replica).takeUp(opened);
+        RowTails tails = role instanceof RowTails some && some.hasTails() ? some : null;
+        if (opened == null && tails == null) {
+            return;
         }
+        Leader leader = new Leader(shard, leaders, replica);
+        if (opened == null) {
+            leader.resume();
+        } else {
+            shard.stats.count(Stat.ROWS_TAKEN_UP);
+            leader.takeUp(opened);
+        }
+        if (tails != null) {
+            leader.takeUp(tails);
+        }
+    }
+
+    private static @Nullable RecentIds idsOf(@Nullable RowRole role) {
+        return role instanceof RowTails tails ? tails.ids : (RecentIds) role;
     }
 }

@@ -59,6 +59,29 @@ final class Tails implements Subscription.Source {
         }
     }
 
+    /** Goes on with subscriptions that a row has served. */
+    void takeOver(List<Subscription> open) {
+        subscriptions.addAll(open);
+        open.forEach(subscription -> subscription.moveTo(this));
+    }
+
+    /** Whether a row could serve them: they are few, and none is owed anything. */
+    boolean areAtRest() {
+        long end = replica.log().committed().position();
+        boolean atRest = !blocked && !isWaitingForDisk() && subscriptions.size() <= RowTails.MAX_TAILS;
+        for (int i = 0; atRest && i < subscriptions.size(); i++) {
+            atRest = subscriptions.get(i).isEnded() || subscriptions.get(i).isCaughtUpWith(end);
+        }
+        return atRest;
+    }
+
+    /** Those that have not ended, in a new list. */
+    List<Subscription> live() {
+        List<Subscription> live = new ArrayList<>(subscriptions);
+        live.removeIf(Subscription::isEnded);
+        return live;
+    }
+
     /** With no event to compare, only the cuts of the stream's recoveries can show that the subscriber has lost nothing. */
     private void openUncompared(Subscription subscription) {
         String doubt = subscription.doubtAfter(replica.record().recovery());

@@ -1,5 +1,6 @@
 package io.streamlift.node.replica;
 
+import io.streamlift.node.row.RowRole;
 import static io.streamlift.protocol.Invariants.check;
 
 import io.streamlift.node.log.Ballot;
@@ -9,7 +10,6 @@ import io.streamlift.node.log.Point;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.row.Column;
-import io.streamlift.node.row.RowIds;
 import io.streamlift.node.row.RowTable;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.stream.StreamName;
@@ -33,7 +33,7 @@ public final class Folder {
     /** Told of each unfolding, before anyone else sees the replica. */
     public interface Listener {
         /** {@code row} is the number that it had. */
-        void unfolded(int row, Replica replica, @Nullable RowIds ids);
+        void unfolded(int row, Replica replica, @Nullable RowRole role);
     }
 
     private final ShardContext shard;
@@ -85,10 +85,9 @@ public final class Folder {
     /** Folds the replica if it may be, and says whether it did. */
     boolean fold(Replica replica) {
         Role role = replica.role();
-        RowIds ids = role == null ? null : role.idsAtRest();
         ReplicaState state = replica.state();
         StreamLog log = state.log();
-        boolean idle = (role == null || ids != null)
+        boolean idle = (role == null || role.isAtRest())
                 && replica.isAllInItsState()
                 && shard.journal.isDurable(replica.lastBatch)
                 && log.unsealedBytes() <= MAX_UNSEALED_BYTES;
@@ -96,10 +95,11 @@ public final class Folder {
         if (group == null || !mayBeRow(state, group)) {
             return false;
         }
-        check(ids == null || group.ballot().node() == shard.self(), "only a leader has ids", state.stream(), group);
+        check(role == null || group.ballot().node() == shard.self(), "only a leader has a role", state.stream(), group);
         state.write(scratch);
+        RowRole kept = role == null ? null : role.fold();
         shard.cache.remove(replica);
-        int row = rows.add(state.stream(), group, scratch, ids);
+        int row = rows.add(state.stream(), group, scratch, kept);
         Point committed = log.committed();
         rows.set(row, Column.END, log.last().position());
         rows.set(
@@ -114,7 +114,7 @@ public final class Folder {
         rows.set(row, Column.PINS, 0);
         rows.set(row, Column.USED_AT_MILLIS, replica.usedAtMillis);
         shard.sealer.folded(replica, row);
-        shard.cache.accountRowIds(0, ids == null ? 0 : ids.sizeBytes());
+        shard.cache.accountRowIds(0, idBytesOf(kept));
         shard.stats.count(Stat.REPLICAS_FOLDED);
         return true;
     }
@@ -130,7 +130,7 @@ public final class Folder {
     }
 
     Replica unfold(int row, StreamName stream) {
-        RowIds ids = rows.ids(row);
+        RowRole role = rows.role(row);
         long lastBatch = rows.get(row, Column.LAST_BATCH);
         long usedAtMillis = rows.get(row, Column.USED_AT_MILLIS);
         long dirtyPlace = rows.get(row, Column.DIRTY_PLACE);
@@ -148,11 +148,21 @@ public final class Folder {
         replica.usedAtMillis = usedAtMillis;
         replica.dirtyPlace = dirtyPlace;
         replica.unsealedBytes = unsealedBytes;
-        shard.cache.accountRowIds(ids == null ? 0 : ids.sizeBytes(), 0);
-        listener.unfolded(row, replica, ids);
+        shard.cache.accountRowIds(idBytesOf(role), 0);
+        listener.unfolded(row, replica, role);
         shard.cache.add(replica);
         shard.sealer.unfolded(replica);
         return replica;
+    }
+
+    /** Unfolds every row that has tails. */
+    public void unfoldTailed() {
+        for (int row = rows.next(0); row != RowTable.NONE; row = rows.next(row + 1)) {
+            RowRole role = rows.role(row);
+            if (role != null && role.hasTails()) {
+                unfold(row, rows.stream(row));
+            }
+        }
     }
 
     /** Some steps of a clock like that of the cache. */
@@ -171,23 +181,28 @@ public final class Folder {
     private void visit(int row, boolean underPressure) {
         long now = shard.cache.tickMillis();
         long usedAtMillis = rows.get(row, Column.USED_AT_MILLIS);
-        boolean idle = rows.get(row, Column.DIRTY_PLACE) == DirtyQueue.CLEAN && rows.get(row, Column.PINS) == 0;
-        boolean goes = idle && usedAtMillis <= (underPressure ? roundBeganMillis : now - ReplicaCache.IDLE_MILLIS);
-        RowIds ids = rows.ids(row);
-        if (ids != null) {
-            long before = ids.sizeBytes();
-            ids.forgetExpired(shard.clock.judgedAt(now));
-            boolean shrink = now - usedAtMillis > Replica.COLD_MILLIS
+        RowRole role = rows.role(row);
+        boolean goes = rows.get(row, Column.DIRTY_PLACE) == DirtyQueue.CLEAN
+                && rows.get(row, Column.PINS) == 0
+                && usedAtMillis <= (underPressure ? roundBeganMillis : now - ReplicaCache.IDLE_MILLIS)
+                && (role == null || !role.hasTails());
+        if (role != null) {
+            long before = role.idBytes();
+            role.forgetExpired(shard.clock.judgedAt(now));
+            if (now - usedAtMillis > Replica.COLD_MILLIS
                     && (underPressure || shard.idBudget.isTight())
-                    && ids.sizeBytes() > IdBudget.EXEMPT_BYTES;
-            shard.cache.accountRowIds(before, goes || shrink ? 0 : ids.sizeBytes());
-            if (shrink) {
-                rows.dropIds(row);
+                    && role.idBytes() > IdBudget.EXEMPT_BYTES) {
+                rows.setRole(row, role.withoutIds());
             }
+            shard.cache.accountRowIds(before, goes ? 0 : idBytesOf(rows.role(row)));
         }
         if (goes) {
             rows.remove(row, rows.stream(row));
             shard.stats.count(Stat.REPLICAS_EVICTED);
         }
+    }
+
+    private static long idBytesOf(@Nullable RowRole role) {
+        return role == null ? 0 : role.idBytes();
     }
 }

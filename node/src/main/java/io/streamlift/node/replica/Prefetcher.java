@@ -1,6 +1,6 @@
 package io.streamlift.node.replica;
 
-import io.streamlift.node.row.RowIds;
+import io.streamlift.node.row.RowRole;
 import io.streamlift.node.row.RowTable;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
@@ -107,8 +107,8 @@ public final class Prefetcher {
             fetchAdditions();
         } else {
             for (int i = 0; i < rowCount; i++) {
-                RowIds ids = rows.ids(foundRows[i]);
-                read += ids == null ? 0 : ids.sizeBytes();
+                RowRole role = rows.role(foundRows[i]);
+                read += role == null ? 0 : role.idBytes();
             }
         }
         sum = read;

@@ -1,7 +1,7 @@
 package io.streamlift.node.replica;
 
+import io.streamlift.node.row.RowRole;
 import io.streamlift.node.log.Ballot;
-import io.streamlift.node.row.RowIds;
 import io.streamlift.protocol.cluster.StreamRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +23,11 @@ public interface Role {
     /** The replica has been evicted, as {@link #tidy} allowed. Whatever still refers to the role must find it ended. */
     default void evicted() {}
 
-    /** If the role is nothing but the ids of recent events, those; otherwise null. A row can then stand in for it. */
-    default @Nullable RowIds idsAtRest() {
-        return null;
-    }
+    /** Whether a row could stand in for it. */
+    boolean isAtRest();
+
+    /** Gives what the row must keep. The role must be at rest, and its replica is then {@link #evicted}. */
+    RowRole fold();
 
     long sizeBytes();
 

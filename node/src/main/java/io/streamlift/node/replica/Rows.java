@@ -4,7 +4,7 @@ import io.streamlift.node.log.Births;
 import io.streamlift.node.log.Change;
 import io.streamlift.node.log.Group;
 import io.streamlift.node.row.Column;
-import io.streamlift.node.row.RowIds;
+import io.streamlift.node.row.RowRole;
 import io.streamlift.node.row.RowTable;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
@@ -57,8 +57,8 @@ public final class Rows {
         return table.get(row, Column.IN_SYNC) != 0;
     }
 
-    public @Nullable RowIds ids(int row) {
-        return table.ids(row);
+    public @Nullable RowRole role(int row) {
+        return table.role(row);
     }
 
     /** Keeps the row from being evicted, or with a negative count lets it be again. Unfolding ends that. */

@@ -10,11 +10,11 @@ final class Cells {
     private static final int PAGE_ROWS = 1 << PAGE_BITS;
 
     private static final long[] NO_NUMBERS = new long[0];
-    private static final @Nullable RowIds[] NO_IDS = new RowIds[0];
+    private static final @Nullable RowRole[] NO_ROLES = new RowRole[0];
 
     private final int width;
     private long[][] numbers = new long[0][];
-    private @Nullable RowIds[][] ids = new RowIds[0][];
+    private @Nullable RowRole[][] roles = new RowRole[0][];
     private int[] rowsInPage = new int[0];
     private final BitSet used = new BitSet();
 
@@ -35,12 +35,12 @@ final class Cells {
         if (page == numbers.length) {
             int pages = 2 * page + 1;
             numbers = Arrays.copyOf(numbers, pages);
-            ids = Arrays.copyOf(ids, pages);
+            roles = Arrays.copyOf(roles, pages);
             rowsInPage = Arrays.copyOf(rowsInPage, pages);
         }
         if (rowsInPage[page]++ == 0) {
             numbers[page] = new long[width * PAGE_ROWS];
-            ids[page] = new RowIds[PAGE_ROWS];
+            roles[page] = new RowRole[PAGE_ROWS];
         }
         used.set(row);
         return row;
@@ -48,11 +48,11 @@ final class Cells {
 
     void remove(int row) {
         int page = row >>> PAGE_BITS;
-        setIds(row, null);
+        setRole(row, null);
         used.clear(row);
         if (--rowsInPage[page] == 0) {
             numbers[page] = NO_NUMBERS;
-            ids[page] = NO_IDS;
+            roles[page] = NO_ROLES;
         }
         if (unusedCount == unused.length) {
             unused = Arrays.copyOf(unused, 2 * unusedCount + 1);
@@ -79,11 +79,11 @@ final class Cells {
     }
 
     @Nullable
-    RowIds ids(int row) {
-        return ids[row >>> PAGE_BITS][row & (PAGE_ROWS - 1)];
+    RowRole role(int row) {
+        return roles[row >>> PAGE_BITS][row & (PAGE_ROWS - 1)];
     }
 
-    void setIds(int row, @Nullable RowIds value) {
-        ids[row >>> PAGE_BITS][row & (PAGE_ROWS - 1)] = value;
+    void setRole(int row, @Nullable RowRole value) {
+        roles[row >>> PAGE_BITS][row & (PAGE_ROWS - 1)] = value;
     }
 }

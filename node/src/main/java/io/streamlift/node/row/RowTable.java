@@ -77,13 +77,13 @@ public final class RowTable {
     }
 
     /** Adds a row for a stream that has none. Its columns are yet to be set. */
-    public int add(StreamName stream, Group group, WireWriter state, @Nullable RowIds ids) {
+    public int add(StreamName stream, Group group, WireWriter state, @Nullable RowRole role) {
         int row = cells.add();
         putState(row, stream, state.array(), state.size());
         cells.set(row, LAST_ADDITION, Arena.NOWHERE);
         cells.set(row, ADDED_EVENT_BYTES, 0);
         cells.set(row, GROUP, groups.join(group));
-        cells.setIds(row, ids);
+        cells.setRole(row, role);
         index.add(stream.keyedHash(), row);
         return row;
     }
@@ -167,12 +167,12 @@ public final class RowTable {
         return groups.get((int) cells.get(row, GROUP));
     }
 
-    public @Nullable RowIds ids(int row) {
-        return cells.ids(row);
+    public @Nullable RowRole role(int row) {
+        return cells.role(row);
     }
 
-    public void dropIds(int row) {
-        cells.setIds(row, null);
+    public void setRole(int row, @Nullable RowRole role) {
+        cells.setRole(row, role);
     }
 
     public StreamName stream(int row) {
@@ -243,7 +243,7 @@ public final class RowTable {
 
     /** For prefetching: reads the row's cells. */
     public long touchCells(int row) {
-        return cells.get(row, 0) + cells.get(row, WIDTH / 2) + cells.get(row, WIDTH - 1) + (ids(row) == null ? 0 : 1);
+        return cells.get(row, 0) + cells.get(row, WIDTH / 2) + cells.get(row, WIDTH - 1) + (role(row) == null ? 0 : 1);
     }
 
     /** For prefetching: reads the row's name. */

@@ -6,6 +6,7 @@ import java.util.Locale;
 public enum Stat {
     APPENDS,
     APPENDS_ON_ROWS,
+    APPENDS_DELIVERED_BY_ROWS,
     ENTRIES_FOLLOWED,
     ENTRIES_ON_ROWS,
     ROWS_TAKEN_UP,

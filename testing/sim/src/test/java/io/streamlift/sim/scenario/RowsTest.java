@@ -1,5 +1,8 @@
 package io.streamlift.sim.scenario;
 
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import io.streamlift.sim.cluster.SimTail;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -238,6 +241,60 @@ class RowsTest {
         cluster.healAndVerify();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void tailsStayOnARowThroughReadsSealsAndIdleMinutes(int factor) {
+        comeToRest(factor);
+        List<SimTail> tails = List.of(stream.subscribe(0), stream.subscribe(Request.END));
+
+        for (int round = 1; round <= 4; round++) {
+            cluster.runFor(ofSeconds(round * 25L));
+            long delivered = count("appends_delivered_by_rows");
+            stream.appendAndAwaitAck("x".repeat(600), "y");
+            cluster.runFor(ofMillis(20));
+            for (SimTail tail : tails) {
+                assertThat(tail.nextPosition()).isEqualTo(1 + 2L * round);
+            }
+            assertThat(count("appends_delivered_by_rows")).isEqualTo(delivered + 1);
+            stream.readAll();
+        }
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void aTailOnARowGetsNoMoreThanItsCreditAndTheRestOnceItGivesMore() {
+        comeToRest(3);
+        List<Response> got = new ArrayList<>();
+        Consumer<List<Request>> connection = a.door().connect(got::add);
+        connection.accept(List.of(new Request.Subscribe(1, stream.name(), 0, false, 1, 100, false, false, null, 0)));
+        cluster.runFor(ofSeconds(1));
+
+        requireOnRows(2, () -> stream.appendAndAwaitAck("x".repeat(200), "y", "z"));
+        cluster.runFor(ofSeconds(1));
+        assertThat(eventsIn(got)).isEqualTo(1);
+
+        connection.accept(List.of(new Request.Credit(1, stream.name(), 10_000)));
+        cluster.runFor(ofSeconds(1));
+        assertThat(eventsIn(got)).isEqualTo(3);
+    }
+
+    @Test
+    void aRowThatIsCutOffFromItsMembersEndsItsTails() {
+        comeToRest(3);
+        SimTail tail = stream.subscribe(0);
+        cluster.runFor(ofSeconds(3));
+        requireOnRows(2, () -> stream.appendAndAwaitAck("on the row"));
+
+        List.of(b, c).forEach(node -> cluster.cut(a.endpoint(), node.endpoint()));
+        cluster.runFor(ofSeconds(1));
+        cluster.await(b.door().appendUntilWritten(stream, stream.prepare(Request.ANY_POSITION, "elsewhere"), true));
+        cluster.runFor(ofSeconds(5));
+
+        long reached = tail.nextPosition();
+        cluster.healAndVerify();
+        assertThat(reached).isEqualTo(3);
+    }
+
     @Test
     void idleRowsAreEvicted() {
         comeToRest(3);
@@ -285,6 +342,12 @@ class RowsTest {
         assertThat(count("entries_on_rows"))
                 .as("entries that rows have followed")
                 .isEqualTo(followed + followers);
+    }
+
+    private static int eventsIn(List<Response> responses) {
+        return responses.stream()
+                .mapToInt(response -> response instanceof Response.Delivery delivery ? delivery.events().count() : 0)
+                .sum();
     }
 
     private void requireStored(Append append) {

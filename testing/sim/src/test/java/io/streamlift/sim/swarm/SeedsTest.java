@@ -31,6 +31,7 @@ class SeedsTest {
                         "logs_cut",
                         "appends_repeated",
                         "appends_on_rows",
+                        "appends_delivered_by_rows",
                         "entries_on_rows",
                         "rows_taken_up",
                         "replicas_evicted",
