@@ -79,10 +79,14 @@
             </goals>
             <configuration>
               <includeScope>runtime</includeScope>
-              <includeArtifactIds>rocksdbjni,netty-tcnative-boringssl-static,netty-transport-native-epoll</includeArtifactIds>
-              <includes>librocksdbjni-linux64.so,librocksdbjni-linux-aarch64.so,META-INF/native/*.so</includes>
+              <includeArtifactIds>rocksdbjni,zstd-jni,netty-tcnative-boringssl-static,netty-transport-native-epoll</includeArtifactIds>
+              <includes>librocksdbjni-linux64.so,librocksdbjni-linux-aarch64.so,META-INF/native/*.so,linux/amd64/libzstd*.so,linux/aarch64/libzstd*.so</includes>
               <outputDirectory>${project.build.directory}/native</outputDirectory>
               <fileMappers>
+                <org.codehaus.plexus.components.io.filemappers.RegExpFileMapper>
+                  <pattern>^linux/(\w+)/libzstd-jni-.*$</pattern>
+                  <replacement>libzstd-jni-$1.so</replacement>
+                </org.codehaus.plexus.components.io.filemappers.RegExpFileMapper>
                 <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/>
               </fileMappers>
             </configuration>

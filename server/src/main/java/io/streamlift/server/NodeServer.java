@@ -288,7 +288,7 @@ public final class NodeServer {
         stats.put("grpc_held_bytes", kurrent.heldBytes());
         stats.put("disk_used_bytes", storage.storage().usedBytes());
         stats.put("disk_free_bytes", storage.storage().freeBytes());
-stats.putAll(storage.metrics());
+        stats.putAll(storage.metrics());
         return new NodeMetrics(stats, node.stats().appends());
     }
 

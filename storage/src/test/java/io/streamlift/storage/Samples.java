@@ -16,6 +16,8 @@ import java.util.random.RandomGenerator;
 public final class Samples {
     public static final long NOW_MILLIS = 1_800_000_000_000L;
 
+    private static final int REPEATED_BYTES = 20;
+
     private Samples() {}
 
     public static UUID id(StreamName stream, long position) {
@@ -36,6 +38,17 @@ public final class Samples {
 
     public static Chunk chunk(StreamName stream, long from, long to, int dataBytes) {
         return chunk(stream, from, to, dataBytes, NOW_MILLIS);
+    }
+
+    /** The same with data that repeats, and so compresses. */
+    public static Chunk compressible(Chunk chunk) {
+        EventBlock events = EventBlock.decode(chunk.events().bytes().clone());
+        for (int offset = 0; offset < events.sizeBytes(); offset = events.after(offset)) {
+            for (int at = offset + EventBlock.HEADER_BYTES + REPEATED_BYTES; at < events.after(offset); at++) {
+                events.bytes()[at] = events.bytes()[at - REPEATED_BYTES];
+            }
+        }
+        return new Chunk(chunk.firstPosition(), chunk.label(), events);
     }
 
     public static void assertIntact(StreamName stream, Chunk chunk, int dataBytes) {

@@ -21,6 +21,6 @@ public final class Stored {
     }
 
     public static void damage(MemoryFolder folder, Entry entry) {
-        folder.flipBit(entry.table().toString(), Byte.SIZE * (entry.offset() + entry.length() / 2L));
+        folder.flipBit(entry.table().toString(), Byte.SIZE * (entry.offset() + entry.extentBytes() / 2L));
     }
 }

@@ -33,6 +33,15 @@ public final class WireReader {
         return offset < end;
     }
 
+    /** Where the next byte lies in the array. */
+    public int position() {
+        return offset;
+    }
+
+    public void skip(int length) {
+        take(length);
+    }
+
     public int u8() {
         return bytes[take(1)] & 0xff;
     }

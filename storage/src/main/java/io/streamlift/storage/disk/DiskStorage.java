@@ -6,6 +6,7 @@ import io.streamlift.storage.engine.EngineSettings;
 import io.streamlift.storage.engine.StorageEngine;
 import io.streamlift.storage.engine.Volume;
 import io.streamlift.storage.engine.Workers;
+import io.streamlift.storage.table.Zstd;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -55,6 +56,7 @@ public final class DiskStorage implements AutoCloseable {
             Consumer<Throwable> fatal) {
         this.volume = volume;
         this.fatal = fatal;
+        Zstd.load();
         ScheduledThreadPoolExecutor timer =
                 new ScheduledThreadPoolExecutor(1, threads("timer"), new ThreadPoolExecutor.DiscardPolicy());
         timer.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);

@@ -160,7 +160,8 @@ public final class MemoryDisk implements Volume {
         if (!entries.isEmpty()) {
             Entry hit = entries.get(random.nextInt(entries.size()));
             folder.flipBit(
-                    hit.table().toString(), (long) Byte.SIZE * hit.offset() + random.nextInt(Byte.SIZE * hit.length()));
+                    hit.table().toString(),
+                    (long) Byte.SIZE * hit.offset() + random.nextInt(Byte.SIZE * hit.extentBytes()));
         }
         return !entries.isEmpty();
     }

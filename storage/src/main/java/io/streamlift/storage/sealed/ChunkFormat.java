@@ -4,6 +4,7 @@ import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.storage.Chunk;
+import io.streamlift.storage.table.BlockCache;
 import io.streamlift.storage.table.Entry;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -34,9 +35,10 @@ final class ChunkFormat {
         return value == null ? null : parse(entry.first(), entry.end(), value, 0, value.length);
     }
 
-    /** The entry's chunk, from a place in a buffer, or null if it is damaged. */
-    static @Nullable Chunk decode(Entry entry, byte[] buffer, int at) {
-        return entry.isIntact(buffer, at) ? parse(entry.first(), entry.end(), buffer, at, entry.length()) : null;
+    /** The entry's chunk, from its extent at a place in a buffer, or null if it is damaged. */
+    static @Nullable Chunk decode(Entry entry, byte[] buffer, int at, BlockCache blocks) {
+        BlockCache.Value value = entry.isIntact(buffer, at) ? blocks.valueOf(entry, buffer, at) : null;
+        return value == null ? null : parse(entry.first(), entry.end(), value.bytes(), value.at(), entry.length());
     }
 
     /** Null unless the bytes are a chunk with those positions. */

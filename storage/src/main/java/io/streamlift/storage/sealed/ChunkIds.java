@@ -26,7 +26,9 @@ public final class ChunkIds {
 
     /** Whether the stored value at this place, which is intact, may still be asked for. */
     public static boolean isWorthKeeping(Entry entry, byte[] buffer, int at, long nowMillis) {
-        return entry.length() >= TIMES_BYTES && Bytes.getLong(buffer, at) >= nowMillis - Limits.ID_MEMORY_MILLIS;
+        return !entry.isCompressed()
+                && entry.length() >= TIMES_BYTES
+                && Bytes.getLong(buffer, at) >= nowMillis - Limits.ID_MEMORY_MILLIS;
     }
 
     static SealedIds of(Chunk chunk) {

@@ -49,7 +49,10 @@ public final class MemtableFlush {
 
     /** Roughly the share that has been written. */
     public double done() {
-        return writing == null ? 0 : (double) writing.storedBytes() / Math.max(1, buffer.sizeBytes());
+        return writing == null
+                ? 0
+                : (double) (writing.states.addedBytes() + writing.history.addedBytes())
+                        / Math.max(1, buffer.sizeBytes());
     }
 
     void finish() {

@@ -1,6 +1,7 @@
 package io.streamlift.storage.sealed;
 
 import io.streamlift.storage.Chunk;
+import io.streamlift.storage.table.BlockCache;
 import io.streamlift.storage.table.Entry;
 import io.streamlift.storage.table.UnreadableException;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ final class Page {
     /** In the order of reading. */
     private final List<Chunk> chunks = new ArrayList<>();
 
+    private final BlockCache blocks = new BlockCache();
     private long takenBytes;
 
     Page(ChunkFinder finder, long from, long toExclusive, boolean backward, int maxBytes) {
@@ -76,27 +78,26 @@ final class Page {
                     end++) {
                 bytes += places.get(end).sizeBytes();
             }
-            byte[] values = readTogether(places.get(backward ? end - 1 : start), bytes);
-            int passed = 0;
+            Entry lowest = entryOf(places.get(backward ? end - 1 : start));
+            byte[] extents = readTogether(lowest, entryOf(places.get(backward ? start : end - 1)));
             for (Place place : places.subList(start, end)) {
-                Chunk chunk = values == null
-                        ? ChunkFormat.read(entryOf(place))
-                        : ChunkFormat.decode(
-                                entryOf(place), values, backward ? bytes - passed - place.sizeBytes() : passed);
+                Entry entry = entryOf(place);
+                Chunk chunk = extents == null
+                        ? ChunkFormat.read(entry)
+                        : ChunkFormat.decode(entry, extents, entry.offset() - lowest.offset(), blocks);
                 if (chunk == null) {
                     return place;
                 }
                 take(chunk, place.sizeBytes());
-                passed += place.sizeBytes();
             }
         }
         return null;
     }
 
     /** Null if the disk refuses, in which case only some of the chunks may be affected. */
-    private static byte @Nullable [] readTogether(Place first, int bytes) {
+    private static byte @Nullable [] readTogether(Entry lowest, Entry highest) {
         try {
-            return entryOf(first).read(bytes);
+            return lowest.read(highest.offset() + highest.extentBytes() - lowest.offset());
         } catch (UnreadableException e) {
             return null;
         }

@@ -1,7 +1,6 @@
 package io.streamlift.storage.table;
 
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.file.Checksums;
@@ -9,62 +8,70 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One line of a table's index, read where it lies.
- *
- * <pre>
- * entry   name length 1, name, kind | flag << 7; end 8 and count 4, except for a state; the value's offset 4, length 4, CRC 4
- * </pre>
+ * One line of a table's index. Its value lies in an <i>extent</i> of the file, which is read and checked as a whole: either the value as
+ * it is, or a compressed block that may also hold the values of its neighbours.
  */
 public final class Entry {
     static final int FLAG = 0x80;
-    static final int POSITIONS_BYTES = Long.BYTES + Integer.BYTES;
-    static final int POINTER_BYTES = 3 * Integer.BYTES;
     static final Kind[] KINDS = Kind.values();
 
     private static final int READS_BEFORE_DAMAGE = 2;
 
+    // A section sets these as it decodes the entry, and they never change afterwards.
     final Table table;
     final byte[] bytes;
-    final int nameAt;
-    final int kindAt;
-    private final int pointerAt;
+    int nameAt;
+    int nameEnd;
+    Kind kind = Kind.STATE;
+    boolean flagged;
+    long end;
+    int count;
+    int length;
+    int offset;
+    int extentBytes;
+    int crc;
 
-    Entry(Table table, byte[] bytes, int at) {
+    /** The size of its block before compression, or 0 if the value is stored as it is; and where the value starts in that. */
+    int blockBytes;
+
+    int inBlock;
+
+    /** Where the entry's own bytes end in its section, and how many they are. */
+    int encodedEnd;
+
+    int encodedBytes;
+
+    Entry(Table table, byte[] bytes) {
         this.table = table;
         this.bytes = bytes;
-        nameAt = at + 1;
-        kindAt = nameAt + (bytes[at] & 0xff);
-        pointerAt = kindAt + 1 + ((bytes[kindAt] & 0x7f) == 0 ? 0 : POSITIONS_BYTES);
-    }
-
-    /** Compares the entry at an offset with a key. */
-    static int compare(byte[] bytes, int at, byte[] name, Kind kind, long end) {
-        int kindAt = at + 1 + (bytes[at] & 0xff);
-        int order = Arrays.compareUnsigned(bytes, at + 1, kindAt, name, 0, name.length);
-        if (order == 0) {
-            order = (bytes[kindAt] & 0x7f) - kind.ordinal();
-        }
-        return order != 0 || kind == Kind.STATE ? order : Long.compare(Bytes.getLong(bytes, kindAt + 1), end);
     }
 
     /** The order of a run. */
     public int compareKeys(Entry other) {
-        int order = Arrays.compareUnsigned(bytes, nameAt, kindAt, other.bytes, other.nameAt, other.kindAt);
+        int order = Arrays.compareUnsigned(bytes, nameAt, nameEnd, other.bytes, other.nameAt, other.nameEnd);
         if (order == 0) {
-            order = kind().compareTo(other.kind());
+            order = kind.compareTo(other.kind);
         }
         if (order == 0) {
-            order = Long.compare(end(), other.end());
+            order = Long.compare(end, other.end);
         }
-        return order != 0 ? order : Integer.compare(count(), other.count());
+        return order != 0 ? order : Integer.compare(count, other.count);
+    }
+
+    boolean isBefore(byte[] name, Kind otherKind, long otherEnd) {
+        int order = compareName(name);
+        if (order == 0) {
+            order = kind.compareTo(otherKind);
+        }
+        return order == 0 ? end < otherEnd : order < 0;
     }
 
     public int compareName(byte[] name) {
-        return Arrays.compareUnsigned(bytes, nameAt, kindAt, name, 0, name.length);
+        return Arrays.compareUnsigned(bytes, nameAt, nameEnd, name, 0, name.length);
     }
 
-    public boolean is(byte[] name, Kind kind) {
-        return kind() == kind && Arrays.equals(bytes, nameAt, kindAt, name, 0, name.length);
+    public boolean is(byte[] name, Kind wanted) {
+        return kind == wanted && Arrays.equals(bytes, nameAt, nameEnd, name, 0, name.length);
     }
 
     public boolean isCutOf(byte[] name) {
@@ -72,7 +79,7 @@ public final class Entry {
     }
 
     public byte[] name() {
-        return Arrays.copyOfRange(bytes, nameAt, kindAt);
+        return Arrays.copyOfRange(bytes, nameAt, nameEnd);
     }
 
     public StreamName stream() {
@@ -84,45 +91,67 @@ public final class Entry {
     }
 
     public Kind kind() {
-        return KINDS[bytes[kindAt] & 0x7f];
+        return kind;
     }
 
     public boolean isFlagged() {
-        return (bytes[kindAt] & FLAG) != 0;
+        return flagged;
     }
 
     public long first() {
-        return end() - count();
+        return end - count;
     }
 
     public long end() {
-        return pointerAt == kindAt + 1 ? 0 : Bytes.getLong(bytes, kindAt + 1);
+        return end;
     }
 
     public int count() {
-        return pointerAt == kindAt + 1 ? 0 : Bytes.getInt(bytes, kindAt + 1 + Long.BYTES);
+        return count;
     }
 
-    /** The length of the value. */
+    /** The length of the value, before any compression. */
     public int length() {
-        return Bytes.getInt(bytes, pointerAt + Integer.BYTES);
+        return length;
     }
 
-    /** What it takes on disk: the value, and itself twice. */
+    public Table table() {
+        return table;
+    }
+
+    /** Where its extent starts in the table. */
+    public int offset() {
+        return offset;
+    }
+
+    public int extentBytes() {
+        return extentBytes;
+    }
+
+    public boolean isCompressed() {
+        return blockBytes > 0;
+    }
+
+    /** What the entry itself takes in the two copies of the index. */
+    public int indexBytes() {
+        return 2 * encodedBytes;
+    }
+
+    /** What it takes on disk: its share of the extent, and of the index. */
     public int storedBytes() {
-        return length() + 2 * (pointerAt + POINTER_BYTES - nameAt + 1 + Integer.BYTES);
+        return indexBytes() + (isCompressed() ? (int) ((long) extentBytes * length / blockBytes) : length);
     }
 
-    /** Whether this value lies directly after the other's, so that one read fetches both. */
+    /** Whether its extent is the other's, or lies directly after that, so that one read fetches both. */
     public boolean follows(Entry other) {
-        return table == other.table && offset() == other.offset() + other.length();
+        return table == other.table && (offset == other.offset + other.extentBytes || sharesBlockWith(other));
     }
 
-    /** Reads this many bytes from the start of the value on, unchecked. */
-    public byte[] read(int length) {
-        byte[] values = new byte[length];
-        table.read(offset(), values, length);
-        return values;
+    /** Reads this many bytes from the start of its extent on, unchecked. */
+    public byte[] read(int size) {
+        byte[] extents = new byte[size];
+        table.read(offset, extents, size);
+        return extents;
     }
 
     /** The value, or null if it is damaged or the disk refuses to read it. */
@@ -135,40 +164,41 @@ public final class Entry {
     }
 
     /**
-     * The value, or null if it is damaged. One wrong read does not show that, since the file may be sound.
+     * The value, or null if it is damaged.
      *
      * @throws UnreadableException if the disk refuses
      */
     public byte @Nullable [] value() {
-        for (int attempt = 0; attempt < READS_BEFORE_DAMAGE; attempt++) {
-            byte[] value = read(length());
-            if (isIntact(value, 0)) {
-                return value;
-            }
+        byte[] extent = extent();
+        if (extent == null || !isCompressed()) {
+            return extent;
         }
-        return null;
+        byte[] block = Zstd.decompress(extent, 0, extentBytes, blockBytes);
+        return block == null || length == blockBytes ? block : Arrays.copyOfRange(block, inBlock, inBlock + length);
     }
 
     /** Whether both are the same entry of the same table, rather than two copies. */
     public boolean isSameAs(Entry other) {
-        return table == other.table && offset() == other.offset() && compareKeys(other) == 0;
+        return table == other.table && offset == other.offset && inBlock == other.inBlock && compareKeys(other) == 0;
     }
 
-    /** Whether the value is at this place in the buffer. */
+    /** Whether its extent is at this place in the buffer. */
     public boolean isIntact(byte[] buffer, int at) {
-        return Checksums.of(buffer, at, length()) == crc();
+        return Checksums.of(buffer, at, extentBytes) == crc;
     }
 
-    public Table table() {
-        return table;
+    boolean sharesBlockWith(Entry other) {
+        return isCompressed() && other.isCompressed() && table == other.table && offset == other.offset;
     }
 
-    /** Where the value starts in its table. */
-    public int offset() {
-        return Bytes.getInt(bytes, pointerAt);
-    }
-
-    int crc() {
-        return Bytes.getInt(bytes, pointerAt + 2 * Integer.BYTES);
+    /** Null if the extent is damaged. One wrong read does not show that, since the file may be sound. */
+    byte @Nullable [] extent() {
+        for (int attempt = 0; attempt < READS_BEFORE_DAMAGE; attempt++) {
+            byte[] extent = read(extentBytes);
+            if (isIntact(extent, 0)) {
+                return extent;
+            }
+        }
+        return null;
     }
 }

@@ -1,13 +1,29 @@
 package io.streamlift.storage.table;
 
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
- * Bounds the memory of indexes. Tables point straight at their cached parts, so a hit takes no lock and no lookup; this
- * only decides which they must forget, by a clock.
+ * Bounds the memory of indexes. Tables point straight at their cached parts, so a hit takes no lock and no lookup; this only decides
+ * which they must forget, by a clock for each {@link Level}.
  */
 public final class IndexCache {
     private static final int OVERHEAD_BYTES = 128;
+
+    /** A level gives way to those that are kept longer only until it has this share of the cache. */
+    private static final int LEAST_SHARE = 16;
+
+    /**
+     * In the order of eviction. Every read asks the filter of every run, and filters grow with the streams rather than with their
+     * history. So they stay when the rest has outgrown the cache, and a run that lacks a stream still costs nothing.
+     */
+    enum Level {
+        SECTION,
+        HEAD,
+        FILTER
+    }
 
     /** Something that can be cached. */
     abstract static class Part {
@@ -19,9 +35,40 @@ public final class IndexCache {
 
     private record Resident(Table table, Part part, Runnable forget) {}
 
+    private static final class Clock {
+        final ArrayDeque<Resident> residents = new ArrayDeque<>();
+        long sizeBytes;
+
+        void evictOne() {
+            for (int chances = residents.size();
+                    chances > 0 && residents.element().part().used;
+                    chances--) {
+                residents.element().part().used = false;
+                residents.add(residents.remove());
+            }
+            forget(residents.remove());
+        }
+
+        void evictAll(Predicate<Table> unwanted) {
+            for (int left = residents.size(); left > 0; left--) {
+                Resident next = residents.remove();
+                if (unwanted.test(next.table())) {
+                    forget(next);
+                } else {
+                    residents.add(next);
+                }
+            }
+        }
+
+        private void forget(Resident resident) {
+            sizeBytes -= OVERHEAD_BYTES + resident.part().sizeBytes();
+            resident.forget().run();
+        }
+    }
+
     private final long limitBytes;
-    private final ArrayDeque<Resident> clock = new ArrayDeque<>();
-    private long sizeBytes;
+    private final List<Clock> clocks =
+            Stream.generate(Clock::new).limit(Level.values().length).toList();
     private long misses;
 
     public IndexCache(long limitBytes) {
@@ -29,7 +76,11 @@ public final class IndexCache {
     }
 
     public synchronized long sizeBytes() {
-        return sizeBytes;
+        long bytes = 0;
+        for (Clock clock : clocks) {
+            bytes += clock.sizeBytes;
+        }
+        return bytes;
     }
 
     /** How many parts have had to be read from the disk. */
@@ -39,39 +90,22 @@ public final class IndexCache {
 
     /** Forgets everything, for a node that has gone quiet. */
     public synchronized void clear() {
-        while (!clock.isEmpty()) {
-            evict(clock.remove());
-        }
+        clocks.forEach(clock -> clock.evictAll(_ -> true));
     }
 
-    synchronized void add(Table table, Part part, Runnable forget) {
-        misses++;
-        clock.add(new Resident(table, part, forget));
-        sizeBytes += OVERHEAD_BYTES + part.sizeBytes();
-        for (int chances = clock.size(); sizeBytes > limitBytes; chances--) {
-            Resident oldest = clock.remove();
-            if (oldest.part().used && chances > 0) {
-                oldest.part().used = false;
-                clock.add(oldest);
-            } else {
-                evict(oldest);
+    synchronized void add(Level level, Table table, Part part, Runnable forget) {
+        misses += level == Level.FILTER ? 0 : 1;
+        Clock own = clocks.get(level.ordinal());
+        own.residents.add(new Resident(table, part, forget));
+        own.sizeBytes += OVERHEAD_BYTES + part.sizeBytes();
+        for (Clock clock : clocks) {
+            while (clock.sizeBytes > limitBytes / LEAST_SHARE && sizeBytes() > limitBytes) {
+                clock.evictOne();
             }
         }
     }
 
     synchronized void dropRetired() {
-        for (int left = clock.size(); left > 0; left--) {
-            Resident next = clock.remove();
-            if (next.table().isRetired()) {
-                evict(next);
-            } else {
-                clock.add(next);
-            }
-        }
-    }
-
-    private void evict(Resident resident) {
-        sizeBytes -= OVERHEAD_BYTES + resident.part().sizeBytes();
-        resident.forget().run();
+        clocks.forEach(clock -> clock.evictAll(Table::isRetired));
     }
 }

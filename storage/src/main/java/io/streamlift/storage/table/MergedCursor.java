@@ -16,6 +16,7 @@ public final class MergedCursor {
         Entry firstRead;
 
         int bytesRead;
+        final BlockCache blocks = new BlockCache();
 
         Input(int index, RunCursor cursor, Entry entry) {
             this.index = index;
@@ -75,7 +76,7 @@ public final class MergedCursor {
     }
 
     /**
-     * Fetches the entry's value, and returns where it lies in {@link #buffer}. If that fails it is read again, alone, and
+     * Fetches the entry's extent, and returns where it lies in {@link #buffer}. If that fails it is read again, alone, and
      * {@link #isIntact} and {@link #readFailure} say how that ended.
      */
     public int fetch() {
@@ -90,7 +91,7 @@ public final class MergedCursor {
             intact = false;
         }
         try {
-            byte[] again = intact ? null : input.entry.value();
+            byte[] again = intact ? null : input.entry.extent();
             if (again != null) {
                 System.arraycopy(again, 0, input.buffer, at, again.length);
                 intact = true;
@@ -117,10 +118,11 @@ public final class MergedCursor {
         Entry first = input.firstRead;
         if (first != null
                 && first.table == entry.table
-                && entry.offset() + entry.length() <= first.offset() + input.bytesRead) {
+                && entry.offset() + entry.extentBytes() <= first.offset() + input.bytesRead) {
             return entry.offset() - first.offset();
         }
-        input.bytesRead = Math.max(entry.length(), Math.min(readAheadBytes, entry.table.valueBytes() - entry.offset()));
+        input.bytesRead =
+                Math.max(entry.extentBytes(), Math.min(readAheadBytes, entry.table.valueBytes() - entry.offset()));
         if (input.buffer.length < input.bytesRead
                 || input.buffer.length > Math.max(input.bytesRead, 4 * readAheadBytes)) {
             input.buffer = new byte[input.bytesRead];
@@ -128,6 +130,11 @@ public final class MergedCursor {
         entry.table.read(entry.offset(), input.buffer, input.bytesRead);
         input.firstRead = entry;
         return 0;
+    }
+
+    /** Writes the entry, whose extent was fetched to that place. Returns false, having written nothing, if that is a malformed block. */
+    public boolean copyTo(RunWriter out, byte[] name, int at) {
+        return out.copy(name, inputs[0].entry, inputs[0].buffer, at, inputs[0].blocks);
     }
 
     public byte[] buffer() {

@@ -54,6 +54,10 @@ public final class RunCursor {
 
     public @Nullable Entry next() {
         entryIndex++;
+        if (!flaggedOnly && entry != null && entryIndex < section().count()) {
+            entry = section().after(entry, entryIndex);
+            return entry;
+        }
         return settle();
     }
 

@@ -1,8 +1,9 @@
 package io.streamlift.storage.table;
 
+import io.streamlift.protocol.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Writes entries, in order, to as many tables as they need. A table ends between two streams unless one is very long. */
@@ -19,11 +20,13 @@ public final class RunWriter {
     private final StoreSizes sizes;
     private final long tableBytes;
     private final byte[] piece;
-    private final CRC32C crc = new CRC32C();
+    private final BlockBuilder block;
     private final List<Table> finished = new ArrayList<>();
     private long finishedBytes;
     private int returnedTables;
     private long returnedBytes;
+    private long addedBytes;
+    private byte[] lastName = {};
     private boolean hurried;
     private @Nullable TableWriter table;
 
@@ -32,6 +35,7 @@ public final class RunWriter {
         this.sizes = sizes;
         tableBytes = tableBytes(sizes, expectedBytes);
         piece = new byte[sizes.pieceBytes()];
+        block = new BlockBuilder(sizes.blockBytes());
     }
 
     /** The size at which the tables of such a run end, or at twice that within one stream. */
@@ -41,20 +45,60 @@ public final class RunWriter {
 
     /** Adds an entry whose value is the parts together. */
     public void add(byte[] name, Kind kind, boolean flagged, long end, int count, byte[]... parts) {
-        TableWriter writer = tableFor(name);
-        crc.reset();
+        Key key = new Key(name, kind, flagged, end, count);
+        int length = 0;
         for (byte[] part : parts) {
-            crc.update(part, 0, part.length);
-            writer.append(part, 0, part.length);
+            length += part.length;
         }
-        writer.add(name, kind, flagged, end, count, (int) crc.getValue());
+        TableWriter writer = tableFor(key, length);
+        if (block.wants(key, length)) {
+            WireWriter values = block.begin(key, length, writer);
+            for (byte[] part : parts) {
+                values.raw(part, 0, part.length);
+            }
+            block.end(false, writer);
+        } else {
+            block.flush(writer);
+            writer.add(key, parts);
+        }
     }
 
-    /** Adds an entry as it is, with its old checksum: a damaged value stays damaged, and says what is missing. */
-    public void copy(byte[] name, Entry entry, byte[] buffer, int valueAt) {
-        TableWriter writer = tableFor(name);
-        writer.append(buffer, valueAt, entry.length());
-        writer.add(name, entry.kind(), entry.isFlagged(), entry.end(), entry.count(), entry.crc());
+    /**
+     * Adds an entry whose extent lies at that place. A state keeps its checksum, so a damaged one stays damaged. Any other extent must be intact.
+     *
+     * @return false if nothing was added, because the extent is a malformed block
+     */
+    boolean copy(byte[] name, Entry entry, byte[] buffer, int at, BlockCache blocks) {
+        Key key = Key.of(name, entry);
+        if (entry.blockBytes == entry.length && entry.length >= sizes.blockBytes()) {
+            TableWriter writer = tableFor(key, entry.length);
+            block.flush(writer);
+            writer.addBlock(
+                    List.of(new CompactSectionBuilder.Part(key, entry.length)),
+                    buffer,
+                    at,
+                    entry.extentBytes,
+                    entry.crc);
+            return true;
+        }
+        BlockCache.Value value = blocks.valueOf(entry, buffer, at);
+        if (value == null) {
+            return false;
+        }
+        TableWriter writer = tableFor(key, entry.length);
+        if (entry.isCompressed() || block.wants(key, entry.length)) {
+            block.begin(key, entry.length, writer).raw(value.bytes(), value.at(), entry.length);
+            block.end(entry.isCompressed(), writer);
+        } else {
+            block.flush(writer);
+            writer.add(key, buffer, at, entry.length, entry.crc);
+        }
+        return true;
+    }
+
+    /** The size of the values so far, before compression, and of their index. */
+    public long addedBytes() {
+        return addedBytes + (table == null ? 0 : 2L * table.indexBytes());
     }
 
     /** A writer that has fallen behind flushes less often, at some cost to the journal's latency. */
@@ -92,14 +136,16 @@ public final class RunWriter {
         files.retire(finished.subList(returnedTables, finished.size()));
     }
 
-    private TableWriter tableFor(byte[] name) {
-        if (table != null && exceeds(1) && (!table.endsWith(name) || exceeds(2))) {
+    private TableWriter tableFor(Key key, int length) {
+        if (exceeds(1) && (!Arrays.equals(key.name(), lastName) || exceeds(2))) {
             endTable();
         }
         if (table == null) {
-            table = new TableWriter(files, sizes.sectionBytes(), piece, name);
+            table = new TableWriter(files, sizes.sectionBytes(), piece, key);
         }
         table.setHurried(hurried);
+        lastName = key.name();
+        addedBytes += length;
         return table;
     }
 
@@ -111,7 +157,9 @@ public final class RunWriter {
 
     private void endTable() {
         if (table != null) {
+            block.flush(table);
             finishedBytes += table.storedBytes();
+            addedBytes += 2L * table.indexBytes();
             finished.add(table.finish());
             table = null;
         }

@@ -91,8 +91,7 @@ public final class SortedRun {
             return false;
         }
         Table table = tables.get(index);
-        return Arrays.compareUnsigned(name, table.info().firstName()) >= 0
-                && NameFilter.admits(table.head().filter, hash);
+        return Arrays.compareUnsigned(name, table.info().firstName()) >= 0 && table.admits(hash);
     }
 
     /** The stream's first entry of a kind that ends at or after a position, if it has one. */

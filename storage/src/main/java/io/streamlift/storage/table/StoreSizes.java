@@ -15,6 +15,11 @@ public record StoreSizes(
     /** So small that a few events make several files and merges. For simulated disks. */
     public static final StoreSizes TINY = new StoreSizes(16 << 10, 4 << 10, 4 << 10, 128, 2 << 10, 3);
 
+    /** Chunks are compressed together until they have this size: 16 KiB on a real disk. */
+    int blockBytes() {
+        return 4 * sectionBytes;
+    }
+
     /** For a real disk, in this much heap. */
     public static StoreSizes within(long memoryBytes) {
         long buffer = Math.min(memoryBytes / 4, 64 << 20);

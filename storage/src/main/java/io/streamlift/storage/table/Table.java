@@ -27,24 +27,39 @@ public final class Table {
     /** The head, and the sections that are cached. Their fields are final, so they may be published by a race. */
     static final class Head extends IndexCache.Part {
         final Section top;
-        final long[] filter;
         private final @Nullable Section[] sections;
 
-        private Head(Section top, long[] filter) {
+        private Head(Section top) {
             this.top = top;
-            this.filter = filter;
             sections = new Section[top.count()];
         }
 
         @Override
         int sizeBytes() {
-            return top.sizeBytes() + Long.BYTES * (filter.length + sections.length);
+            return top.sizeBytes() + Long.BYTES * sections.length;
         }
     }
+
+    private static final class Filter extends IndexCache.Part {
+        final long[] words;
+
+        Filter(long[] words) {
+            this.words = words;
+        }
+
+        @Override
+        int sizeBytes() {
+            return Long.BYTES * words.length;
+        }
+    }
+
+    /** These are stored, and read, together. */
+    private record Loaded(Head head, Filter filter) {}
 
     private final TableFiles files;
     private final TableInfo info;
     private volatile @Nullable Head head;
+    private volatile @Nullable Filter filter;
     private volatile boolean retired;
 
     Table(TableFiles files, TableInfo info) {
@@ -82,13 +97,17 @@ public final class Table {
         files.read(this, offset, into, length);
     }
 
+    /** False if the table has no entry of the name with that {@link NameFilter#hash}; seldom true if so. */
+    boolean admits(long hash) {
+        Filter known = filter;
+        known = known == null ? load().filter() : known;
+        known.used = true;
+        return NameFilter.admits(known.words, hash);
+    }
+
     Head head() {
         Head known = head;
-        if (known == null) {
-            known = loadHead();
-            head = known;
-            files.cache().add(this, known, () -> head = null);
-        }
+        known = known == null ? load().head() : known;
         known.used = true;
         return known;
     }
@@ -101,11 +120,11 @@ public final class Table {
             return section;
         }
         Entry pointer = head.top.entry(index);
-        section = new Section(this, indexPart(pointer.offset(), pointer.length(), pointer.crc()), info.valueBytes());
+        section = Section.of(this, indexPart(pointer.offset, pointer.length, pointer.crc), info.valueBytes());
         if (keep) {
             @Nullable Section[] slots = head.sections;
             slots[index] = section;
-            files.cache().add(this, section, () -> slots[index] = null);
+            files.cache().add(IndexCache.Level.SECTION, this, section, () -> slots[index] = null);
         }
         return section;
     }
@@ -115,7 +134,20 @@ public final class Table {
         return files.nameOf(info.number());
     }
 
-    private Head loadHead() {
+    private Loaded load() {
+        Loaded loaded = readHead();
+        if (filter == null) {
+            filter = loaded.filter();
+            files.cache().add(IndexCache.Level.FILTER, this, loaded.filter(), () -> filter = null);
+        }
+        if (head == null) {
+            head = loaded.head();
+            files.cache().add(IndexCache.Level.HEAD, this, loaded.head(), () -> head = null);
+        }
+        return loaded;
+    }
+
+    private Loaded readHead() {
         int sectionBytes = info.indexBytes() - info.headBytes();
         byte[] bytes = indexPart(sectionBytes, info.headBytes(), info.headCrc());
         int words = bytes.length < Integer.BYTES ? 0 : Bytes.getInt(bytes, bytes.length - Integer.BYTES);
@@ -123,9 +155,10 @@ public final class Table {
             throw new DamagedException("the filter of " + this + " is malformed");
         }
         int filterAt = bytes.length - Integer.BYTES - Long.BYTES * words;
-        long[] filter = new long[words];
-        ByteBuffer.wrap(bytes, filterAt, Long.BYTES * words).asLongBuffer().get(filter);
-        return new Head(new Section(this, Arrays.copyOf(bytes, filterAt), sectionBytes), filter);
+        long[] bits = new long[words];
+        ByteBuffer.wrap(bytes, filterAt, Long.BYTES * words).asLongBuffer().get(bits);
+        return new Loaded(
+                new Head(new FixedSection(this, Arrays.copyOf(bytes, filterAt), sectionBytes)), new Filter(bits));
     }
 
     private byte[] indexPart(int offset, int length, int crc) {

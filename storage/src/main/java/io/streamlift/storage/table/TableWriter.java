@@ -1,11 +1,9 @@
 package io.streamlift.storage.table;
 
-import static io.streamlift.protocol.Invariants.check;
-
 import io.streamlift.protocol.wire.WireWriter;
-import io.streamlift.storage.file.Checksums;
 import io.streamlift.storage.file.OpenFile;
-import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
 
 /** Writes one {@link Table}, flushing each piece, so that the disk never has much of it to take at once. */
 final class TableWriter {
@@ -15,33 +13,20 @@ final class TableWriter {
     private static final int HURRIED_PIECES_PER_FLUSH = 16;
 
     private final TableFiles files;
-    private final int sectionBytes;
     private final byte[] piece;
     private final long number;
     private final OpenFile file;
-    private final byte[] firstName;
-    private final SectionBuilder section = new SectionBuilder();
-    private final SectionBuilder top = new SectionBuilder();
-    private final WireWriter index = new WireWriter();
-    private long[] hashes = new long[64];
-    private int names;
-    private int entries;
-    private int flaggedEntries;
+    private final IndexWriter index;
+    private final CRC32C crc = new CRC32C();
     private long writtenBytes;
     private int inPiece;
     private int unflushedPieces;
     private boolean hurried;
-    private int valueBytes;
 
-    private byte[] lastName = {};
-    private Kind lastKind = Kind.STATE;
-    private long lastEnd;
-
-    TableWriter(TableFiles files, int sectionBytes, byte[] piece, byte[] firstName) {
+    TableWriter(TableFiles files, int sectionBytes, byte[] piece, Key first) {
         this.files = files;
-        this.sectionBytes = sectionBytes;
         this.piece = piece;
-        this.firstName = firstName;
+        index = new IndexWriter(sectionBytes, first);
         number = files.newNumber();
         file = files.draft(number);
     }
@@ -50,8 +35,60 @@ final class TableWriter {
         this.hurried = hurried;
     }
 
-    /** Adds to the value of the next entry. */
-    void append(byte[] bytes, int offset, int length) {
+    /** Adds an entry whose value is the parts together, and is stored as it is. */
+    void add(Key key, byte[]... parts) {
+        int offset = valueBytes();
+        crc.reset();
+        for (byte[] part : parts) {
+            crc.update(part, 0, part.length);
+            append(part, 0, part.length);
+        }
+        index.add(key, offset, valueBytes() - offset, (int) crc.getValue());
+    }
+
+    /** The same, for a value whose checksum is known. */
+    void add(Key key, byte[] bytes, int at, int length, int valueCrc) {
+        index.add(key, valueBytes(), length, valueCrc);
+        append(bytes, at, length);
+    }
+
+    /** Adds the entries of a compressed block. */
+    void addBlock(List<CompactSectionBuilder.Part> parts, byte[] bytes, int at, int length, int blockCrc) {
+        index.addBlock(parts, valueBytes(), length, blockCrc);
+        append(bytes, at, length);
+    }
+
+    int indexBytes() {
+        return index.sizeBytes();
+    }
+
+    long storedBytes() {
+        return valueBytes() + 2L * indexBytes();
+    }
+
+    void discard() {
+        files.discardDraft(number);
+    }
+
+    /** Makes the table durable. */
+    Table finish() {
+        int valueBytes = valueBytes();
+        WireWriter whole = index.finish();
+        append(whole.array(), 0, whole.size());
+        append(GAP, 0, GAP.length);
+        append(whole.array(), 0, whole.size());
+        if (inPiece > 0) {
+            writePiece();
+        }
+        flush();
+        return files.publish(index.describe(number, valueBytes));
+    }
+
+    private int valueBytes() {
+        return Math.toIntExact(writtenBytes + inPiece);
+    }
+
+    private void append(byte[] bytes, int offset, int length) {
         for (int done = 0; done < length; ) {
             int part = Math.min(length - done, piece.length - inPiece);
             System.arraycopy(bytes, offset + done, piece, inPiece, part);
@@ -61,92 +98,6 @@ final class TableWriter {
                 writePiece();
             }
         }
-    }
-
-    /** Ends an entry, whose value is what was appended since the last. */
-    void add(byte[] name, Kind kind, boolean flagged, long end, int count, int crc) {
-        int order = Arrays.compareUnsigned(name, lastName);
-        if (order > 0) {
-            if (names == hashes.length) {
-                hashes = Arrays.copyOf(hashes, 2 * names);
-            }
-            hashes[names++] = NameFilter.hash(name);
-        } else {
-            check(
-                    order == 0 && (kind == lastKind ? end >= lastEnd : kind.compareTo(lastKind) > 0),
-                    "a table is written in order");
-        }
-        int valuesEnd = Math.toIntExact(writtenBytes + inPiece);
-        section.add(name, kind, flagged, end, count, valueBytes, valuesEnd - valueBytes, crc);
-        valueBytes = valuesEnd;
-        entries++;
-        flaggedEntries += flagged ? 1 : 0;
-        lastName = name;
-        lastKind = kind;
-        lastEnd = end;
-        if (section.sizeBytes() >= sectionBytes) {
-            endSection();
-        }
-    }
-
-    boolean endsWith(byte[] name) {
-        return Arrays.equals(name, lastName);
-    }
-
-    int indexBytes() {
-        return index.size() + section.sizeBytes();
-    }
-
-    long storedBytes() {
-        return valueBytes + 2L * indexBytes();
-    }
-
-    void discard() {
-        files.discardDraft(number);
-    }
-
-    /** Makes the table durable. */
-    Table finish() {
-        if (section.sizeBytes() > 0) {
-            endSection();
-        }
-        int headAt = index.size();
-        top.moveTo(index);
-        long[] filter = NameFilter.of(hashes, names);
-        for (long word : filter) {
-            index.fixed64(word);
-        }
-        index.fixed32(filter.length);
-
-        append(index.array(), 0, index.size());
-        append(GAP, 0, GAP.length);
-        append(index.array(), 0, index.size());
-        if (inPiece > 0) {
-            writePiece();
-        }
-        flush();
-        int headBytes = index.size() - headAt;
-        int headCrc = Checksums.of(index.array(), headAt, headBytes);
-        return files.publish(new TableInfo(
-                number,
-                valueBytes,
-                index.size(),
-                headBytes,
-                headCrc,
-                entries,
-                flaggedEntries,
-                firstName,
-                lastName,
-                lastKind,
-                lastEnd));
-    }
-
-    private void endSection() {
-        int at = index.size();
-        boolean flagged = section.isAnyFlagged();
-        section.moveTo(index);
-        int length = index.size() - at;
-        top.add(lastName, lastKind, flagged, lastEnd, 0, at, length, Checksums.of(index.array(), at, length));
     }
 
     private void writePiece() {

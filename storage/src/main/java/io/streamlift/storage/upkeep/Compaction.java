@@ -32,6 +32,9 @@ final class Compaction {
     /** How many inputs can each read ahead by a whole piece. More share as much. */
     private static final int READ_AHEAD_PIECES = 4;
 
+    /** Looking at an entry takes about as long as copying this much. */
+    static final int SKIPPED_ENTRY_BYTES = 32;
+
     private final SealedStore store;
     private final Tree tree;
     private final List<SortedRun> inputs;
@@ -49,6 +52,7 @@ final class Compaction {
     private @Nullable NewerTombstones newerCuts;
     private byte[] name = {};
     private long passedBytes;
+    private long passedStoredBytes;
     private @Nullable Entry obstacle;
 
     /** If {@code onlyTable} is given, it is the one table of the one input that is to be rewritten. */
@@ -110,13 +114,13 @@ final class Compaction {
         return onlyTable != null;
     }
 
-    /** How much of the inputs it has been through. */
+    /** How much of the inputs it has been through, before compression. */
     long passedBytes() {
         return passedBytes;
     }
 
     long remainingBytes() {
-        return Math.max(0, CompactionPolicy.bytesOf(inputs) - passedBytes);
+        return Math.max(0, CompactionPolicy.bytesOf(inputs) - passedStoredBytes);
     }
 
     long writtenBytes() {
@@ -158,9 +162,10 @@ final class Compaction {
                 obstacle = entry;
                 return false;
             }
-            passedBytes += entry.storedBytes();
+            passedBytes += entry.length() + entry.indexBytes();
+            passedStoredBytes += entry.storedBytes();
             // What is left out costs only the reading of its entry.
-            work += Math.max(writer.storedBytes() - before, entry.storedBytes() - entry.length());
+            work += Math.max(writer.storedBytes() - before, entry.indexBytes() + SKIPPED_ENTRY_BYTES);
         }
         if (onlyTable == null) {
             commitStreamsBefore(null);

@@ -66,8 +66,8 @@ final class HistoryFilter implements CompactionFilter {
             int at = cursor.fetch();
             byte[] buffer = cursor.buffer();
             if (cursor.isIntact()
-                    && (entry.kind() != Kind.IDS || ChunkIds.isWorthKeeping(entry, buffer, at, nowMillis))) {
-                out.copy(name, entry, buffer, at);
+                    && (entry.kind() != Kind.IDS || ChunkIds.isWorthKeeping(entry, buffer, at, nowMillis))
+                    && cursor.copyTo(out, name, at)) {
                 lastIntact = entry;
             } else if (entry.kind() == Kind.CHUNK && !leavesOutAsMended(entry)) {
                 findings.add(entry);

@@ -75,7 +75,7 @@ final class Reclaimer {
     private void survey(Table table, TableWalk walk) {
         boolean finished = walk.step((entry, needed, _) -> {
             garbageBytes += needed ? 0 : entry.storedBytes();
-            return entry.storedBytes() - entry.length();
+            return entry.indexBytes() + Compaction.SKIPPED_ENTRY_BYTES;
         });
         if (finished && garbageBytes * GARBAGE_SHARE >= table.info().storedBytes()) {
             merger.rewrite(table);

@@ -1,5 +1,7 @@
 package io.streamlift.storage.upkeep;
 
+import static io.streamlift.protocol.Invariants.check;
+
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.sealed.States;
@@ -31,8 +33,8 @@ final class StateFilter implements CompactionFilter {
             if (!cursor.isIntact()) {
                 states.requireReplaced(cursor);
             }
-            out.copy(name, entry, cursor.buffer(), at);
-            kept = true;
+            kept = cursor.copyTo(out, name, at);
+            check(kept, "a state is not compressed");
         }
         cursor.next();
         return true;

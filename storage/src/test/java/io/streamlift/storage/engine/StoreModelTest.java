@@ -89,6 +89,22 @@ class StoreModelTest {
         }
     }
 
+    /** Blocks are split and joined again by merges, among chunks that are stored as they are. */
+    @Test
+    void andOneWhoseChunksAreMostlyCompressed() {
+        for (int seed = 0; seed < SEEDS / 2; seed++) {
+            try {
+                Run run = new Run(seed);
+                run.compresses = true;
+                run.longStreams = seed % 2 == 0;
+                run.misreads = seed % 4 == 0;
+                run.play();
+            } catch (AssertionError | RuntimeException e) {
+                throw new AssertionError("seed " + seed, e);
+            }
+        }
+    }
+
     /** Its state is the number of the last call that sealed it. */
     private record Replica(int call, boolean unsettled, long end, List<Chunk> chunks) {}
 
@@ -103,6 +119,7 @@ class StoreModelTest {
         int durable;
         boolean longStreams;
         boolean misreads;
+        boolean compresses;
 
         Run(int seed) {
             random = new Random(new SplittableRandom(seed).nextLong());
@@ -255,6 +272,9 @@ class StoreModelTest {
                             end,
                             end + 1 + random.nextInt(3),
                             random.nextInt(random.nextInt(longStreams ? 2 : 30) == 0 ? 5000 : 100)));
+                    if (compresses && random.nextInt(5) > 0) {
+                        added.add(Samples.compressible(added.removeLast()));
+                    }
                     end = added.getLast().endPosition();
                 }
                 long floor = random.nextInt(12) == 0 ? random.nextLong(end + 1) : 0;

@@ -12,6 +12,7 @@ import io.streamlift.storage.Seal;
 import io.streamlift.storage.Stored;
 import io.streamlift.storage.memory.MemoryFolder;
 import io.streamlift.storage.table.Entry;
+import io.streamlift.storage.table.Kind;
 import io.streamlift.storage.table.StoreSizes;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,22 +25,41 @@ import org.junit.jupiter.api.Test;
 /** Flips each bit of a small store in turn, and reads everything in every way. */
 class EveryBitTest {
     private static final int EVENTS = 6;
-    private static final int DATA_BYTES = 3;
+
     private static final StreamName DROPPED = StreamName.of("dropped");
     private static final List<StreamName> STREAMS =
             Stream.of("a", "b", "e").map(StreamName::of).toList();
 
     private final MemoryFolder folder = new MemoryFolder();
 
+    private int dataBytes;
+
+    /** Random data of this size does not compress. */
     @Test
     void aBitCostsOnlyTheValueThatItIsIn() {
+        dataBytes = 120;
         Map<String, List<Entry>> needed = fill();
+        assertThat(needed.values().stream().flatMap(List::stream)).noneMatch(Entry::isCompressed);
+        flipEachBit(needed);
+    }
+
+    /** These events are nearly all header, which compresses. */
+    @Test
+    void orTheCompressedBlock() {
+        dataBytes = 3;
+        Map<String, List<Entry>> needed = fill();
+        assertThat(needed.values().stream().flatMap(List::stream).filter(entry -> entry.kind() == Kind.CHUNK))
+                .allMatch(Entry::isCompressed);
+        flipEachBit(needed);
+    }
+
+    private void flipEachBit(Map<String, List<Entry>> needed) {
         int losses = 0;
         for (String file : folder.list()) {
             for (int bit = 0; bit < Byte.SIZE * folder.open(file).size(); bit++) {
                 int at = bit / Byte.SIZE;
                 List<String> expected = needed.getOrDefault(file, List.of()).stream()
-                        .filter(entry -> entry.offset() <= at && at < entry.offset() + entry.length())
+                        .filter(entry -> entry.offset() <= at && at < entry.offset() + entry.extentBytes())
                         .map(entry -> entry.stream() + " " + entry.kind() + " " + entry.first())
                         .toList();
                 folder.flipBit(file, bit);
@@ -55,7 +75,7 @@ class EveryBitTest {
     private Map<String, List<Entry>> fill() {
         SealedStore.format(folder, 0);
         SealedStore store = new SealedStore(folder, StoreSizes.TINY);
-        store.apply(List.of(Samples.adding(DROPPED, List.of(Samples.chunk(DROPPED, 0, 1, DATA_BYTES)))), 0, 0);
+        store.apply(List.of(Samples.adding(DROPPED, List.of(Samples.chunk(DROPPED, 0, 1, dataBytes)))), 0, 0);
         seal(store, 0);
         store.apply(List.of(Samples.dropping(DROPPED)), 0, 0);
         seal(store, EVENTS / 2);
@@ -65,10 +85,10 @@ class EveryBitTest {
                 .collect(Collectors.groupingBy(entry -> entry.table().toString()));
     }
 
-    private static void seal(SealedStore store, int from) {
+    private void seal(SealedStore store, int from) {
         for (StreamName stream : STREAMS) {
             List<Chunk> chunks = IntStream.range(from, from + EVENTS / 2)
-                    .mapToObj(at -> Samples.chunk(stream, at, at + 1, DATA_BYTES))
+                    .mapToObj(at -> Samples.chunk(stream, at, at + 1, dataBytes))
                     .toList();
             store.apply(List.of(new Seal(stream, new byte[] {(byte) from}, Seal.KEEP_ALL, 0, chunks, true)), 0, 0);
         }

@@ -12,6 +12,7 @@ import io.streamlift.storage.file.Checksums;
 import io.streamlift.storage.memory.MemoryFolder;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Gives bytes a valid checksum, so that they reach the parsers. */
@@ -22,8 +23,8 @@ class TableFuzzTest {
     @FuzzTest
     void anySectionIsReadOrIsDamage(byte[] bytes) {
         WireWriter head = new WireWriter();
-        SectionBuilder top = new SectionBuilder();
-        top.add(NAME, Kind.IDS, true, 9, 0, 0, bytes.length, Checksums.of(bytes, 0, bytes.length));
+        SectionBuilder top = new FixedSectionBuilder();
+        top.add(new Key(NAME, Kind.IDS, true, 9, 0), 0, bytes.length, Checksums.of(bytes, 0, bytes.length));
         top.moveTo(head);
         head.fixed64(-1);
         head.fixed32(1);
@@ -48,9 +49,28 @@ class TableFuzzTest {
 
     @Test
     void changedSectionsAreReadOrAreDamage() {
-        SectionBuilder builder = new SectionBuilder();
-        builder.add(NAME, Kind.STATE, true, 0, 0, 0, 10, 0);
-        builder.add(NAME, Kind.CHUNK, false, 7, 2, 10, 30, 0);
+        SectionBuilder fixed = new FixedSectionBuilder();
+        fixed.add(new Key(NAME, Kind.STATE, true, 0, 0), 0, 10, 0);
+        fixed.add(new Key(NAME, Kind.CHUNK, false, 7, 2), 10, 30, 0);
+        change(fixed);
+
+        var compact = new CompactSectionBuilder();
+        compact.add(new Key(NAME, Kind.CUT_UP_TO, true, 1, 0), 0, 0, 0);
+        compact.add(new Key(NAME, Kind.CHUNK, false, 3, 2), 0, 10, 0);
+        List<CompactSectionBuilder.Part> parts = IntStream.range(4, 24)
+                .mapToObj(end -> new CompactSectionBuilder.Part(new Key(NAME, Kind.CHUNK, false, end, 1), 5))
+                .toList();
+        compact.addBlock(parts, 10, 30, Checksums.of(new byte[30], 0, 30));
+        change(compact);
+    }
+
+    @FuzzTest
+    void anyBlockHasItsSizeOrIsDamage(byte[] bytes) {
+        byte[] block = Zstd.decompress(bytes, 0, bytes.length, 100);
+        assertThat(block == null || block.length == 100).isTrue();
+    }
+
+    private void change(SectionBuilder builder) {
         WireWriter section = new WireWriter();
         builder.moveTo(section);
         Random random = new Random(1);
@@ -88,7 +108,9 @@ class TableFuzzTest {
             run.cutOf(NAME);
             MergedCursor cursor = new MergedCursor(List.of(run), new byte[0], false, 0);
             for (Entry entry = cursor.entry(); entry != null; entry = cursor.next()) {
-                assertThat(entry.read(entry.length())).hasSizeLessThanOrEqualTo(VALUE_BYTES);
+                assertThat(entry.read(entry.extentBytes())).hasSizeLessThanOrEqualTo(VALUE_BYTES);
+                byte[] value = entry.value();
+                assertThat(value == null || value.length == entry.length()).isTrue();
             }
         } catch (DamagedException e) {
             assertThat(e).hasMessageContaining("t-000000000000");
