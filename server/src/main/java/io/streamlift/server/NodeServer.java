@@ -289,7 +289,7 @@ public final class NodeServer {
         stats.put("disk_used_bytes", storage.storage().usedBytes());
         stats.put("disk_free_bytes", storage.storage().freeBytes());
         stats.putAll(storage.metrics());
-        return new NodeMetrics(stats, node.stats().appends());
+        return new NodeMetrics(stats, node.stats());
     }
 
     private final class Outcome implements Node.Listener {

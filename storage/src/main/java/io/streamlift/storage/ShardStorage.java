@@ -28,6 +28,9 @@ public interface ShardStorage {
     /** The same for events that a leader has already taken, which are let in for a little longer. */
     boolean hasRoomForReplication(long backlogBytes);
 
+    /** Whether spills or merges are falling behind, and will soon write in bursts that appends notice. Background work should slow down. */
+    boolean isBehind();
+
     /**
      * Applies the seals, each atomically and in order, but not before every batch journalled so far is durable.
      * Reads begun after the callback see them.

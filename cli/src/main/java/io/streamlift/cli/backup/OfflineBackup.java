@@ -100,6 +100,7 @@ final class OfflineBackup {
                     1,
                     Retention.EVERYTHING,
                     0,
+                    0,
                     List.of(),
                     null,
                     "damage hides which of its events had been deleted, so none is saved");
@@ -107,7 +108,14 @@ final class OfflineBackup {
         int recoveryEpoch = record.recovery().epoch();
         if (record.retention().deleted()) {
             return new SavedStream(
-                    found.stream, record.factor(), record.retention(), recoveryEpoch, List.of(), null, "");
+                    found.stream,
+                    record.factor(),
+                    record.retention(),
+                    record.retention().firstPosition(),
+                    recoveryEpoch,
+                    List.of(),
+                    null,
+                    "");
         }
         RecoveryPlan<StoppedNode> plan = RecoveryPlan.of(
                 record,
@@ -119,6 +127,7 @@ final class OfflineBackup {
                 found.stream,
                 record.factor(),
                 record.retention().from(first),
+                record.retention().firstPosition(),
                 recoveryEpoch,
                 copy(plan, first, segment),
                 null,
@@ -179,10 +188,10 @@ final class OfflineBackup {
                 .flatMap(StoppedNode::witnessed)
                 .filter(id -> !presentIds.contains(id))
                 .distinct()
+                .filter(id -> nodes.stream().noneMatch(node -> node.knowsVacated(id)))
                 .sorted()
-                .forEach(
-                        id -> progress.streamFailed(
-                                "the node with id " + id,
-                                "no directory is known to be its own. Unless it had been drained or retired, the streams that it held alone are missing"));
+                .forEach(id -> progress.streamFailed(
+                        "the node with id " + id,
+                        "no directory is known to be its own. Any streams that it held alone are missing"));
     }
 }

@@ -74,7 +74,8 @@ public final class DiskStorage implements AutoCloseable {
                 pool("witness", 1),
                 (delayMillis, task) -> {
                     var _ = timer.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
-                });
+                },
+                new EvenWrites());
         engine = new StorageEngine(
                 new WaitingVolume(wrapper.apply(volume), this::mayWaitForRoom),
                 settings,

@@ -5,6 +5,7 @@ import io.streamlift.storage.sealed.MemtableFlush;
 import io.streamlift.storage.sealed.Progress;
 import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.task.Lane;
+import io.streamlift.storage.task.WritePacer;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,8 +16,7 @@ import org.jspecify.annotations.Nullable;
  * as long as it will still finish well before the next buffer is full. An idle node has no timer running.
  */
 final class Flusher {
-    private static final long REST_MILLIS = 8;
-    private static final long AWAITED_REST_MILLIS = 3;
+    private static final long REST_MILLIS = 2;
 
     /**
      * How long those who want their seals durable are left to gather, since every spill makes a run. With much longer, the
@@ -27,8 +27,9 @@ final class Flusher {
     /** A spill should end before the next buffer is this full. */
     private static final double FINISH_BY_FULLNESS = 0.6;
 
-    /** Hurrying costs the journal 10 ms at a time, so it is only for when seals are about to wait for the spill. */
-    private static final double HURRY_FULLNESS = 0.5;
+    // How full the next buffer may be as a spill begins, for no hurry and for the most. Both rise as the spill goes on.
+    private static final double CALM_FULLNESS = 0.25;
+    private static final double URGENT_FULLNESS = 0.6;
 
     interface Listener {
         void bufferEmptied();
@@ -47,6 +48,7 @@ final class Flusher {
     private final Lane lane;
     private final InstantSource clock;
     private final Listener listener;
+    private volatile double urgency;
 
     // Guarded by this, which is never held during I/O.
     private @Nullable Progress flushed;
@@ -112,6 +114,11 @@ final class Flusher {
         }
     }
 
+    /** Callable from any thread. */
+    boolean isBehind() {
+        return urgency >= WritePacer.BEHIND;
+    }
+
     private boolean hasWork() {
         return store.fullness() > 0 || !store.progress().equals(flushed);
     }
@@ -134,7 +141,10 @@ final class Flusher {
     }
 
     private void step(MemtableFlush spill) {
-        if (spill.step(store.fullness() > Math.max(HURRY_FULLNESS, spill.done()))) {
+        urgency = WritePacer.urgency(
+                store.fullness() - (1 - URGENT_FULLNESS) * spill.done(), CALM_FULLNESS, URGENT_FULLNESS);
+        if (spill.step(urgency)) {
+            urgency = 0;
             journal.release(spill.covers().replayFrom());
             finished(spill.covers());
         } else {
@@ -146,7 +156,7 @@ final class Flusher {
         if (spill.done() * FINISH_BY_FULLNESS < store.fullness()) {
             return 0;
         }
-        return awaitingThis.isEmpty() && awaitingNext.isEmpty() ? REST_MILLIS : AWAITED_REST_MILLIS;
+        return awaitingThis.isEmpty() && awaitingNext.isEmpty() ? REST_MILLIS : 0;
     }
 
     private synchronized void finished(Progress covered) {

@@ -82,6 +82,11 @@ final class Shard implements ShardStorage {
     }
 
     @Override
+    public boolean isBehind() {
+        return flusher.isBehind() || upkeep.isBehind();
+    }
+
+    @Override
     public void seal(List<Seal> seals, long sealedBatches, Runnable applied) {
         check(
                 sealedBatches <= journalledBatches,

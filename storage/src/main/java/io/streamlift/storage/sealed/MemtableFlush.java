@@ -32,12 +32,12 @@ public final class MemtableFlush {
     }
 
     /** Writes about one piece. Returns true once all is durable, and the runs have taken the buffer's place. */
-    public boolean step(boolean hurried) {
+    public boolean step(double urgency) {
         if (writing == null) {
             writing = new Writing();
         }
-        writing.states.setHurried(hurried);
-        writing.history.setHurried(hurried);
+        writing.states.setUrgency(urgency);
+        writing.history.setUrgency(urgency);
         for (long limit = writing.storedBytes() + store.sizes().pieceBytes(); writing.storedBytes() < limit; ) {
             if (!writing.writeNext()) {
                 store.spilled(writing.states.finish(), writing.history.finish(), covers);
@@ -57,15 +57,15 @@ public final class MemtableFlush {
 
     void finish() {
         for (boolean finished = false; !finished; ) {
-            finished = step(true);
+            finished = step(1);
         }
     }
 
     /** Is made in the first step, since sorting is too slow for whoever closes the buffer. */
     private final class Writing {
         final int[] streams = buffer.sorted();
-        final RunWriter states = new RunWriter(store.files(Tree.STATES), store.sizes(), 0);
-        final RunWriter history = new RunWriter(store.files(Tree.HISTORY), store.sizes(), 0);
+        final RunWriter states = store.newRun(Tree.STATES, 0);
+        final RunWriter history = store.newRun(Tree.HISTORY, 0);
         private final Queue<Chunk> wantingIds = new ArrayDeque<>();
         private int nextStream;
         private byte[] name = {};

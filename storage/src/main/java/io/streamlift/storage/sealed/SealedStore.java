@@ -7,10 +7,12 @@ import io.streamlift.storage.Seal;
 import io.streamlift.storage.file.Folder;
 import io.streamlift.storage.table.IndexCache;
 import io.streamlift.storage.table.RetiredException;
+import io.streamlift.storage.table.RunWriter;
 import io.streamlift.storage.table.SortedRun;
 import io.streamlift.storage.table.StoreSizes;
 import io.streamlift.storage.table.Table;
 import io.streamlift.storage.table.TableFiles;
+import io.streamlift.storage.task.WritePacer;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SealedStore implements AutoCloseable {
     private final StoreSizes sizes;
+    private final WritePacer pacer;
     private final IndexCache cache;
     private final TableFiles stateFiles;
     private final TableFiles historyFiles;
@@ -44,8 +47,14 @@ public final class SealedStore implements AutoCloseable {
     private volatile Progress progress;
     private @Nullable MemtableFlush spill;
 
-    /** Opens a store and changes no file. Throws {@link DamagedException} if there is none. */
+    /** For a store that is only read, or whose writes disturb nobody. */
     public SealedStore(Folder folder, StoreSizes sizes) {
+        this(folder, sizes, WritePacer.NONE);
+    }
+
+    /** Opens a store and changes no file. Throws {@link DamagedException} if there is none. */
+    public SealedStore(Folder folder, StoreSizes sizes, WritePacer pacer) {
+        this.pacer = pacer;
         this.sizes = sizes;
         cache = new IndexCache(sizes.cacheBytes());
         stateFiles = new TableFiles(folder, Tree.STATES.family(), cache);
@@ -160,6 +169,15 @@ public final class SealedStore implements AutoCloseable {
 
     public StoreSizes sizes() {
         return sizes;
+    }
+
+    public WritePacer pacer() {
+        return pacer;
+    }
+
+    /** Begins a run of about that size, or of any size if 0. */
+    public RunWriter newRun(Tree tree, long expectedBytes) {
+        return new RunWriter(files(tree), sizes, pacer, expectedBytes);
     }
 
     public TableFiles files(Tree tree) {

@@ -1,6 +1,7 @@
 package io.streamlift.storage.table;
 
 import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.storage.task.WritePacer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +19,7 @@ public final class RunWriter {
 
     private final TableFiles files;
     private final StoreSizes sizes;
+    private final WritePacer pacer;
     private final long tableBytes;
     private final byte[] piece;
     private final BlockBuilder block;
@@ -27,10 +29,11 @@ public final class RunWriter {
     private long returnedBytes;
     private long addedBytes;
     private byte[] lastName = {};
-    private boolean hurried;
+    private double urgency;
     private @Nullable TableWriter table;
 
-    public RunWriter(TableFiles files, StoreSizes sizes, long expectedBytes) {
+    public RunWriter(TableFiles files, StoreSizes sizes, WritePacer pacer, long expectedBytes) {
+        this.pacer = pacer;
         this.files = files;
         this.sizes = sizes;
         tableBytes = tableBytes(sizes, expectedBytes);
@@ -101,9 +104,12 @@ public final class RunWriter {
         return addedBytes + (table == null ? 0 : 2L * table.indexBytes());
     }
 
-    /** A writer that has fallen behind flushes less often, at some cost to the journal's latency. */
-    public void setHurried(boolean hurried) {
-        this.hurried = hurried;
+    /** See {@link WritePacer}. At 1 the writer also flushes less often, at some cost to the journal's latency. */
+    public void setUrgency(double urgency) {
+        this.urgency = urgency;
+        if (table != null) {
+            table.setUrgency(urgency);
+        }
     }
 
     /** Whether the next stream will begin a new table. */
@@ -128,6 +134,11 @@ public final class RunWriter {
         return storedBytes() - returnedBytes;
     }
 
+    /** What ending the present table would add to the disk. */
+    public long unwrittenBytes() {
+        return table == null ? 0 : table.unwrittenBytes();
+    }
+
     /** Gives up all that has been added since the last {@link #finish}. Nothing may be added afterwards. */
     public void abandon() {
         if (table != null) {
@@ -141,9 +152,9 @@ public final class RunWriter {
             endTable();
         }
         if (table == null) {
-            table = new TableWriter(files, sizes.sectionBytes(), piece, key);
+            table = new TableWriter(files, pacer, sizes.sectionBytes(), piece, key);
+            table.setUrgency(urgency);
         }
-        table.setHurried(hurried);
         lastName = key.name();
         addedBytes += length;
         return table;

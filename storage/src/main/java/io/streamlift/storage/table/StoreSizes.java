@@ -23,6 +23,6 @@ public record StoreSizes(
     /** For a real disk, in this much heap. */
     public static StoreSizes within(long memoryBytes) {
         long buffer = Math.min(memoryBytes / 4, 64 << 20);
-        return new StoreSizes(buffer, memoryBytes - 2 * buffer, 32 << 20, 4 << 10, 256 << 10, 10);
+        return new StoreSizes(buffer, memoryBytes - 2 * buffer, 32 << 20, 4 << 10, 128 << 10, 10);
     }
 }

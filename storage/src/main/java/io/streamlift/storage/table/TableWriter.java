@@ -2,6 +2,7 @@ package io.streamlift.storage.table;
 
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.storage.file.OpenFile;
+import io.streamlift.storage.task.WritePacer;
 import java.util.List;
 import java.util.zip.CRC32C;
 
@@ -13,6 +14,7 @@ final class TableWriter {
     private static final int HURRIED_PIECES_PER_FLUSH = 16;
 
     private final TableFiles files;
+    private final WritePacer pacer;
     private final byte[] piece;
     private final long number;
     private final OpenFile file;
@@ -21,9 +23,10 @@ final class TableWriter {
     private long writtenBytes;
     private int inPiece;
     private int unflushedPieces;
-    private boolean hurried;
+    private double urgency;
 
-    TableWriter(TableFiles files, int sectionBytes, byte[] piece, Key first) {
+    TableWriter(TableFiles files, WritePacer pacer, int sectionBytes, byte[] piece, Key first) {
+        this.pacer = pacer;
         this.files = files;
         this.piece = piece;
         index = new IndexWriter(sectionBytes, first);
@@ -31,8 +34,8 @@ final class TableWriter {
         file = files.draft(number);
     }
 
-    void setHurried(boolean hurried) {
-        this.hurried = hurried;
+    void setUrgency(double urgency) {
+        this.urgency = urgency;
     }
 
     /** Adds an entry whose value is the parts together, and is stored as it is. */
@@ -64,6 +67,10 @@ final class TableWriter {
 
     long storedBytes() {
         return valueBytes() + 2L * indexBytes();
+    }
+
+    long unwrittenBytes() {
+        return storedBytes() + GAP.length - writtenBytes;
     }
 
     void discard() {
@@ -101,10 +108,11 @@ final class TableWriter {
     }
 
     private void writePiece() {
+        pacer.awaitTurn(inPiece, urgency);
         file.write(writtenBytes, piece, inPiece);
         writtenBytes += inPiece;
         inPiece = 0;
-        if (++unflushedPieces >= (hurried ? HURRIED_PIECES_PER_FLUSH : 1)) {
+        if (++unflushedPieces >= (urgency >= 1 ? HURRIED_PIECES_PER_FLUSH : 1)) {
             flush();
         }
     }

@@ -73,7 +73,7 @@ final class Compaction {
         StoreSizes sizes = store.sizes();
         int readAhead = sizes.pieceBytes() * READ_AHEAD_PIECES / Math.max(READ_AHEAD_PIECES, inputs.size());
         cursor = new MergedCursor(this.inputs, name, false, readAhead);
-        writer = new RunWriter(store.files(tree), sizes, CompactionPolicy.bytesOf(inputs));
+        writer = store.newRun(tree, CompactionPolicy.bytesOf(inputs));
         sieve = tree == Tree.STATES
                 ? new StateFilter(store)
                 : new HistoryFilter(store, inputs, this::newerCuts, nowMillis, findings, leftOut);
@@ -95,6 +95,11 @@ final class Compaction {
     /** The output that has taken the place of no input yet. */
     long uncommittedBytes() {
         return writer.unfinishedBytes();
+    }
+
+    /** What the next step may add to the disk, if it ends a table. */
+    long unwrittenBytes() {
+        return store.sizes().pieceBytes() + writer.unwrittenBytes();
     }
 
     /** Ends the merge as a restart would: what it has committed stays. */
@@ -134,8 +139,8 @@ final class Compaction {
     }
 
     /** Does about a piece's worth of work, and returns true if that was the last. */
-    boolean step(boolean hurried) {
-        writer.setHurried(hurried);
+    boolean step(double urgency) {
+        writer.setUrgency(urgency);
         newerCuts = null;
         long work = 0;
         for (Entry entry; (entry = cursor.entry()) != null; ) {

@@ -116,6 +116,11 @@ public final class Upkeep {
         return Math.max(stateScrubber.ageMillis(), historyScrubber.ageMillis());
     }
 
+    /** Whether merges have had to speed up to twice their calm rate, or more. */
+    public boolean isBehind() {
+        return stateMerger.isBehind() || historyMerger.isBehind();
+    }
+
     /** Whether merging has fallen so far behind that no more runs should be added. */
     public boolean isCrowded() {
         return (stateMerger.isCrowded() && !stateMerger.isStarved())

@@ -112,8 +112,13 @@ class UpkeepTest {
             addToTenStreams(round);
         }
         assertThat(upkeep.isCrowded()).isTrue();
+        while (!upkeep.isBehind() && tasks.hasReady()) {
+            tasks.step();
+        }
+        assertThat(upkeep.isBehind()).isTrue();
 
         tasks.idle();
+        assertThat(upkeep.isBehind()).isFalse();
         assertThat(upkeep.isCrowded()).isFalse();
     }
 
@@ -357,7 +362,7 @@ class UpkeepTest {
         var merge = new Compaction(store, Tree.HISTORY, inputs, null, nowMillis, findings, new LeftOut(Stream::empty));
 
         for (boolean finished = false; !finished; ) {
-            finished = merge.step(false);
+            finished = merge.step(0);
             try (var restarted = new SealedStore(folder, StoreSizes.TINY)) {
                 var history = new History(restarted);
                 assertThat(history.read(STREAM, 50, 3_200, false, Integer.MAX_VALUE))
@@ -380,13 +385,13 @@ class UpkeepTest {
         List<SortedRun> runs = store.runs(Tree.HISTORY);
         var ofNewer = new LeftOut(Stream::empty);
         Compaction newer = misreadingItsFirstChunk(runs.subList(0, 2), ofNewer);
-        assertThat(newer.step(false)).isFalse();
+        assertThat(newer.step(0)).isFalse();
         assertThat(newer.obstacle()).isNull();
 
         Compaction older = misreadingItsFirstChunk(runs.subList(2, 4), new LeftOut(() -> Stream.of(ofNewer)));
         for (Compaction merge : List.of(older, newer)) {
             for (boolean over = false; !over; ) {
-                over = merge.step(false) || merge.obstacle() != null;
+                over = merge.step(0) || merge.obstacle() != null;
             }
         }
 
