@@ -431,7 +431,7 @@ class UpkeepTest {
 
     private static Seal oneChunk(String name, int position) {
         StreamName stream = StreamName.of(name);
-        return Samples.adding(stream, List.of(Samples.chunk(stream, position, position + 1, 150)));
+        return Samples.adding(stream, List.of(Samples.chunk(stream, position, position + 1, 400)));
     }
 
     private void spillALongStream() {
