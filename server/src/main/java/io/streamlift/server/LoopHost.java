@@ -4,14 +4,18 @@ import io.streamlift.node.host.Host;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.link.RegistryLink;
 import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.loop.Loop;
+import io.streamlift.server.net.HistoryLinks;
 import io.streamlift.server.net.PeerLinks;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** One shard's world, for real. */
-record LoopHost(Loop loop, PeerLinks peers, RegistryLink registry, Authenticator gate) implements Host {
+record LoopHost(Loop loop, PeerLinks peers, HistoryLinks history, RegistryLink registry, Authenticator gate)
+        implements Host {
     @Override
     public void execute(Runnable task) {
         loop.execute(task);
@@ -40,6 +44,16 @@ record LoopHost(Loop loop, PeerLinks peers, RegistryLink registry, Authenticator
     @Override
     public long backlogBytes(int peer) {
         return peers.backlogBytes(peer);
+    }
+
+    @Override
+    public void sendHistory(NodeInfo peer, int bytes, Function<WireWriter, byte[]> frame) {
+        history.send(peer, bytes, frame);
+    }
+
+    @Override
+    public long historyBacklogBytes(int peer) {
+        return history.backlogBytes(peer);
     }
 
     @Override

@@ -32,6 +32,7 @@ import io.streamlift.server.loop.MachineLoad;
 import io.streamlift.server.metrics.NodeMetrics;
 import io.streamlift.server.metrics.Warnings;
 import io.streamlift.server.net.Endpoint;
+import io.streamlift.server.net.HistoryLinks;
 import io.streamlift.server.net.NativePort;
 import io.streamlift.server.net.PeerLinks;
 import io.streamlift.server.net.Relays;
@@ -73,6 +74,7 @@ public final class NodeServer {
     private final DiskStorage storage;
     private final Loop acceptor = new Loop("acceptor");
     private final Loop relayLoop = new Loop("relay");
+    private final Loop historyLoop = new Loop("history");
     private final MachineLoad machine = new MachineLoad();
     private final List<Loop> loops;
     private final RegistryLink registry;
@@ -121,10 +123,12 @@ public final class NodeServer {
                 new Relays.Destinations(registry::isMemberAt, Optional.ofNullable(RegistryTls.calling(options.tls()))));
         port.relayWith(relays);
         registry.relayThrough(this::addressesOfPeers, peerTls.orElse(null));
+        port.readHistoryOn(historyLoop);
+        HistoryLinks history = new HistoryLinks(historyLoop, serving, peerTls, heapBytes / 8);
         List<Host> hosts = new ArrayList<>();
         for (Loop loop : loops) {
             PeerLinks peers = new PeerLinks(loop, hosts.size(), serving, peerTls, heapBytes / 2 / loops.size());
-            Host host = new LoopHost(loop, peers, registry, gate);
+            Host host = new LoopHost(loop, peers, history, registry, gate);
             hosts.add(faults.map(switched -> switched.wrap(host)).orElse(host));
         }
         NodeSettings settings = new NodeSettings(
@@ -230,6 +234,7 @@ public final class NodeServer {
         http.close();
         acceptor.close();
         relayLoop.close();
+        historyLoop.close();
         loops.forEach(Loop::close);
         storage.close();
         LOG.info("Stopped");

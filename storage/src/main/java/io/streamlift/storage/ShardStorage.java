@@ -45,6 +45,9 @@ public interface ShardStorage {
      */
     void afterSealsDurable(Runnable durable);
 
+    /** The same, but without bringing the next spill forward. That may take a quarter of a minute. */
+    void afterNextSpill(Runnable durable);
+
     /** Stores how far another node's journal has come. It may never call back, if the disk is full or far behind. */
     void witness(DiskWatermark disk, Runnable durable);
 

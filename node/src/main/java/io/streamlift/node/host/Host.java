@@ -4,8 +4,10 @@ import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.WireWriter;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * One shard's world: a single-threaded loop, clocks, links to peers and the registry. Only {@link #execute} may be
@@ -29,6 +31,17 @@ public interface Host extends Executor {
 
     /** Bytes given to {@link #send} for that peer that have not left this machine. */
     long backlogBytes(int peer);
+
+    /**
+     * As {@link #send}, for a frame of about that size, on a second connection whose bytes no loop handles. Its frames keep their order,
+     * but not with those of the first. Nobody is told when it breaks.
+     *
+     * @param frame runs later, on any thread, and is given an empty buffer to work in
+     */
+    void sendHistory(NodeInfo peer, int bytes, Function<WireWriter, byte[]> frame);
+
+    /** Bytes that any shard has given to {@link #sendHistory} for that peer, and that have not left this machine. */
+    long historyBacklogBytes(int peer);
 
     /** Asks the registry. The callback runs exactly once, on the loop, within a few seconds. */
     void ask(RegistryRequest request, Consumer<RegistryReply> reply);

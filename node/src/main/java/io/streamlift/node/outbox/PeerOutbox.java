@@ -5,11 +5,13 @@ import io.streamlift.node.loop.Turn;
 import io.streamlift.node.peer.PeerFrame;
 import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.node.peer.Sender;
+import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers the messages of one turn into a frame for each peer. */
 final class PeerOutbox {
@@ -52,6 +54,22 @@ final class PeerOutbox {
         }
     }
 
+    /** The frame is encoded on another thread, which is safe since nothing in a message ever changes. */
+    void sendHistory(int node, StreamMessage message, int bytes) {
+        NodeInfo peer = reachable(node);
+        if (peer != null) {
+            Sender sender = self.apply(node);
+            host.sendHistory(peer, bytes, scratch -> {
+                PeerFrame.add(message, scratch);
+                return PeerFrame.finish(sender, scratch);
+            });
+        }
+    }
+
+    boolean isHistoryCongested(int peer) {
+        return host.historyBacklogBytes(peer) > CONGESTED_BYTES;
+    }
+
     boolean isCongested(int peer) {
         return host.backlogBytes(peer) > CONGESTED_BYTES;
     }
@@ -69,10 +87,15 @@ final class PeerOutbox {
     }
 
     private void flush(Pending pending) {
-        NodeInfo peer = membership.view().node(pending.peer);
-        if (pending.frame.size() > 0 && peer != null && peer.state() != NodeInfo.State.RETIRED && !closed) {
+        NodeInfo peer = reachable(pending.peer);
+        if (pending.frame.size() > 0 && peer != null) {
             host.send(peer, PeerFrame.finish(self.apply(pending.peer), pending.frame));
         }
         pending.frame.clear();
+    }
+
+    private @Nullable NodeInfo reachable(int node) {
+        NodeInfo peer = membership.view().node(node);
+        return peer != null && peer.state() != NodeInfo.State.RETIRED && !closed ? peer : null;
     }
 }

@@ -4,8 +4,10 @@ import io.streamlift.node.host.Host;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.wire.WireWriter;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Loses messages silently, as a dead link does: no connection closes, and the registry's answer only times out. */
 record FaultyHost(Host host, FaultSwitch faults) implements Host {
@@ -13,10 +15,21 @@ record FaultyHost(Host host, FaultSwitch faults) implements Host {
 
     @Override
     public void send(NodeInfo peer, byte[] frame) {
-        Set<String> unreachable = faults.inForce().dropFramesTo();
-        if (!unreachable.contains(peer.name()) && !unreachable.contains("*")) {
+        if (reaches(peer)) {
             host.send(peer, frame);
         }
+    }
+
+    @Override
+    public void sendHistory(NodeInfo peer, int bytes, Function<WireWriter, byte[]> frame) {
+        if (reaches(peer)) {
+            host.sendHistory(peer, bytes, frame);
+        }
+    }
+
+    @Override
+    public long historyBacklogBytes(int peer) {
+        return host.historyBacklogBytes(peer);
     }
 
     @Override
@@ -62,6 +75,11 @@ record FaultyHost(Host host, FaultSwitch faults) implements Host {
     @Override
     public boolean isDiskHanging() {
         return host.isDiskHanging();
+    }
+
+    private boolean reaches(NodeInfo peer) {
+        Set<String> unreachable = faults.inForce().dropFramesTo();
+        return !unreachable.contains(peer.name()) && !unreachable.contains("*");
     }
 
     private void timeOut(Consumer<RegistryReply> reply) {

@@ -109,8 +109,10 @@ final class Handshake extends ChannelInboundHandlerAdapter {
             sayFarewell(Hello.Reply.refuse(VouchAdvice.STARTING));
         } else if (peerHello != null) {
             int peer = peerHello.from();
-            NativePort.Lane lane = port.laneForPeer(new WireReader(payload).varint());
-            moveTo(lane.loop(), () -> handOver(new PeerConnection(channel, node, peer, lane.fromPeers())));
+            int callingLoop = new WireReader(payload).varint();
+            NativePort.Lane lane = port.laneForPeer(callingLoop);
+            Endpoint receiver = callingLoop == HistoryLinks.LOOP_INDEX ? new HistoryLinks.Tolerant(node) : node;
+            moveTo(lane.loop(), () -> handOver(new PeerConnection(channel, receiver, peer, lane.fromPeers())));
         } else {
             greet(Hello.decode(payload), node);
         }

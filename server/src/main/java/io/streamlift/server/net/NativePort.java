@@ -30,6 +30,7 @@ public final class NativePort {
     /** What may wait for the loops. Clients get less, since what peers send finishes work that has been begun. */
     private static final int FROM_PEERS_BYTES = 4 << 20;
 
+    private final List<Loop> loops;
     private final List<Lane> lanes;
     private final Budget memory;
     private final Authenticator gate;
@@ -38,6 +39,7 @@ public final class NativePort {
     private final Channel listener;
     private volatile @Nullable Endpoint node;
     private volatile @Nullable Relays relays;
+    private volatile @Nullable Lane historyLane;
     private int nextClientLane;
 
     /** One loop's share of the port. Clients have an intake of their own, so that they cannot crowd out replication. */
@@ -48,12 +50,8 @@ public final class NativePort {
             InetSocketAddress address, Authenticator gate, Loop acceptor, List<Loop> loops, long clientBytes) {
         this.gate = gate;
         tls = gate.nativeTls();
-        lanes = loops.stream()
-                .map(loop -> new Lane(
-                        loop,
-                        Intake.fromClients(loop, loops, System::nanoTime),
-                        new Intake(loop, loops, System::nanoTime, FROM_PEERS_BYTES, FROM_PEERS_BYTES)))
-                .toList();
+        this.loops = loops;
+        lanes = loops.stream().map(this::laneOn).toList();
         memory = new Budget(clientBytes);
         ChannelFuture bound = new ServerBootstrap()
                 .group(acceptor.eventLoop())
@@ -93,6 +91,11 @@ public final class NativePort {
         relays = relaying;
     }
 
+    /** Until this is called, peers' {@link HistoryLinks} are read on a shard's loop. */
+    public void readHistoryOn(Loop loop) {
+        historyLane = laneOn(loop);
+    }
+
     public InetSocketAddress address() {
         return (InetSocketAddress) listener.localAddress();
     }
@@ -124,7 +127,17 @@ public final class NativePort {
     }
 
     Lane laneForPeer(int callingLoop) {
-        return lanes.get(callingLoop % lanes.size());
+        Lane history = historyLane;
+        return callingLoop == HistoryLinks.LOOP_INDEX && history != null
+                ? history
+                : lanes.get(callingLoop % lanes.size());
+    }
+
+    private Lane laneOn(Loop loop) {
+        return new Lane(
+                loop,
+                Intake.fromClients(loop, loops, System::nanoTime),
+                new Intake(loop, loops, System::nanoTime, FROM_PEERS_BYTES, FROM_PEERS_BYTES));
     }
 
     Lane laneForClient() {

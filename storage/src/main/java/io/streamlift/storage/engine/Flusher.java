@@ -18,10 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Flusher {
     private static final long REST_MILLIS = 2;
 
-    /**
-     * How long those who want their seals durable are left to gather, since every spill makes a run. With much longer, the
-     * copy of a hot stream does not converge: see journal/catch-up-path.md.
-     */
+    /** How long those who want their seals durable are left to gather, since every spill makes a run. */
     private static final long GATHER_MILLIS = 400;
 
     /** A spill should end before the next buffer is this full. */
@@ -56,6 +53,7 @@ final class Flusher {
     private boolean timerSet;
     private boolean shrinkTimerSet;
     private boolean overdue;
+    private boolean wantedSoon;
     private final List<Runnable> awaitingThis = new ArrayList<>();
     private final List<Runnable> awaitingNext = new ArrayList<>();
 
@@ -84,6 +82,7 @@ final class Flusher {
             overdue = false;
             awaitingThis.addAll(awaitingNext);
             awaitingNext.clear();
+            wantedSoon = false;
             MemtableFlush spill = store.beginSpill(clock.millis());
             lane.execute(() -> step(spill));
             listener.bufferEmptied();
@@ -93,11 +92,12 @@ final class Flusher {
         }
     }
 
-    /** Runs the task, which must not block, once every seal applied so far is durable. */
-    synchronized void afterFlush(Runnable task) {
+    /** Runs the task, which must not block, once every seal applied so far is durable. If {@code soon}, a spill is begun for it. */
+    synchronized void afterFlush(boolean soon, Runnable task) {
         if (store.fullness() > 0) {
             awaitingNext.add(task);
-            if (awaitingNext.size() == 1) {
+            if (soon && !wantedSoon) {
+                wantedSoon = true;
                 workers.scheduler().schedule(GATHER_MILLIS, this::gathered);
             }
         } else if (spilling) {
@@ -136,7 +136,7 @@ final class Flusher {
     }
 
     private synchronized void gathered() {
-        overdue |= !awaitingNext.isEmpty();
+        overdue |= wantedSoon;
         consider();
     }
 

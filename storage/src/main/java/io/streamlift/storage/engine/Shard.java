@@ -101,7 +101,12 @@ final class Shard implements ShardStorage {
 
     @Override
     public void afterSealsDurable(Runnable durable) {
-        seal(List.of(), 0, () -> flusher.afterFlush(() -> loop.execute(durable)));
+        seal(List.of(), 0, () -> flusher.afterFlush(true, () -> loop.execute(durable)));
+    }
+
+    @Override
+    public void afterNextSpill(Runnable durable) {
+        seal(List.of(), 0, () -> flusher.afterFlush(false, () -> loop.execute(durable)));
     }
 
     @Override

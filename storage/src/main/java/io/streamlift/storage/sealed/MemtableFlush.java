@@ -71,6 +71,7 @@ public final class MemtableFlush {
         private byte[] name = {};
         private List<Place.Buffered> chunks = List.of();
         private int nextChunk;
+        private boolean hasOwnTable;
 
         long storedBytes() {
             return states.storedBytes() + history.storedBytes();
@@ -79,6 +80,9 @@ public final class MemtableFlush {
         boolean writeNext() {
             if (nextChunk < chunks.size()) {
                 writeChunk(chunks.get(nextChunk++));
+                if (hasOwnTable && nextChunk == chunks.size()) {
+                    history.endTable();
+                }
             } else if (!wantingIds.isEmpty()) {
                 Chunk chunk = wantingIds.remove();
                 history.add(
@@ -107,6 +111,14 @@ public final class MemtableFlush {
             added.cut().writeTo(history, name);
             chunks = added.chunks();
             nextChunk = 0;
+            long bytes = 0;
+            for (Place chunk : chunks) {
+                bytes += chunk.sizeBytes();
+            }
+            hasOwnTable = bytes >= store.sizes().ownTableBytes();
+            if (hasOwnTable) {
+                history.endTable();
+            }
         }
 
         private void writeChunk(Place.Buffered place) {

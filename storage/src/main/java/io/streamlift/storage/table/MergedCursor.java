@@ -65,7 +65,28 @@ public final class MergedCursor {
     }
 
     public @Nullable Entry next() {
-        Entry next = inputs[0].cursor.next();
+        return moveTo(inputs[0].cursor.next());
+    }
+
+    /** Whether the entry is the first of its table, and all of that comes before the next entry of any other run. */
+    public boolean isBeforeWholeTable() {
+        TableInfo table = inputs[0].entry.table.info();
+        for (int other = 1; other < Math.min(size, 3); other++) {
+            Entry next = inputs[other].entry;
+            if (!table.endsBefore(next.name(), next.kind, next.end)) {
+                return false;
+            }
+        }
+        return inputs[0].cursor.isAtStartOfTable();
+    }
+
+    /** Hands the writer the whole of such a table, and moves past it. */
+    public void passTableTo(RunWriter out) {
+        out.adopt(inputs[0].entry.table);
+        moveTo(inputs[0].cursor.nextTable());
+    }
+
+    private @Nullable Entry moveTo(@Nullable Entry next) {
         if (next == null) {
             inputs[0] = inputs[--size];
         } else {

@@ -61,6 +61,21 @@ public final class RunCursor {
         return settle();
     }
 
+    boolean isAtStartOfTable() {
+        return sectionIndex == 0 && entryIndex == 0;
+    }
+
+    /** Goes on to the first entry of the next table. */
+    @Nullable
+    Entry nextTable() {
+        tableIndex++;
+        sectionIndex = 0;
+        entryIndex = 0;
+        head = null;
+        section = null;
+        return settle();
+    }
+
     /** Steps back, also from beyond the last. Gives null before the first, after which the cursor is of no more use. */
     public @Nullable Entry previous() {
         if (--entryIndex < 0) {

@@ -4,7 +4,9 @@ import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.storage.task.WritePacer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Writes entries, in order, to as many tables as they need. A table ends between two streams unless one is very long. */
@@ -24,6 +26,7 @@ public final class RunWriter {
     private final byte[] piece;
     private final BlockBuilder block;
     private final List<Table> finished = new ArrayList<>();
+    private final Set<Table> adopted = new HashSet<>();
     private long finishedBytes;
     private int returnedTables;
     private long returnedBytes;
@@ -112,9 +115,20 @@ public final class RunWriter {
         }
     }
 
-    /** Whether the next stream will begin a new table. */
+    /** Makes a table of another run, whose keys follow all so far, part of this one. It is not copied, and counts for no bytes here. */
+    void adopt(Table other) {
+        endTable();
+        finished.add(other);
+        adopted.add(other);
+    }
+
+    public boolean hasAdopted(Table other) {
+        return adopted.contains(other);
+    }
+
+    /** Whether the next stream will begin a new table, or as much has gone to tables that ended early. */
     public boolean isTableFull() {
-        return exceeds(1);
+        return exceeds(1) || (!adopted.isEmpty() && unfinishedBytes() >= tableBytes);
     }
 
     public long storedBytes() {
@@ -144,7 +158,9 @@ public final class RunWriter {
         if (table != null) {
             table.discard();
         }
-        files.retire(finished.subList(returnedTables, finished.size()));
+        files.retire(finished.subList(returnedTables, finished.size()).stream()
+                .filter(own -> !hasAdopted(own))
+                .toList());
     }
 
     private TableWriter tableFor(Key key, int length) {
@@ -166,7 +182,8 @@ public final class RunWriter {
                         || table.indexBytes() >= times * (sizes.tableBytes() / INDEX_SHARE));
     }
 
-    private void endTable() {
+    /** The next entry will begin a new table. */
+    public void endTable() {
         if (table != null) {
             block.flush(table);
             finishedBytes += table.storedBytes();

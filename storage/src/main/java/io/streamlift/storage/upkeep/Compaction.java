@@ -3,6 +3,7 @@ package io.streamlift.storage.upkeep;
 import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.sealed.Tree;
 import io.streamlift.storage.table.Entry;
+import io.streamlift.storage.table.Kind;
 import io.streamlift.storage.table.MergedCursor;
 import io.streamlift.storage.table.RunWriter;
 import io.streamlift.storage.table.SortedRun;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Inside a long stream the inputs give up only the tables that have been copied whole, so some chunks are stored twice
  * for a while, which is always allowed. The inputs keep their cuts until the stream ends. The output's own cut would hide
  * the part that is still in the inputs, so it gets a table to itself, which the manifest lists only then.
+ *
+ * <p>A large table of one stream's chunks is <i>adopted</i>, if it overlaps nothing and none of it is deleted: the output takes it as it is.
  */
 final class Compaction {
     /** How many inputs can each read ahead by a whole piece. More share as much. */
@@ -35,7 +38,14 @@ final class Compaction {
     /** Looking at an entry takes about as long as copying this much. */
     static final int SKIPPED_ENTRY_BYTES = 32;
 
+    /** Smaller tables than this share of the output are copied after all, so that a long run does not have too many files. */
+    private static final int MAX_ADOPTED_TABLES = 512;
+
+    /** A stream's own table may be this much smaller than its events, for compression. */
+    private static final int COMPRESSION = 4;
+
     private final SealedStore store;
+    private final long leastAdoptedBytes;
     private final Tree tree;
     private final List<SortedRun> inputs;
     private final @Nullable Table onlyTable;
@@ -74,6 +84,10 @@ final class Compaction {
         int readAhead = sizes.pieceBytes() * READ_AHEAD_PIECES / Math.max(READ_AHEAD_PIECES, inputs.size());
         cursor = new MergedCursor(this.inputs, name, false, readAhead);
         writer = store.newRun(tree, CompactionPolicy.bytesOf(inputs));
+        long total = CompactionPolicy.bytesOf(inputs);
+        leastAdoptedBytes = Math.max(
+                sizes.ownTableBytes() / COMPRESSION,
+                Math.min(total / MAX_ADOPTED_TABLES, RunWriter.tableBytes(sizes, total) / 2));
         sieve = tree == Tree.STATES
                 ? new StateFilter(store)
                 : new HistoryFilter(store, inputs, this::newerCuts, nowMillis, findings, leftOut);
@@ -162,6 +176,12 @@ final class Compaction {
                 commitChunksBefore(entry);
                 work = store.sizes().pieceBytes();
             }
+            if (mayAdopt(entry)) {
+                passedBytes += entry.table().info().storedBytes();
+                passedStoredBytes += entry.table().info().storedBytes();
+                cursor.passTableTo(writer);
+                return false;
+            }
             long before = writer.storedBytes();
             if (!sift(entry)) {
                 obstacle = entry;
@@ -178,6 +198,18 @@ final class Compaction {
             commitRewrite();
         }
         return true;
+    }
+
+    private boolean mayAdopt(Entry entry) {
+        TableInfo table = entry.table().info();
+        return onlyTable == null
+                && entry.offset() == 0
+                && table.storedBytes() >= leastAdoptedBytes
+                && table.flagged() == 0
+                && table.lastKind() == Kind.CHUNK
+                && table.holdsOneStream()
+                && cursor.isBeforeWholeTable()
+                && sieve.keepsAll(entry, cursor.run());
     }
 
     private boolean sift(Entry entry) {
@@ -218,7 +250,10 @@ final class Compaction {
                     placed = true;
                 }
                 if (!run.isVersionOf(output)) {
-                    changed.add(restOf.apply(run));
+                    SortedRun rest = restOf.apply(run);
+                    changed.add(rest.with(rest.tables().stream()
+                            .filter(table -> !writer.hasAdopted(table))
+                            .toList()));
                 }
             }
             return changed;

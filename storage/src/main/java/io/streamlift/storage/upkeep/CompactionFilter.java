@@ -8,6 +8,11 @@ import io.streamlift.storage.table.RunWriter;
 interface CompactionFilter {
     void beginStream(byte[] name);
 
+    /** Whether every entry of a table would be kept, if it holds nothing but the present stream's chunks and begins with this one. */
+    default boolean keepsAll(Entry first, int run) {
+        return false;
+    }
+
     /**
      * Writes the cursor's entry if it is still needed, and moves the cursor past it.
      *

@@ -57,6 +57,13 @@ final class HistoryFilter implements CompactionFilter {
     }
 
     @Override
+    public boolean keepsAll(Entry first, int run) {
+        return !cuts[run].deletes(first.end())
+                && !cuts[run].deletes(first.table().info().lastEnd())
+                && !repeatsLast(first);
+    }
+
+    @Override
     public boolean sift(byte[] name, Entry entry, MergedCursor cursor, RunWriter out) {
         if (entry.isCutOf(name)) {
             siftCuts(name, cursor, out);

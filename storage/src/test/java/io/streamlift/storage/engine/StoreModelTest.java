@@ -179,6 +179,7 @@ class StoreModelTest {
                     case 3 -> {
                         int sealed = models.size() - 1;
                         shard.afterSealsDurable(() -> durable = Math.max(durable, sealed));
+                        shard.afterNextSpill(() -> durable = Math.max(durable, sealed));
                     }
                     case 4, 5 -> {
                         if (misreads && random.nextInt(10) == 0) {

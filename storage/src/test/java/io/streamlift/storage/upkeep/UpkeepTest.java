@@ -37,6 +37,10 @@ class UpkeepTest {
     private static final StreamName STREAM = StreamName.of("m");
     private static final long A_SCRUB_MILLIS = 60_000;
 
+    /** No table is adopted, so these merges copy long streams too. {@link AdoptionTest} has the others. */
+    private static final StoreSizes SIZES =
+            new StoreSizes(16 << 10, 4 << 10, 4 << 10, 128, 2 << 10, 3, Integer.MAX_VALUE);
+
     private final MemoryFolder folder = new MemoryFolder();
     private final ShuffledTasks tasks = new ShuffledTasks(new Random(1));
     private final List<DamagedRange> reports = new ArrayList<>();
@@ -48,7 +52,7 @@ class UpkeepTest {
 
     UpkeepTest() {
         SealedStore.format(folder, 0);
-        store = new SealedStore(folder, StoreSizes.TINY);
+        store = new SealedStore(folder, SIZES);
         upkeep = new Upkeep(
                 store,
                 UpkeepTimes.BRIEF,
@@ -295,7 +299,7 @@ class UpkeepTest {
         Table table = tables(Tree.HISTORY).getFirst();
         folder.refuseReads(table.toString(), table.info().valueBytes());
         folder.refuseReads("manifest-a", 0);
-        try (SealedStore reopened = new SealedStore(folder, StoreSizes.TINY)) {
+        try (SealedStore reopened = new SealedStore(folder, SIZES)) {
             assertThat(new History(reopened).read(STREAM, 0, 3, false, 1 << 20)).hasSize(3);
         }
 
@@ -363,7 +367,7 @@ class UpkeepTest {
 
         for (boolean finished = false; !finished; ) {
             finished = merge.step(0);
-            try (var restarted = new SealedStore(folder, StoreSizes.TINY)) {
+            try (var restarted = new SealedStore(folder, SIZES)) {
                 var history = new History(restarted);
                 assertThat(history.read(STREAM, 50, 3_200, false, Integer.MAX_VALUE))
                         .hasSize(550);

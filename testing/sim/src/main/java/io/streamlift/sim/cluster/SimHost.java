@@ -9,15 +9,22 @@ import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.sim.world.SimProcess;
 import io.streamlift.sim.world.World;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** One shard's world. Frames outlive their sender, and may reach a later life of the same id, as queued bytes can. */
 final class SimHost implements Host {
     private static final long REGISTRY_PATIENCE_MILLIS = 3_000;
 
+    private static final int HISTORY_SPREAD_MILLIS = 5;
+
+    private final Queue<Runnable> historyFrames = new ArrayDeque<>();
     private final Life life;
     private final SimNode machine;
     private final SimulatedCluster cluster;
@@ -68,6 +75,19 @@ final class SimHost implements Host {
                 life.refusedBy(target, peer.id());
             }
         });
+    }
+
+    /** The wait for the other thread keeps the frames' order, and lets those of the first connection overtake them. */
+    @Override
+    public void sendHistory(NodeInfo peer, int bytes, Function<WireWriter, byte[]> frame) {
+        historyFrames.add(() -> send(peer, frame.apply(new WireWriter())));
+        loop.schedule(
+                bytes % HISTORY_SPREAD_MILLIS, () -> historyFrames.remove().run());
+    }
+
+    @Override
+    public long historyBacklogBytes(int peer) {
+        return backlogBytes(peer);
     }
 
     @Override
