@@ -62,6 +62,7 @@ class TransportTest {
     private final @Nullable Tls tls;
     private final NativePort port;
     private final PeerLinks links;
+    private final HistoryLinks history;
 
     TransportTest(boolean secured, @TempDir Path certs) {
         tls = secured
@@ -71,6 +72,7 @@ class TransportTest {
         port = new NativePort(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), gate, acceptor, loops, 64 << 20);
         links = new PeerLinks(senderLoop, 1, CompletableFuture.completedFuture(sender), gate.peerTls(), 64 << 20);
+        history = new HistoryLinks(senderLoop, CompletableFuture.completedFuture(sender), gate.peerTls(), 64 << 20);
     }
 
     @AfterEach
@@ -89,6 +91,30 @@ class TransportTest {
             assertThat(Arrays.equals(receiver.frames.take(), frame)).isTrue();
         }
         assertThat(receiver.lastThread).startsWith("loop-1");
+    }
+
+    @Test
+    void historyIsReadOffTheShardsLoopsAndItsEndSaysNothingOfThePeer() throws Exception {
+        Loop reader = new Loop("history");
+        port.readHistoryOn(reader);
+        port.serve(receiver);
+        history.send(peer(7), 10, _ -> noise(10));
+        for (int size : new int[] {300_000, 20}) {
+            history.send(peer(2), size, _ -> noise(size));
+        }
+
+        assertThat(receiver.frames.take()).hasSize(300_000);
+        assertThat(receiver.frames.take()).hasSize(20);
+        assertThat(receiver.lastThread).startsWith("history");
+        while (history.backlogBytes(2) + history.backlogBytes(7) > 0) {
+            Thread.sleep(10);
+        }
+
+        reader.close();
+        senderLoop.execute(() -> links.send(peer(8), noise(10)));
+        assertThat(sender.broken.take()).isEqualTo(8);
+        assertThat(sender.broken).isEmpty();
+        assertThat(receiver.broken).isEmpty();
     }
 
     @Test

@@ -10,6 +10,7 @@ package io.streamlift.storage.table;
  * @param pieceBytes how much is written between flushes, and so how much a journal write may find ahead of it
  * @param growth runs are merged once the result is this many times the largest of them
  * @param ownTableBytes a stream with this much in one spill gets a table to itself, which merges need not copy
+ * @param blockBytes chunks are compressed together until they have this size, or not at all if it is 0
  */
 public record StoreSizes(
         long bufferBytes,
@@ -18,18 +19,17 @@ public record StoreSizes(
         int sectionBytes,
         int pieceBytes,
         int growth,
-        int ownTableBytes) {
+        int ownTableBytes, int blockBytes) {
     /** So small that a few events make several files and merges. For simulated disks. */
-    public static final StoreSizes TINY = new StoreSizes(16 << 10, 4 << 10, 4 << 10, 128, 2 << 10, 3, 6 << 10);
+    public static final StoreSizes TINY = new StoreSizes(16 << 10, 4 << 10, 4 << 10, 128, 2 << 10, 3, 6 << 10, 512);
 
-    /** Chunks are compressed together until they have this size: 16 KiB on a real disk. */
-    int blockBytes() {
-        return 4 * sectionBytes;
-    }
+    public StoreSizes withoutCompression() {
+ return new StoreSizes(bufferBytes, cacheBytes, tableBytes, sectionBytes, pieceBytes, growth, ownTableBytes, 0);
+}
 
     /** For a real disk, in this much heap. */
     public static StoreSizes within(long memoryBytes) {
         long buffer = Math.min(memoryBytes / 4, 64 << 20);
-        return new StoreSizes(buffer, memoryBytes - 2 * buffer, 32 << 20, 4 << 10, 128 << 10, 10, 1 << 20);
+        return new StoreSizes(buffer, memoryBytes - 2 * buffer, 32 << 20, 4 << 10, 128 << 10, 10, 1 << 20, 16 << 10);
     }
 }

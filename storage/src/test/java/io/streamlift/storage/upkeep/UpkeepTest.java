@@ -39,7 +39,7 @@ class UpkeepTest {
 
     /** No table is adopted, so these merges copy long streams too. {@link AdoptionTest} has the others. */
     private static final StoreSizes SIZES =
-            new StoreSizes(16 << 10, 4 << 10, 4 << 10, 128, 2 << 10, 3, Integer.MAX_VALUE);
+            new StoreSizes(16 << 10, 4 << 10, 4 << 10, 128, 2 << 10, 3, Integer.MAX_VALUE, 512);
 
     private final MemoryFolder folder = new MemoryFolder();
     private final ShuffledTasks tasks = new ShuffledTasks(new Random(1));
