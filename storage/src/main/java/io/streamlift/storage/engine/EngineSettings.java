@@ -26,10 +26,10 @@ public record EngineSettings(
             new Geometry(128, 8 << 10, 16 << 10, 3), StoreSizes.TINY, UpkeepTimes.BRIEF, 24 << 10, 2_000, 5_000, 0);
 
     public EngineSettings with(StoreSizes sizes) {
-return new EngineSettings(geometry, sizes, upkeep, flushBytes, flushMillis, shrinkMillis, reserveBytes);
-}
+        return new EngineSettings(geometry, sizes, upkeep, flushBytes, flushMillis, shrinkMillis, reserveBytes);
+    }
 
-/** For a real disk, with this much of the heap for the store. */
+    /** For a real disk, with this much of the heap for the store. */
     public static EngineSettings standard(long memoryBytes) {
         return new EngineSettings(
                 Geometry.STANDARD,

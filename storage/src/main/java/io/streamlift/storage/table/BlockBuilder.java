@@ -30,7 +30,11 @@ final class BlockBuilder {
 
     /** Whether a value should be given to {@link #begin}. If not, it counts as skipped. */
     boolean wants(Key key, int length) {
-        boolean wanted = blockBytes > 0 && bytesToSkip <= 0 && key.kind() == Kind.CHUNK && length > 0 && length <= CompactSection.MAX_BLOCK_BYTES;
+        boolean wanted = blockBytes > 0
+                && bytesToSkip <= 0
+                && key.kind() == Kind.CHUNK
+                && length > 0
+                && length <= CompactSection.MAX_BLOCK_BYTES;
         bytesToSkip = Math.max(0, bytesToSkip - length);
         return wanted;
     }

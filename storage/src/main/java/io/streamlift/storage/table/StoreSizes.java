@@ -19,13 +19,14 @@ public record StoreSizes(
         int sectionBytes,
         int pieceBytes,
         int growth,
-        int ownTableBytes, int blockBytes) {
+        int ownTableBytes,
+        int blockBytes) {
     /** So small that a few events make several files and merges. For simulated disks. */
     public static final StoreSizes TINY = new StoreSizes(16 << 10, 4 << 10, 4 << 10, 128, 2 << 10, 3, 6 << 10, 512);
 
     public StoreSizes withoutCompression() {
- return new StoreSizes(bufferBytes, cacheBytes, tableBytes, sectionBytes, pieceBytes, growth, ownTableBytes, 0);
-}
+        return new StoreSizes(bufferBytes, cacheBytes, tableBytes, sectionBytes, pieceBytes, growth, ownTableBytes, 0);
+    }
 
     /** For a real disk, in this much heap. */
     public static StoreSizes within(long memoryBytes) {

@@ -21,14 +21,16 @@ public record Hardware(String zone, int shards, long memoryBytes, boolean tinyJo
             10_000,
             0);
 
-    public Hardware(String zone, int shards, long memoryBytes, boolean tinyJournal) { this(zone, shards, memoryBytes, tinyJournal, false); }
+    public Hardware(String zone, int shards, long memoryBytes, boolean tinyJournal) {
+        this(zone, shards, memoryBytes, tinyJournal, false);
+    }
 
-public static Hardware ordinary(String zone, int shards) {
+    public static Hardware ordinary(String zone, int shards) {
         return new Hardware(zone, shards, 256 << 20, false);
     }
 
     EngineSettings engine() {
         EngineSettings sizes = tinyJournal ? EngineSettings.TINY : SMALL;
-return compresses ? sizes : sizes.with(sizes.store().withoutCompression());
+        return compresses ? sizes : sizes.with(sizes.store().withoutCompression());
     }
 }

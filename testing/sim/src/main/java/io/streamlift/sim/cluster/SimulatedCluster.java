@@ -319,11 +319,11 @@ public final class SimulatedCluster {
         for (PeerMessage message : decoded.messages()) {
             if (message instanceof StreamMessage aboutStream) {
                 eavesdroppers.forEach(listener -> listener.accept(target, aboutStream));
-if (aboutStream.body() instanceof StreamMessage.History(var piece, var _)) {
- // Most listeners do not care which connection a piece takes.
- var unwrapped = new StreamMessage(aboutStream.stream(), aboutStream.record(), piece);
- eavesdroppers.forEach(listener -> listener.accept(target, unwrapped));
-}
+                if (aboutStream.body() instanceof StreamMessage.History(var piece, var _)) {
+                    // Most listeners do not care which connection a piece takes.
+                    var unwrapped = new StreamMessage(aboutStream.stream(), aboutStream.record(), piece);
+                    eavesdroppers.forEach(listener -> listener.accept(target, unwrapped));
+                }
             } else if (message instanceof PeerMessage.Attested) {
                 excuses.witnessed(target.id(), decoded.sender().node());
             }

@@ -133,6 +133,7 @@ public final class Simulation {
         long memoryBytes = mix.tinyMemory()
                 ? shards * Math.max(dice.spread(64 << 10, 512 << 10), 32L * mix.maxEventBytes())
                 : Hardware.ordinary(zone, shards).memoryBytes();
-        return new Hardware(zone, shards, memoryBytes, mix.maxEventBytes() <= 1_000 && dice.chance(0.8), shards % 2 == 1);
+        return new Hardware(
+                zone, shards, memoryBytes, mix.maxEventBytes() <= 1_000 && dice.chance(0.8), shards % 2 == 1);
     }
 }

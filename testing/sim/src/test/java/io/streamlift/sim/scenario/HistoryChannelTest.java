@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.client.core.RetentionChange;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
@@ -12,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import io.streamlift.client.core.RetentionChange;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stream with a long sealed history moves from a to b, which must then serve all of it alone. */
