@@ -32,6 +32,11 @@ final class DiskVolume implements Volume, AutoCloseable {
     /** Appends are refused by the free space, so while the disk is being written that must be fresh. */
     private static final long MEASURE_FREE_NANOS = 2_000_000;
 
+    /** Listing the directory may take one part in so many of the time, but is done at least once a minute. */
+    private static final int LISTING_SHARE = 100;
+
+    private static final long MAX_LISTING_PAUSE_NANOS = 60_000_000_000L;
+
     static final String LOCK = "node.lock";
     static final String LIVE = "node";
     private static final String SET_ASIDE = "set-aside-";
@@ -45,6 +50,7 @@ final class DiskVolume implements Volume, AutoCloseable {
     private volatile long usedBytes;
     private volatile long freeBytes;
     private volatile long freeMeasuredNanos;
+    private long listAgainNanos = System.nanoTime();
 
     DiskVolume(Path directory) throws IOException {
         DiskFolder.createDirectory(directory);
@@ -97,9 +103,13 @@ final class DiskVolume implements Volume, AutoCloseable {
         return freeBytes;
     }
 
-    /** Refreshes the two sizes. */
+    /** Refreshes the two sizes. The directory's is refreshed less often if it has so many files that this takes long. */
     void measure() {
-        usedBytes = sizeOf(root.toFile());
+        long began = System.nanoTime();
+        if (began - listAgainNanos >= 0) {
+            usedBytes = sizeOf(root.toFile());
+            listAgainNanos = began + Math.min(LISTING_SHARE * (System.nanoTime() - began), MAX_LISTING_PAUSE_NANOS);
+        }
         measureFree();
     }
 

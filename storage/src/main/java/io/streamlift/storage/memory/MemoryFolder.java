@@ -17,6 +17,8 @@ public final class MemoryFolder implements Folder {
     private final NavigableMap<String, MemoryFile> files = new TreeMap<>();
     private final Set<String> undurableNames = new TreeSet<>();
     private long changesBeforeFailure = Long.MAX_VALUE;
+    private long readBytes;
+    private long writtenBytes;
 
     @Override
     public List<String> list() {
@@ -89,6 +91,14 @@ public final class MemoryFolder implements Folder {
         file(name).refuseReads(offset);
     }
 
+    public long readBytes() {
+        return readBytes;
+    }
+
+    public long writtenBytes() {
+        return writtenBytes;
+    }
+
     public long sizeBytes() {
         return files.values().stream().mapToLong(MemoryFile::size).sum();
     }
@@ -131,12 +141,14 @@ public final class MemoryFolder implements Folder {
 
         @Override
         public void read(long offset, byte[] into, int length) {
+            readBytes += length;
             file.read(Math.toIntExact(offset), into, length);
         }
 
         @Override
         public void write(long offset, byte[] bytes, int length) {
             change();
+            writtenBytes += length;
             file.write(Math.toIntExact(offset), bytes, length);
         }
 

@@ -13,6 +13,7 @@ import io.streamlift.storage.table.StoreSizes;
 import io.streamlift.storage.table.Table;
 import io.streamlift.storage.table.TableFiles;
 import io.streamlift.storage.task.WritePacer;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -59,7 +60,7 @@ public final class SealedStore implements AutoCloseable {
         cache = new IndexCache(sizes.cacheBytes());
         stateFiles = new TableFiles(folder, Tree.STATES.family(), cache);
         historyFiles = new TableFiles(folder, Tree.HISTORY.family(), cache);
-        manifestFiles = new ManifestFiles(folder);
+        manifestFiles = new ManifestFiles(folder, pacer);
         manifest = Manifest.decode(manifestFiles.load(), stateFiles, historyFiles);
         progress = manifest.progress();
         largestTableBytes = manifest.history().largestTableBytes();
@@ -189,19 +190,31 @@ public final class SealedStore implements AutoCloseable {
         return manifest.of(tree).newestFirst();
     }
 
+    /** The table must not be retired. */
+    public SortedRun runOf(Tree tree, Table table) {
+        return runs(tree).stream()
+                .filter(run -> run.tables().contains(table))
+                .findFirst()
+                .orElseThrow();
+    }
+
     /** Replaces runs by others that mean the same, durably, and gives up the tables that are no longer among them. */
     public void changeRuns(Tree tree, UnaryOperator<List<SortedRun>> change) {
         synchronized (manifestFiles) {
             List<SortedRun> before = runs(tree);
             commit(manifest.next(tree, manifest.of(tree).with(change.apply(before))), false);
-            Set<Table> kept =
-                    runs(tree).stream().flatMap(run -> run.tables().stream()).collect(Collectors.toSet());
-            files(tree)
-                    .retire(before.stream()
-                            .flatMap(run -> run.tables().stream())
-                            .filter(table -> !kept.contains(table))
-                            .toList());
+            Set<Table> dropped = tablesOnlyIn(before, runs(tree));
+            dropped.removeAll(tablesOnlyIn(runs(tree), before));
+            files(tree).retire(List.copyOf(dropped));
         }
+    }
+
+    /** Most changes leave most runs as they are, and those are not looked into. */
+    private static Set<Table> tablesOnlyIn(List<SortedRun> runs, List<SortedRun> others) {
+        return runs.stream()
+                .filter(run -> !others.contains(run))
+                .flatMap(run -> run.tables().stream())
+                .collect(Collectors.toCollection(LinkedHashSet::new));
     }
 
     public ScrubProgress scrub(Tree tree) {
@@ -270,7 +283,7 @@ public final class SealedStore implements AutoCloseable {
     }
 
     private void commit(Manifest next, boolean endsSpill) {
-        manifestFiles.save(next.encode());
+        manifestFiles.save(next.encodeChange(manifest), next::encode);
         manifest = next;
         largestTableBytes = next.history().largestTableBytes();
         synchronized (this) {

@@ -1,9 +1,8 @@
 package io.streamlift.storage.table;
 
-import io.streamlift.protocol.wire.WireReader;
-import io.streamlift.protocol.wire.WireWriter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Tables in key order that do not overlap. Immutable: a change gives a new run, which {@link #isVersionOf} the old. */
@@ -16,6 +15,7 @@ public final class SortedRun {
     private final byte[] from;
 
     private final long storedBytes;
+    private final long largestTableBytes;
     private final long entries;
     private final boolean anyFlagged;
 
@@ -29,20 +29,20 @@ public final class SortedRun {
         this.from = from;
         storedBytes =
                 tables.stream().mapToLong(table -> table.info().storedBytes()).sum();
+        largestTableBytes = tables.stream()
+                .mapToLong(table -> table.info().storedBytes())
+                .max()
+                .orElse(0);
         entries = tables.stream().mapToLong(table -> table.info().entries()).sum();
         anyFlagged = tables.stream().anyMatch(table -> table.info().flagged() > 0);
     }
 
-    public static SortedRun read(WireReader in, TableFiles files) {
-        return new SortedRun(
-                new Object(),
-                in.list(TableInfo::read).stream().map(files::claim).toList(),
-                in.bytes());
+    byte[] from() {
+        return from;
     }
 
-    public void write(WireWriter out) {
-        out.list(tables, (table, to) -> table.info().write(to));
-        out.bytes(from);
+    SortedRun withFrom(byte[] name) {
+        return new SortedRun(lineage, tables, name);
     }
 
     public List<Table> tables() {
@@ -51,6 +51,10 @@ public final class SortedRun {
 
     public long storedBytes() {
         return storedBytes;
+    }
+
+    public long largestTableBytes() {
+        return largestTableBytes;
     }
 
     public long entries() {
@@ -112,14 +116,23 @@ public final class SortedRun {
         return cut;
     }
 
-    /** Whether any table that might hold names in this range, ends included, has flagged entries. */
-    public boolean isAnyFlagged(byte[] first, byte[] last) {
-        for (Table table : tables.subList(tableFor(first, Kind.STATE, 0), tables.size())) {
-            if (table.info().flagged() > 0) {
-                return Arrays.compareUnsigned(table.info().firstName(), last) <= 0;
+    /**
+     * Tells, table by table, what the stream's chunks and ids take that end after one position and up to another. It reads only the part
+     * of the index that lists them, and none of a table that holds nothing else.
+     */
+    public void measure(byte[] name, long after, long upTo, ObjLongConsumer<Table> storedBytes) {
+        for (Kind kind : after < upTo ? List.of(Kind.CHUNK, Kind.IDS) : List.<Kind>of()) {
+            RunCursor cursor = RunCursor.lookingUp(this, name, kind, after + 1);
+            for (Entry entry = cursor.entry(); entry != null && entry.is(name, kind) && entry.end <= upTo; ) {
+                TableInfo table = entry.table.info();
+                boolean whole = cursor.isAtStartOfTable()
+                        && table.holdsOneStream()
+                        && table.lastKind() == kind
+                        && table.lastEnd() <= upTo;
+                storedBytes.accept(entry.table, whole ? table.storedBytes() : entry.storedBytes());
+                entry = whole ? cursor.nextTable() : cursor.next();
             }
         }
-        return false;
     }
 
     byte[] clamp(byte[] name) {

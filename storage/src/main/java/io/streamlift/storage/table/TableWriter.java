@@ -69,8 +69,9 @@ final class TableWriter {
         return valueBytes() + 2L * indexBytes();
     }
 
+    /** Each copy of the index has yet to get its head, which is less than a quarter of it. */
     long unwrittenBytes() {
-        return storedBytes() + GAP.length - writtenBytes;
+        return storedBytes() + indexBytes() / 2 + GAP.length - writtenBytes;
     }
 
     void discard() {

@@ -111,9 +111,9 @@ final class Compaction {
         return writer.unfinishedBytes();
     }
 
-    /** What the next step may add to the disk, if it ends a table. */
+    /** What the next step may add to the disk, if it ends a table. The second piece is for its last entry and the manifest. */
     long unwrittenBytes() {
-        return store.sizes().pieceBytes() + writer.unwrittenBytes();
+        return 2L * store.sizes().pieceBytes() + writer.unwrittenBytes();
     }
 
     /** Ends the merge as a restart would: what it has committed stays. */

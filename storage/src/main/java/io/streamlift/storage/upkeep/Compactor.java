@@ -107,8 +107,15 @@ final class Compactor {
 
     /** Is told, on the lane, whenever a merge ends, and whenever spills need wait no longer. */
     interface Listener {
-        /** If {@code missedCuts}, it may have left deleted history behind: that was deleted while it ran, or it was abandoned. */
-        void merged(boolean missedCuts);
+        long NONE = -1;
+
+        /**
+         * A merge has ended, or spills may go on.
+         *
+         * @param missedFrom {@link #NONE}, or the {@link SealedStore#spillsWithCuts} at the start of a merge that may have left deleted history
+         *     behind: that was deleted while it ran, or it was abandoned
+         */
+        void merged(long missedFrom);
     }
 
     private final SealedStore store;
@@ -262,7 +269,7 @@ final class Compactor {
             writtenBytes.addAndGet(job.merge.writtenBytes() - before);
             if (finished) {
                 plan();
-                listener.merged(store.spillsWithCuts() != job.cutsAtStart);
+                listener.merged(store.spillsWithCuts() == job.cutsAtStart ? Listener.NONE : job.cutsAtStart);
             } else if (job.merge.obstacle() != null) {
                 goRound(job.merge, requireNonNull(job.merge.obstacle()));
             } else if (job.merge.uncommittedBytes() > store.sizes().pieceBytes()
@@ -270,7 +277,7 @@ final class Compactor {
                             < (job.merge.isRewrite() ? 0 : keptBytes.getAsLong())) {
                 job.merge.abandon();
                 plan();
-                listener.merged(true);
+                listener.merged(job.cutsAtStart);
             } else {
                 jobs.add(job);
             }
@@ -284,7 +291,7 @@ final class Compactor {
             start(store.runs(tree), null);
         } else {
             urgent = null;
-            listener.merged(false);
+            listener.merged(Listener.NONE);
         }
         consider();
     }
@@ -293,7 +300,7 @@ final class Compactor {
         stopped.abandon();
         obstacles.add(unreadable);
         plan();
-        listener.merged(false);
+        listener.merged(Listener.NONE);
     }
 
     /** There may be no more spills, and then nothing else would have it planned again. */
@@ -301,7 +308,7 @@ final class Compactor {
         if (isCrowded() && jobs.isEmpty() && !awaitingRoom) {
             awaitingRoom = true;
             starved = true;
-            listener.merged(false);
+            listener.merged(Listener.NONE);
             lane.after(PAUSE_MILLIS, () -> {
                 awaitingRoom = false;
                 consider();

@@ -3,7 +3,6 @@ package io.streamlift.storage.upkeep;
 import io.streamlift.storage.table.NameFilter;
 import io.streamlift.storage.table.RangeTombstone;
 import io.streamlift.storage.table.SortedRun;
-import io.streamlift.storage.table.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -30,11 +29,5 @@ final class NewerTombstones {
             cut = run.mayHold(name, hash) ? cut.and(run.cutOf(name)) : cut;
         }
         return cut;
-    }
-
-    boolean mayConcern(Table table) {
-        return cutting.stream()
-                .anyMatch(run ->
-                        run.isAnyFlagged(table.info().firstName(), table.info().lastName()));
     }
 }

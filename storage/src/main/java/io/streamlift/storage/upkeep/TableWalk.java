@@ -29,8 +29,7 @@ final class TableWalk {
         this.store = store;
         this.tree = tree;
         this.table = table;
-        SortedRun run =
-                store.runs(tree).stream().filter(this::holdsTable).findFirst().orElseThrow();
+        SortedRun run = store.runOf(tree, table);
         cursor = new MergedCursor(
                 List.of(run.with(List.of(table))), name, false, store.sizes().pieceBytes());
     }

@@ -83,7 +83,7 @@ public final class Upkeep {
                 historyMerger.holdBack(afterImportMillis);
             }
             historyMerger.consider();
-            reclaimer.consider(false);
+            reclaimer.consider();
         });
     }
 
@@ -151,8 +151,12 @@ public final class Upkeep {
         return stateMerger.isUrgent();
     }
 
-    private void historyMerged(boolean missedCuts) {
-        reclaimer.consider(missedCuts);
+    private void historyMerged(long missedFrom) {
+        if (missedFrom == Compactor.Listener.NONE) {
+            reclaimer.consider();
+        } else {
+            reclaimer.recountFrom(missedFrom);
+        }
         afterMerge.run();
     }
 }

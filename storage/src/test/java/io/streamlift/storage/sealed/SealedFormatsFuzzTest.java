@@ -110,6 +110,8 @@ class SealedFormatsFuzzTest {
         try (SealedStore store = new SealedStore(folder, StoreSizes.TINY)) {
             store.apply(List.of(Samples.adding(STREAM, List.of(CHUNK))), 0, 0);
             store.spillNow(Samples.NOW_MILLIS);
+            // So that the manifest ends with a change.
+            store.setScrub(Tree.HISTORY, new ScrubProgress(1, 1));
         }
         return folder;
     }

@@ -39,8 +39,8 @@ class TableFuzzTest {
     @FuzzTest
     void anyListOfTablesDecodesOrIsRefused(byte[] bytes) {
         try {
-            SortedRun run =
-                    SortedRun.read(new WireReader(bytes), new TableFiles(new MemoryFolder(), "t", new IndexCache(0)));
+            SortedRun run = RunListing.read(new WireReader(bytes))
+                    .claim(new TableFiles(new MemoryFolder(), "t", new IndexCache(0)));
             assertThat(run.storedBytes()).isNotNegative();
         } catch (MalformedException e) {
             assertThat(e).hasNoCause();

@@ -139,6 +139,49 @@ class UpkeepTest {
     }
 
     @Test
+    void deletingASmallStreamReadsNoMoreOfALargerStore() {
+        seal(IntStream.range(0, 3_000).mapToObj(i -> oneChunk("s" + i, 0)).toArray(Seal[]::new));
+        tasks.idle();
+        store.cache().clear();
+        // The spill spans all the names, as any does under traffic.
+        seal(oneChunk("a", 0), Samples.dropping(StreamName.of("s1500")), oneChunk("z", 0));
+        long before = folder.readBytes();
+
+        tasks.idle();
+
+        long indexBytes = tables(Tree.HISTORY).stream()
+                .mapToLong(table -> table.info().indexBytes())
+                .sum();
+        assertThat(folder.readBytes() - before).isLessThan(indexBytes / 20);
+    }
+
+    @Test
+    void smallDeletionsAddUpUntilTheirTableIsRewritten() {
+        seal(IntStream.range(0, 9).mapToObj(i -> oneChunk("s" + i, 0)).toArray(Seal[]::new));
+        Table table = tables(Tree.HISTORY).getFirst();
+
+        for (int dropped = 0; dropped < 3; dropped++) {
+            assertThat(table.isRetired()).isFalse();
+            seal(Samples.dropping(StreamName.of("s" + dropped)));
+            tasks.idle();
+        }
+
+        assertThat(table.isRetired()).isTrue();
+    }
+
+    @Test
+    void whatIsDeletedDuringAMergeIsFreedFromItsOutput() {
+        spillALongStream();
+        tasks.runFor(200);
+        assertThat(upkeep.backlogBytes()).isPositive();
+
+        seal(Samples.truncating(STREAM, 1_100));
+        tasks.idle();
+
+        assertThat(stored(Kind.CHUNK)).hasSizeBetween(100, 130);
+    }
+
+    @Test
     void theScrubRemovesEvenTheLeastOfWhatWasDeleted() {
         seal(Samples.adding(STREAM, chunks(0, 400)));
         seal(Samples.truncating(STREAM, 1));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.protocol.Limits;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Weather;
@@ -41,8 +42,10 @@ class HistoryChannelTest {
     void soDoesThatOfAStreamWhoseStartIsDeleted() {
         SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b");
         SimStream stream = longStreamOnA(cluster);
+        // Recent events are kept for their ids.
+        cluster.runFor(ofMillis(Limits.ID_MEMORY_MILLIS));
         stream.retainAndAwait(new RetentionChange(10, null, false));
-        cluster.runFor(ofSeconds(30));
+        cluster.runUntil(() -> cluster.node("a").stats().getOrDefault("replicas_trimmed_total", 0L) > 0);
 
         stream.moveAndAwaitSettled("b");
 
