@@ -37,6 +37,10 @@ class UpkeepTest {
     private static final StreamName STREAM = StreamName.of("m");
     private static final long A_SCRUB_MILLIS = 60_000;
 
+    /** No table is adopted, so these merges copy long streams too. {@link AdoptionTest} has the others. */
+    private static final StoreSizes SIZES =
+            new StoreSizes(16 << 10, 4 << 10, 4 << 10, 128, 2 << 10, 3, Integer.MAX_VALUE, 512);
+
     private final MemoryFolder folder = new MemoryFolder();
     private final ShuffledTasks tasks = new ShuffledTasks(new Random(1));
     private final List<DamagedRange> reports = new ArrayList<>();
@@ -48,7 +52,7 @@ class UpkeepTest {
 
     UpkeepTest() {
         SealedStore.format(folder, 0);
-        store = new SealedStore(folder, StoreSizes.TINY);
+        store = new SealedStore(folder, SIZES);
         upkeep = new Upkeep(
                 store,
                 UpkeepTimes.BRIEF,
@@ -112,8 +116,13 @@ class UpkeepTest {
             addToTenStreams(round);
         }
         assertThat(upkeep.isCrowded()).isTrue();
+        while (!upkeep.isBehind() && tasks.hasReady()) {
+            tasks.step();
+        }
+        assertThat(upkeep.isBehind()).isTrue();
 
         tasks.idle();
+        assertThat(upkeep.isBehind()).isFalse();
         assertThat(upkeep.isCrowded()).isFalse();
     }
 
@@ -127,6 +136,49 @@ class UpkeepTest {
         assertThat(stored(Kind.CHUNK)).hasSizeBetween(100, 110);
         assertThat(new History(store).read(STREAM, 300, 400, false, Integer.MAX_VALUE))
                 .hasSize(100);
+    }
+
+    @Test
+    void deletingASmallStreamReadsNoMoreOfALargerStore() {
+        seal(IntStream.range(0, 3_000).mapToObj(i -> oneChunk("s" + i, 0)).toArray(Seal[]::new));
+        tasks.idle();
+        store.cache().clear();
+        // The spill spans all the names, as any does under traffic.
+        seal(oneChunk("a", 0), Samples.dropping(StreamName.of("s1500")), oneChunk("z", 0));
+        long before = folder.readBytes();
+
+        tasks.idle();
+
+        long indexBytes = tables(Tree.HISTORY).stream()
+                .mapToLong(table -> table.info().indexBytes())
+                .sum();
+        assertThat(folder.readBytes() - before).isLessThan(indexBytes / 20);
+    }
+
+    @Test
+    void smallDeletionsAddUpUntilTheirTableIsRewritten() {
+        seal(IntStream.range(0, 9).mapToObj(i -> oneChunk("s" + i, 0)).toArray(Seal[]::new));
+        Table table = tables(Tree.HISTORY).getFirst();
+
+        for (int dropped = 0; dropped < 3; dropped++) {
+            assertThat(table.isRetired()).isFalse();
+            seal(Samples.dropping(StreamName.of("s" + dropped)));
+            tasks.idle();
+        }
+
+        assertThat(table.isRetired()).isTrue();
+    }
+
+    @Test
+    void whatIsDeletedDuringAMergeIsFreedFromItsOutput() {
+        spillALongStream();
+        tasks.runFor(200);
+        assertThat(upkeep.backlogBytes()).isPositive();
+
+        seal(Samples.truncating(STREAM, 1_100));
+        tasks.idle();
+
+        assertThat(stored(Kind.CHUNK)).hasSizeBetween(100, 130);
     }
 
     @Test
@@ -290,7 +342,7 @@ class UpkeepTest {
         Table table = tables(Tree.HISTORY).getFirst();
         folder.refuseReads(table.toString(), table.info().valueBytes());
         folder.refuseReads("manifest-a", 0);
-        try (SealedStore reopened = new SealedStore(folder, StoreSizes.TINY)) {
+        try (SealedStore reopened = new SealedStore(folder, SIZES)) {
             assertThat(new History(reopened).read(STREAM, 0, 3, false, 1 << 20)).hasSize(3);
         }
 
@@ -357,8 +409,8 @@ class UpkeepTest {
         var merge = new Compaction(store, Tree.HISTORY, inputs, null, nowMillis, findings, new LeftOut(Stream::empty));
 
         for (boolean finished = false; !finished; ) {
-            finished = merge.step(false);
-            try (var restarted = new SealedStore(folder, StoreSizes.TINY)) {
+            finished = merge.step(0);
+            try (var restarted = new SealedStore(folder, SIZES)) {
                 var history = new History(restarted);
                 assertThat(history.read(STREAM, 50, 3_200, false, Integer.MAX_VALUE))
                         .hasSize(550);
@@ -380,13 +432,13 @@ class UpkeepTest {
         List<SortedRun> runs = store.runs(Tree.HISTORY);
         var ofNewer = new LeftOut(Stream::empty);
         Compaction newer = misreadingItsFirstChunk(runs.subList(0, 2), ofNewer);
-        assertThat(newer.step(false)).isFalse();
+        assertThat(newer.step(0)).isFalse();
         assertThat(newer.obstacle()).isNull();
 
         Compaction older = misreadingItsFirstChunk(runs.subList(2, 4), new LeftOut(() -> Stream.of(ofNewer)));
         for (Compaction merge : List.of(older, newer)) {
             for (boolean over = false; !over; ) {
-                over = merge.step(false) || merge.obstacle() != null;
+                over = merge.step(0) || merge.obstacle() != null;
             }
         }
 
@@ -426,7 +478,7 @@ class UpkeepTest {
 
     private static Seal oneChunk(String name, int position) {
         StreamName stream = StreamName.of(name);
-        return Samples.adding(stream, List.of(Samples.chunk(stream, position, position + 1, 1)));
+        return Samples.adding(stream, List.of(Samples.chunk(stream, position, position + 1, 400)));
     }
 
     private void spillALongStream() {
