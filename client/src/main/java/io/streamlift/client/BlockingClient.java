@@ -7,6 +7,7 @@ import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +67,14 @@ public final class BlockingClient {
                         Optional::isPresent,
                         page -> page.map(StreamPage::after).map(after -> await(client.list(prefix, after, limit))))
                 .flatMap(page -> page.orElseThrow().streams().stream());
+    }
+
+    public List<Head> heads(List<String> streams) {
+        return await(client.heads(streams));
+    }
+
+    public long positionAt(String stream, Instant time) {
+        return await(client.positionAt(stream, time));
     }
 
     public StreamInfo describe(String stream) {
