@@ -42,6 +42,16 @@ public final class Sockets {
         }
     }
 
+    /**
+     * On a connection that carries data only one way, Linux answers every read with a packet of its own. This makes it every
+     * second one. It forgets that after a pause, so it is to be told after each read.
+     */
+    public static void delayAcknowledgements(Channel channel) {
+        if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
+            socket.config().setTcpQuickAck(false);
+        }
+    }
+
     /** Whether the other side is known to have closed, even if input is still unread. Only epoll can tell. */
     public static boolean isAbandoned(Channel channel) {
         try {

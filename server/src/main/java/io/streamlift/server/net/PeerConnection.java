@@ -3,13 +3,14 @@ package io.streamlift.server.net;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.streamlift.protocol.Limits;
+import io.streamlift.server.loop.Sockets;
 
 /** Frames from one loop of a peer. Nothing goes back this way: answers take this node's own links. */
 final class PeerConnection extends Connection {
     private final Endpoint node;
     private final int peer;
     private final Intake intake;
-    private final Runnable resume = this::afterRead;
+    private final Runnable resume = this::updateReading;
 
     PeerConnection(Channel channel, Endpoint node, int peer, Intake intake) {
         super(channel, Limits.MAX_FRAME_BYTES);
@@ -26,6 +27,11 @@ final class PeerConnection extends Connection {
 
     @Override
     void afterRead() {
+        Sockets.delayAcknowledgements(channel);
+        updateReading();
+    }
+
+    private void updateReading() {
         channel.config().setAutoRead(intake.hasRoom(resume));
     }
 
