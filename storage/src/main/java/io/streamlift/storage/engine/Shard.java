@@ -82,6 +82,11 @@ final class Shard implements ShardStorage {
     }
 
     @Override
+    public boolean isBehind() {
+        return flusher.isBehind() || upkeep.isBehind();
+    }
+
+    @Override
     public void seal(List<Seal> seals, long sealedBatches, Runnable applied) {
         check(
                 sealedBatches <= journalledBatches,
@@ -96,7 +101,12 @@ final class Shard implements ShardStorage {
 
     @Override
     public void afterSealsDurable(Runnable durable) {
-        seal(List.of(), 0, () -> flusher.afterFlush(() -> loop.execute(durable)));
+        seal(List.of(), 0, () -> flusher.afterFlush(true, () -> loop.execute(durable)));
+    }
+
+    @Override
+    public void afterNextSpill(Runnable durable) {
+        seal(List.of(), 0, () -> flusher.afterFlush(false, () -> loop.execute(durable)));
     }
 
     @Override

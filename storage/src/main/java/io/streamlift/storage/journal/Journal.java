@@ -2,6 +2,7 @@ package io.streamlift.storage.journal;
 
 import io.streamlift.storage.file.Folder;
 import io.streamlift.storage.file.OpenFile;
+import io.streamlift.storage.task.WritePacer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -45,8 +46,15 @@ public final class Journal implements AutoCloseable {
      * @param gatherer begins each frame on the writer, perhaps after a moment in which more batches can arrive
      * @param writer runs the writes and flushes, and should run nothing else
      * @param preparer creates, recycles and deletes segments
+     * @param pacer spaces out the writing of new segments
      */
-    public Journal(Folder folder, Recovery recovered, Executor gatherer, Executor writer, Executor preparer) {
+    public Journal(
+            Folder folder,
+            Recovery recovered,
+            Executor gatherer,
+            Executor writer,
+            Executor preparer,
+            WritePacer pacer) {
         recovered.requireIntact();
         this.geometry = recovered.geometry();
         this.salt = recovered.salt();
@@ -54,7 +62,7 @@ public final class Journal implements AutoCloseable {
         this.writer = writer;
         durablePosition = recovered.end();
         frame = new byte[geometry.frameBytes() + geometry.blockBytes()];
-        segments = new Segments(folder, geometry, recovered.segments(), durablePosition, preparer);
+        segments = new Segments(folder, geometry, recovered.segments(), durablePosition, preparer, pacer);
         fileSegment = geometry.segmentOf(durablePosition);
         file = folder.open(Segments.name(fileSegment));
         // Wipes the header of a torn frame, or a second torn write could supply just what the first one lacked, and
@@ -65,7 +73,7 @@ public final class Journal implements AutoCloseable {
 
     /** Lays out an empty journal, which ends at position 0. */
     public static void format(Folder folder, Geometry geometry) {
-        Segments.create(folder, geometry, 0);
+        Segments.create(folder, geometry, 0, _ -> {});
     }
 
     /** Queues a batch, from any thread. The callbacks come in order, on the writer, and must not block. */

@@ -32,12 +32,12 @@ public final class MemtableFlush {
     }
 
     /** Writes about one piece. Returns true once all is durable, and the runs have taken the buffer's place. */
-    public boolean step(boolean hurried) {
+    public boolean step(double urgency) {
         if (writing == null) {
             writing = new Writing();
         }
-        writing.states.setHurried(hurried);
-        writing.history.setHurried(hurried);
+        writing.states.setUrgency(urgency);
+        writing.history.setUrgency(urgency);
         for (long limit = writing.storedBytes() + store.sizes().pieceBytes(); writing.storedBytes() < limit; ) {
             if (!writing.writeNext()) {
                 store.spilled(writing.states.finish(), writing.history.finish(), covers);
@@ -49,25 +49,29 @@ public final class MemtableFlush {
 
     /** Roughly the share that has been written. */
     public double done() {
-        return writing == null ? 0 : (double) writing.storedBytes() / Math.max(1, buffer.sizeBytes());
+        return writing == null
+                ? 0
+                : (double) (writing.states.addedBytes() + writing.history.addedBytes())
+                        / Math.max(1, buffer.sizeBytes());
     }
 
     void finish() {
         for (boolean finished = false; !finished; ) {
-            finished = step(true);
+            finished = step(1);
         }
     }
 
     /** Is made in the first step, since sorting is too slow for whoever closes the buffer. */
     private final class Writing {
         final int[] streams = buffer.sorted();
-        final RunWriter states = new RunWriter(store.files(Tree.STATES), store.sizes(), 0);
-        final RunWriter history = new RunWriter(store.files(Tree.HISTORY), store.sizes(), 0);
+        final RunWriter states = store.newRun(Tree.STATES, 0);
+        final RunWriter history = store.newRun(Tree.HISTORY, 0);
         private final Queue<Chunk> wantingIds = new ArrayDeque<>();
         private int nextStream;
         private byte[] name = {};
         private List<Place.Buffered> chunks = List.of();
         private int nextChunk;
+        private boolean hasOwnTable;
 
         long storedBytes() {
             return states.storedBytes() + history.storedBytes();
@@ -76,6 +80,9 @@ public final class MemtableFlush {
         boolean writeNext() {
             if (nextChunk < chunks.size()) {
                 writeChunk(chunks.get(nextChunk++));
+                if (hasOwnTable && nextChunk == chunks.size()) {
+                    history.endTable();
+                }
             } else if (!wantingIds.isEmpty()) {
                 Chunk chunk = wantingIds.remove();
                 history.add(
@@ -104,6 +111,14 @@ public final class MemtableFlush {
             added.cut().writeTo(history, name);
             chunks = added.chunks();
             nextChunk = 0;
+            long bytes = 0;
+            for (Place chunk : chunks) {
+                bytes += chunk.sizeBytes();
+            }
+            hasOwnTable = bytes >= store.sizes().ownTableBytes();
+            if (hasOwnTable) {
+                history.endTable();
+            }
         }
 
         private void writeChunk(Place.Buffered place) {
