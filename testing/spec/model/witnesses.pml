@@ -3,6 +3,9 @@
  * The owner may start on an old copy of its disk, and later on the true one again. The rules are those of DiskVerification.
  *
  * A witness may testify at any time after the closing, or never. That covers one that is down, and every length of the boot's wait.
+ *
+ * Witnesses may be asked while the owner flushes. They then hold the event, and count for a disk only once they have handed it back.
+ * The rules for that are those of WitnessClient and HandBack.
  */
 #ifndef PANEL
 #define PANEL 2
@@ -27,6 +30,13 @@
 #define VOUCH_OUTLIVES_BOOT 8
 #define SUPERSEDED_COPY_STARTS 9
 #define HEARTBEAT_EXCUSES_LOST_FILE 10
+#define POSITION_AHEAD_OF_FLUSH 11
+#define CARRIES_NO_EVENT 12
+#define HOLDER_COUNTS 13
+#define RELEASED_UNREPORTED 14
+#define RELEASED_WITHOUT_POSITION 15
+#define ANSWERS_OUTLIVE_PANEL 16
+#define REGISTRY_BEFORE_FLUSH 17
 #ifndef BREAK
 #define BREAK 0
 #endif
@@ -39,8 +49,14 @@ Disk disk, shelf;
 hidden Disk spare;
 bit running, asking, copied, swapped;
 byte answered, acknowledged;
+bit unflushed;
 
+/* The witnesses whose events this process has taken back, and those of them of which the registry has since had a report. */
+byte taken, releasable;
+
+/* `held` is the number of the event that a witness holds, or 0. */
 Mark file[PANEL];
+byte held[PANEL];
 byte retired;
 
 /* The registry. `forgot` has the witnesses that have lost their files since the owner last reported. */
@@ -78,10 +94,15 @@ inline admit() {
   witnessedBoot = 0; testimony = 0;  found.boot = 0; found.position = 0
 }
 
-inline stop() { running = false; asking = false; answered = 0; askerVouched = askerVouched && BREAK == VOUCH_OUTLIVES_BOOT }
+inline stop() {
+  running = false; asking = false; answered = 0; unflushed = false; taken = 0; releasable = 0;
+  askerVouched = askerVouched && BREAK == VOUCH_OUTLIVES_BOOT
+}
+
+inline forget(w) { file[w].boot = 0; file[w].position = 0; held[w] = 0 }
 
 inline heartbeat() {
-  reported.boot = boot; reported.position = max(reported.position, disk.position);
+  reported.boot = boot; reported.position = max(reported.position, disk.position); releasable = taken;
   if
   :: !unverified || isVerified(boot) -> admit()
   :: else -> forgot = (BREAK == HEARTBEAT_EXCUSES_LOST_FILE -> 0 : forgot)
@@ -102,16 +123,25 @@ inline issueBoot() {
 
 /* A retired witness may run on, and answer an owner that has not heard of that. So a retirement matters only once the panel is closed. */
 #define witness(w) \
-  :: d_step { running && (!unverified || BREAK == ATTESTS_UNVERIFIED) && !has(answered, w) -> \
-       file[w].boot = boot; file[w].position = disk.position; answered = answered | 1 << w; printf("> %d witnesses\n", w) } \
+  :: d_step { running && (!unverified || BREAK == ATTESTS_UNVERIFIED) -> \
+       file[w].position = \
+         (BREAK == RELEASED_WITHOUT_POSITION && held[w] && !unflushed -> file[w].position \
+          : disk.position + (unflushed && BREAK == POSITION_AHEAD_OF_FLUSH)); \
+       file[w].boot = boot; held[w] = (unflushed && BREAK != CARRIES_NO_EVENT -> disk.events + 1 : 0); \
+       answered = answered | 1 << w; printf("> %d witnesses\n", w) } \
+  :: d_step { running && unverified && held[w] && !has(taken, w) -> \
+       if :: held[w] == disk.events + 1 && file[w].boot == witnessedBoot -> disk.events++; disk.position++ :: else fi; \
+       taken = taken | 1 << w; printf("> %d hands its event back\n", w) } \
+  :: d_step { running && held[w] && file[w].boot < boot && (!unverified || has((BREAK == RELEASED_UNREPORTED -> taken : releasable), w)) -> \
+       held[w] = 0; printf("> %d is told to drop its event\n", w) } \
   :: d_step { closed && !has(testified | retired, w) -> \
-       testified = testified | (!has(forgot, w) || BREAK == LOST_FILE_AGREES) << w; \
+       testified = testified | ((!has(forgot, w) || BREAK == LOST_FILE_AGREES) && (!held[w] || BREAK == HOLDER_COUNTS)) << w; \
        if \
        :: unverified && file[w].boot == witnessedBoot -> testimony = max(testimony, file[w].position + 1) \
        :: !unverified && file[w].boot == boot -> reported.boot = boot; reported.position = max(reported.position, file[w].position) \
        :: else \
        fi; printf("> %d testifies\n", w) } \
-  :: d_step { w < HARMED && file[w].boot > 0 -> file[w].boot = 0; file[w].position = 0; forgot = forgot | 1 << w; printf("> %d loses its file\n", w) } \
+  :: d_step { w < HARMED && file[w].boot > 0 -> forget(w); forgot = forgot | 1 << w; printf("> %d loses its file\n", w) } \
   :: d_step { w < HARMED && !has(retired, w) && closed -> retired = retired | 1 << w; printf("> %d is retired\n", w) }
 
 init {
@@ -125,9 +155,14 @@ init {
   :: d_step { serves -> assert(disk.events >= acknowledged) }
   :: d_step { !swapped -> assert(!isOld) }
 
-  :: d_step { serves && disk.position < WRITES -> disk.position++; disk.events++; answered = 0; printf("> an event is flushed\n") }
-  :: d_step { running && disk.position < WRITES -> disk.position++; answered = 0; printf("> another stream grows\n") }
-  :: d_step { serves && size(answered) >= NEEDED -> acknowledged = max(acknowledged, disk.events); printf("> it is acknowledged\n") }
+  :: d_step { serves && !unflushed && disk.position < WRITES -> unflushed = true; answered = 0; printf("> an event is written\n") }
+  :: d_step { unflushed -> unflushed = false; disk.position++; disk.events++; printf("> it is flushed\n") }
+  :: d_step { running && disk.position < WRITES -> disk.position++; printf("> another stream grows\n") }
+  :: d_step { serves && !unflushed && size(answered) >= NEEDED -> acknowledged = max(acknowledged, disk.events); printf("> it is acknowledged\n") }
+  :: d_step { serves && (!unflushed || BREAK == REGISTRY_BEFORE_FLUSH) -> heartbeat(); answered = EVERY; printf("> the registry witnesses\n") }
+  :: d_step { serves ->
+       heartbeat(); forget(0); forget(1); forget(PANEL - 1); answered = (BREAK == ANSWERS_OUTLIVE_PANEL -> answered : 0);
+       printf("> a heartbeat shows that another panel has taken over\n") }
   :: d_step { running && !(unverified && lacksTestified(found)) -> heartbeat(); printf("> a heartbeat\n") }
   :: d_step { running && !(unverified && lacksTestified(found)) -> heartbeat(); farewell = true; stop(); printf("> a farewell\n") }
   :: d_step { running || asking -> stop(); printf("> the process dies\n") }
