@@ -16,6 +16,9 @@
 #ifndef WRITES             /* the journal's highest position */
 #define WRITES 1
 #endif
+#ifndef CARRIED            /* whether witnesses may be asked during the flush */
+#define CARRIED 1
+#endif
 #ifndef HARMED             /* how many of the witnesses may lose their files, or be retired */
 #define HARMED 1
 #endif
@@ -35,7 +38,7 @@
 #define HOLDER_COUNTS 13
 #define RELEASED_UNREPORTED 14
 #define RELEASED_WITHOUT_POSITION 15
-#define ANSWERS_OUTLIVE_PANEL 16
+#define HEARTBEAT_BEFORE_FLUSH 16
 #define REGISTRY_BEFORE_FLUSH 17
 #ifndef BREAK
 #define BREAK 0
@@ -85,6 +88,7 @@ Mark found;
   (disk.boot < reported.boot || disk.position < reported.position \
    || isSuperseded || (unverified && (isLonger -> lacksTestified(disk) : lacksTestified(found))))
 #define serves (running && (!unverified || BREAK == SERVES_UNVERIFIED))
+#define mayReport (running && !(unverified && lacksTestified(found)) && (!unflushed || BREAK == HEARTBEAT_BEFORE_FLUSH))
 #define needsTestimony (!farewell || (unverified && BREAK != FAREWELL_ENDS_DOUBT))
 
 inline copy(to, from) { to.boot = from.boot; to.position = from.position; to.events = from.events; to.restored = from.restored }
@@ -123,7 +127,7 @@ inline issueBoot() {
 
 /* A retired witness may run on, and answer an owner that has not heard of that. So a retirement matters only once the panel is closed. */
 #define witness(w) \
-  :: d_step { running && (!unverified || BREAK == ATTESTS_UNVERIFIED) -> \
+  :: d_step { running && (!unverified || BREAK == ATTESTS_UNVERIFIED) && (CARRIED || !unflushed) && (!has(answered, w) || held[w]) -> \
        file[w].position = \
          (BREAK == RELEASED_WITHOUT_POSITION && held[w] && !unflushed -> file[w].position \
           : disk.position + (unflushed && BREAK == POSITION_AHEAD_OF_FLUSH)); \
@@ -160,11 +164,9 @@ init {
   :: d_step { running && disk.position < WRITES -> disk.position++; printf("> another stream grows\n") }
   :: d_step { serves && !unflushed && size(answered) >= NEEDED -> acknowledged = max(acknowledged, disk.events); printf("> it is acknowledged\n") }
   :: d_step { serves && (!unflushed || BREAK == REGISTRY_BEFORE_FLUSH) -> heartbeat(); answered = EVERY; printf("> the registry witnesses\n") }
-  :: d_step { serves ->
-       heartbeat(); forget(0); forget(1); forget(PANEL - 1); answered = (BREAK == ANSWERS_OUTLIVE_PANEL -> answered : 0);
-       printf("> a heartbeat shows that another panel has taken over\n") }
-  :: d_step { running && !(unverified && lacksTestified(found)) -> heartbeat(); printf("> a heartbeat\n") }
-  :: d_step { running && !(unverified && lacksTestified(found)) -> heartbeat(); farewell = true; stop(); printf("> a farewell\n") }
+  :: d_step { serves && mayReport -> heartbeat(); forget(0); forget(1); forget(PANEL - 1); printf("> a heartbeat shows that another panel has taken over\n") }
+  :: d_step { mayReport -> heartbeat(); printf("> a heartbeat\n") }
+  :: d_step { mayReport -> heartbeat(); farewell = true; stop(); printf("> a farewell\n") }
   :: d_step { running || asking -> stop(); printf("> the process dies\n") }
 
   :: d_step { !copied -> copy(shelf, disk); shelf.restored = true; copied = true; printf("> the disk is copied\n") }

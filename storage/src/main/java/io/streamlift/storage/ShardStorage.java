@@ -42,8 +42,14 @@ public interface ShardStorage {
      */
     void afterSealsDurable(Runnable durable);
 
-    /** Stores how far another node's journal has come. It may never call back, if the disk is full or far behind. */
+    /**
+     * Stores how far another node's journal has come. The write may wait for the next {@link #journal} or {@link #submitWitnessed}, so that
+     * one flush serves all. It may never call back, if the disk is full or far behind.
+     */
     void witness(DiskWatermark disk, Runnable durable);
+
+    /** Begins to write what {@link #witness} was given. */
+    void submitWitnessed();
 
     /**
      * Fetches sealed states, in order. Null stands for a stream that has none, and an empty array for a state of more

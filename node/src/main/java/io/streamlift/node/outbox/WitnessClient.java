@@ -1,16 +1,16 @@
 package io.streamlift.node.outbox;
 
+import io.streamlift.node.host.Host;
 import io.streamlift.node.loop.Turn;
 import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.registry.WitnessSet;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 
 /**
  * Has one shard's journal position witnessed, for the streams that have no other replica to notice what this disk forgets (P5).
- * It asks the node's {@link WitnessSet} once a turn, and the registry as well when the panel is slow or too few of it are alive.
+ * It asks the node's {@link WitnessPanel} once a turn, and the registry as well when the panel is slow or too few of it are alive.
  *
  * <p>An answer also shows that no other process had taken this one's place when the question left.
  */
@@ -33,16 +33,15 @@ public final class WitnessClient {
     private final int shard;
     private final long maxWaiters;
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
-    private WitnessSet panel;
-
-    /** The last question that each member has answered. An answer covers all earlier questions. */
-    private long[] answers;
+    private final Host host;
+    private WitnessPanel panel;
 
     private long position;
     private long awaitingFlush;
     private long asked;
     private long askedMillis;
     private boolean due;
+    private boolean timerIsSet;
     private boolean needsRegistry;
     private boolean askingRegistry;
 
@@ -50,6 +49,7 @@ public final class WitnessClient {
     private long awakeMillis;
 
     public WitnessClient(
+            Host host,
             Membership membership,
             JournalWriter journal,
             Peers peers,
@@ -65,8 +65,8 @@ public final class WitnessClient {
         this.turn = turn;
         this.stats = stats;
         this.shard = shard;
-        panel = membership.firstPanel();
-        answers = new long[panel.members().size()];
+        this.host = host;
+        panel = new WitnessPanel(membership.firstPanel(), peers);
     }
 
     /** Returns what to run after a flush, for the task to run once all that is durable by then has been witnessed. Tasks run in order. */
@@ -92,8 +92,7 @@ public final class WitnessClient {
 
     /** Whether nobody could witness anything just now, also if nothing is waiting for that. */
     public boolean lacksWitnesses() {
-        return waitedMillis() >= STUCK_MILLIS
-                || (registryClient.isOutOfTouch() && panel.members().count(peers::answers) < panel.needed());
+        return waitedMillis() >= STUCK_MILLIS || (registryClient.isOutOfTouch() && !panel.hasEnoughAlive());
     }
 
     public long panelVersion() {
@@ -103,30 +102,22 @@ public final class WitnessClient {
     /** Takes the panel if it is newer. From now on the last one's answers do not count. */
     public void offer(WitnessSet other) {
         if (other.version() > panel.version()) {
-            panel = other;
-            answers = new long[panel.members().size()];
+            panel = new WitnessPanel(other, peers);
             askSoon();
         }
     }
 
     public void answered(int member, PeerMessage.Attested answer) {
-        if (answer.panel() != panel.version()) {
-            return;
-        }
-        for (int i = 0; i < answers.length; i++) {
-            if (panel.members().get(i) == member) {
-                answers[i] = Math.max(answers[i], answer.question());
-                long[] sorted = answers.clone();
-                Arrays.sort(sorted);
-                needsRegistry &= !release(sorted[sorted.length - panel.needed()]);
-            }
+        if (answer.panel() == panel.version()) {
+            panel.answered(member, answer.question(), turn.nowNanos());
+            needsRegistry &= !release(panel.confirmed());
         }
     }
 
     public void tick(long elapsedMillis) {
         awakeMillis += elapsedMillis;
         if (registryClient.isOutOfTouch()) {
-            panel.members().stream().forEach(peers::watch);
+            panel.watch();
         }
         if (waitedMillis() > ASK_AGAIN_MILLIS) {
             needsRegistry = true;
@@ -138,22 +129,35 @@ public final class WitnessClient {
     }
 
     public void flush() {
-        if (!due) {
-            return;
+        if (due) {
+            due = false;
+            asked++;
+            askedMillis = awakeMillis;
+            needsRegistry |= !panel.hasEnoughAlive();
+            askRegistry();
         }
-        due = false;
-        asked++;
-        askedMillis = awakeMillis;
-        int alive = 0;
-        for (int i = 0; i < answers.length; i++) {
-            int member = panel.members().get(i);
-            if (peers.answers(member)) {
-                alive++;
-                peers.send(member, new PeerMessage.Attest(shard, panel.version(), asked, position));
-            }
+        if (!waiters.isEmpty()) {
+            panel.ask(asked, turn.nowNanos(), this::send);
+            wakeToHedge();
         }
-        needsRegistry |= alive < panel.needed();
-        askRegistry();
+    }
+
+    private void send(int member) {
+        stats.count(Stat.WITNESS_QUESTIONS);
+        peers.send(member, new PeerMessage.Attest(shard, panel.version(), asked, position));
+    }
+
+    /** A busy loop has turns enough. */
+    private void wakeToHedge() {
+        if (!timerIsSet && panel.hasUnasked(asked)) {
+            timerIsSet = true;
+            host.schedule(WitnessPanel.MAX_HEDGE_MILLIS, () -> {
+                timerIsSet = false;
+                if (!waiters.isEmpty()) {
+                    turn.open();
+                }
+            });
+        }
     }
 
     private void askSoon() {

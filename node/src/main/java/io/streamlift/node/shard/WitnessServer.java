@@ -30,6 +30,7 @@ public final class WitnessServer {
                     () -> shard.peers.send(
                             sender.node(),
                             new PeerMessage.Attested(question.shard(), question.panel(), question.question())));
+            shard.turn.open();
         }
     }
 }

@@ -6,7 +6,7 @@ import io.streamlift.storage.Chunk;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.Identity;
 import io.streamlift.storage.engine.IdentityFile;
-import io.streamlift.storage.engine.WitnessFile;
+import io.streamlift.storage.engine.WitnessStore;
 import io.streamlift.storage.file.Folder;
 import io.streamlift.storage.journal.Geometry;
 import io.streamlift.storage.journal.JournalSalvage;
@@ -80,7 +80,7 @@ public final class SetAsideDirectory implements AutoCloseable {
 
     /** How far the node had heard other nodes' journals come. */
     public List<DiskWatermark> witnessed() {
-        return WitnessFile.readFrom(folder);
+        return WitnessStore.readFrom(folder);
     }
 
     public States states() {
@@ -108,7 +108,12 @@ public final class SetAsideDirectory implements AutoCloseable {
      */
     public long replay(Consumer<byte[]> batches, Consumer<String> damage) {
         Progress progress = store.progress();
-        return new JournalSalvage(folder, geometry, progress.salt(), batches, damage)
+        Consumer<byte[]> ofShards = batch -> {
+            if (!WitnessStore.isStatement(batch)) {
+                batches.accept(batch);
+            }
+        };
+        return new JournalSalvage(folder, geometry, progress.salt(), ofShards, damage)
                 .replay(progress.replayFrom(), progress.journalEnd());
     }
 

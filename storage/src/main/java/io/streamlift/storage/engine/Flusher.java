@@ -42,6 +42,7 @@ final class Flusher {
 
     private final SealedStore store;
     private final Journal journal;
+    private final WitnessStore witnesses;
     private final EngineSettings settings;
     private final Workers workers;
     private final Lane lane;
@@ -60,12 +61,14 @@ final class Flusher {
     Flusher(
             SealedStore store,
             Journal journal,
+            WitnessStore witnesses,
             EngineSettings settings,
             Workers workers,
             InstantSource clock,
             Listener listener) {
         this.store = store;
         this.journal = journal;
+        this.witnesses = witnesses;
         this.settings = settings;
         this.workers = workers;
         this.clock = clock;
@@ -83,7 +86,11 @@ final class Flusher {
             awaitingThis.addAll(awaitingNext);
             awaitingNext.clear();
             MemtableFlush spill = store.beginSpill(clock.millis());
-            lane.execute(() -> step(spill));
+            lane.execute(() -> {
+                // The spill will let go of the journal, and so of the statements in it.
+                witnesses.checkpoint();
+                step(spill);
+            });
             listener.bufferEmptied();
         } else if (!timerSet && !overdue) {
             timerSet = true;

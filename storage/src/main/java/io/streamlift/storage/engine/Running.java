@@ -12,6 +12,7 @@ final class Running implements Flusher.Listener {
     final Sealer sealer;
     final Flusher flusher;
     final Upkeep upkeep;
+    final StatementLog statements;
     private final DiskSpaceGuard room;
     private final long retryGrowthBytes;
 
@@ -21,6 +22,7 @@ final class Running implements Flusher.Listener {
     Running(
             Journal journal,
             SealedStore store,
+            WitnessStore witnesses,
             Volume volume,
             EngineSettings settings,
             Workers workers,
@@ -28,8 +30,9 @@ final class Running implements Flusher.Listener {
         this.journal = journal;
         retryGrowthBytes = settings.store().tableBytes() / 4;
         room = new DiskSpaceGuard(volume, store, journal::durablePosition, settings);
-        flusher = new Flusher(store, journal, settings, workers, clock, this);
+        flusher = new Flusher(store, journal, witnesses, settings, workers, clock, this);
         sealer = new Sealer(journal, store, workers.sealer(), flusher::consider);
+        statements = new StatementLog(journal, sealer, room, workers.scheduler());
         upkeep = new Upkeep(
                 store, settings.upkeep(), workers.merger(), workers.scheduler(), clock, room::spareBytes, () -> {
                     // Or the room that the merge itself has given back would later look like growth.

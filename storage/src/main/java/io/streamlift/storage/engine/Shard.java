@@ -37,15 +37,15 @@ final class Shard implements ShardStorage {
     private final Holds holds;
     private final States states;
     private final History history;
-    private final WitnessFile witnessFile;
+    private final WitnessStore witnesses;
     private final Workers workers;
 
     private final Queue<WaitingSeal> waitingSeals = new ArrayDeque<>();
     private long journalledBatches;
     private long durableBatches;
 
-    Shard(Executor loop, Running running, SealedStore store, WitnessFile witnessFile, Workers workers) {
-        this.witnessFile = witnessFile;
+    Shard(Executor loop, Running running, SealedStore store, WitnessStore witnesses, Workers workers) {
+        this.witnesses = witnesses;
         this.loop = loop;
         journal = running.journal;
         sealer = running.sealer;
@@ -101,7 +101,12 @@ final class Shard implements ShardStorage {
 
     @Override
     public void witness(DiskWatermark disk, Runnable durable) {
-        witnessFile.add(disk, () -> loop.execute(durable));
+        witnesses.add(disk, running.statements, () -> loop.execute(durable));
+    }
+
+    @Override
+    public void submitWitnessed() {
+        journal.wake();
     }
 
     @Override

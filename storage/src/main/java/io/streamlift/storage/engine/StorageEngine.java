@@ -49,7 +49,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
     private @Nullable SealedStore store;
     private @Nullable Recovery replayed;
     private @Nullable Running running;
-    private @Nullable WitnessFile witnessFile;
+    private @Nullable WitnessStore witnesses;
 
     /**
      * @param salts asked once for each new journal. Whoever can guess its answer can forge journal frames
@@ -85,7 +85,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
     @Override
     public synchronized void save(Identity identity) {
         if (IdentityFile.exists(volume.folder())) {
-            witnessFile().createIfMissing();
+            witnesses().createIfMissing();
             IdentityFile.save(volume.folder(), identity);
             return;
         }
@@ -113,7 +113,13 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         }
         makeDurable(recovery, progress);
         replayed = recovery;
-        recovery.replay(batches);
+        recovery.replay(batch -> {
+            if (WitnessStore.isStatement(batch)) {
+                witnesses().replay(batch);
+            } else {
+                batches.accept(batch);
+            }
+        });
         return recovery.end();
     }
 
@@ -153,13 +159,13 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
     public synchronized void setAside() {
         check(running == null, "a directory is set aside before any shard is opened");
         closeStore();
-        witnessFile = null;
+        witnesses = null;
         volume.setAside();
     }
 
     @Override
     public synchronized List<DiskWatermark> witnessed() {
-        return witnessFile().all();
+        return witnesses().all();
     }
 
     @Override
@@ -167,7 +173,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         if (running == null) {
             running = start(requireNonNull(replayed, "shards are opened after the journal is replayed"));
         }
-        return new Shard(loop, running, store(), witnessFile(), workers);
+        return new Shard(loop, running, store(), witnesses(), workers);
     }
 
     @Override
@@ -201,7 +207,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
     /** Makes the seals so far durable, which shortens the next replay. No worker may be running a task. */
     public synchronized void flush() {
         if (store != null && running != null && !fuse.hasFailed() && !running.isMakingRoom()) {
-            store.spillNow(clock.millis());
+            spillNow();
         }
     }
 
@@ -211,7 +217,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         fuse.stop();
         if (running != null) {
             running.journal.close();
-            witnessFile().close();
+            witnesses().close();
         }
         closeStore();
     }
@@ -220,7 +226,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         closeStore();
         SealedStore.format(volume.folder(), salts.nextLong());
         Journal.format(volume.folder(), settings.geometry());
-        witnessFile().createIfMissing();
+        witnesses().createIfMissing();
     }
 
     /** That takes room, and so will the first spill. On a full disk it is made by deleting what nothing needs. */
@@ -249,8 +255,13 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         store().apply(seals, replayFrom, recovery.end());
         // A running node can merge its states first, or wait for room to spill, and serves reads meanwhile.
         if (store().fullness() >= MAX_UNSPILLED_BUFFERS || (store().fullness() >= 1 && hasRoomToSpill())) {
-            store().spillNow(clock.millis());
+            spillNow();
         }
+    }
+
+    private void spillNow() {
+        witnesses().checkpoint();
+        store().spillNow(clock.millis());
     }
 
     private boolean hasRoomToSpill() {
@@ -262,7 +273,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         reserve.take();
         Journal journal =
                 new Journal(volume.folder(), recovery, workers.gatherer(), workers.journal(), workers.preparer());
-        return new Running(journal, store(), volume, settings, workers, clock);
+        return new Running(journal, store(), witnesses(), volume, settings, workers, clock);
     }
 
     private SealedStore store() {
@@ -272,11 +283,11 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         return store;
     }
 
-    private WitnessFile witnessFile() {
-        if (witnessFile == null) {
-            witnessFile = new WitnessFile(volume.folder(), workers.witness());
+    private WitnessStore witnesses() {
+        if (witnesses == null) {
+            witnesses = new WitnessStore(volume.folder(), workers.witness());
         }
-        return witnessFile;
+        return witnesses;
     }
 
     private void closeStore() {

@@ -67,6 +67,10 @@ final class WitnessFile {
         halfBytes = grownBytes;
     }
 
+    boolean isOpen() {
+        return file != null;
+    }
+
     void close() {
         if (file != null) {
             file.close();

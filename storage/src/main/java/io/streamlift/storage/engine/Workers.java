@@ -15,7 +15,7 @@ import java.util.concurrent.Executor;
  * @param merger merges, reclaims and scrubs, two tasks at a time at most
  * @param foreground reads for a waiting client
  * @param background reads for copying and scanning
- * @param witness stores other nodes' journal positions. Their appends wait for it
+ * @param witness saves other nodes' journal positions when the journal cannot take them. Their appends wait for it
  */
 public record Workers(
         Executor gatherer,

@@ -70,8 +70,13 @@ public final class Journal implements AutoCloseable {
 
     /** Queues a batch, from any thread. The callbacks come in order, on the writer, and must not block. */
     public void append(byte[] batch, LongConsumer durable) {
-        queue.add(new Entry(batch, durable));
+        enqueue(batch, durable);
         wake();
+    }
+
+    /** As {@link #append}, but it begins no write, so that the batch can share the flush of one that is about to follow. */
+    public void enqueue(byte[] batch, LongConsumer durable) {
+        queue.add(new Entry(batch, durable));
     }
 
     /** Where the next frame starts. Every batch appended from now on lies at or after it. */
@@ -95,7 +100,8 @@ public final class Journal implements AutoCloseable {
         file.close();
     }
 
-    private void wake() {
+    /** Begins to write what is queued, unless a write is under way. */
+    public void wake() {
         if (!queue.isEmpty() && busy.compareAndSet(false, true)) {
             gatherer.execute(this::write);
         }

@@ -1,10 +1,12 @@
 package io.streamlift.sim.cluster;
 
+import io.streamlift.node.log.JournalReplay;
 import io.streamlift.sim.world.Clock;
 import io.streamlift.sim.world.Dice;
 import io.streamlift.sim.world.SimProcess;
 import io.streamlift.sim.world.World;
 import io.streamlift.storage.NodeStorage;
+import io.streamlift.storage.engine.StorageEngine;
 import io.streamlift.storage.engine.Workers;
 import io.streamlift.storage.memory.MemoryDisk;
 import io.streamlift.storage.memory.MemoryFolder;
@@ -110,6 +112,17 @@ public final class SimDisk {
         Workers workers = Workers.sharing(task -> submit(loop, task), loop::schedule);
         InstantSource time = () -> Instant.ofEpochMilli(clock.wallMillis());
         return contents.open(hardware.engine(), workers, time, dice::anyLong, fatal);
+    }
+
+    /** Leaves a disk on which no process runs with nothing to replay, so that all it has witnessed is in one file. */
+    void sealJournal() {
+        Workers idle = Workers.sharing(_ -> {}, (_, _) -> {});
+        InstantSource time = InstantSource.fixed(Instant.EPOCH);
+        var engine = (StorageEngine) contents.open(hardware.engine(), idle, time, dice::anyLong, _ -> {});
+        JournalReplay.run(engine, Long.MAX_VALUE);
+        engine.openShard(_ -> {});
+        engine.flush();
+        contents.kill();
     }
 
     void processEnded() {

@@ -310,6 +310,7 @@ public final class SimNode implements CopyHolder {
             crash();
             world.note(this, "gets back what it had witnessed earlier");
             cluster.excuses().diskRestored(id);
+            disk.sealJournal();
             disk.files().replace("witnessed", witnessed);
         };
     }

@@ -6,12 +6,26 @@ import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.storage.memory.MemoryFolder;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-class WitnessFileTest {
+/** The file by itself, as on a disk that is too full for the journal. {@link WitnessJournalTest} has the usual way. */
+class WitnessStoreTest {
+    private static final WitnessStore.Log NO_ROOM = new WitnessStore.Log() {
+        @Override
+        public boolean hasRoom() {
+            return false;
+        }
+
+        @Override
+        public void append(byte[] batch, Runnable durable) {
+            throw new AssertionError("the journal of a full disk grows");
+        }
+    };
+
     private final MemoryFolder folder = new MemoryFolder();
     private final ArrayDeque<Runnable> work = new ArrayDeque<>();
     private final Map<Integer, Long> answered = new HashMap<>();
@@ -20,8 +34,8 @@ class WitnessFileTest {
     void whatWasAnsweredOutlastsAFailureAtAnyStepAndAPowerCut() {
         Random random = new Random(1);
         long position = 0;
-        for (int life = 0; life < 500; life++) {
-            WitnessFile file = new WitnessFile(folder, work::add);
+        for (int life = 0; life < 1_000; life++) {
+            WitnessStore file = new WitnessStore(folder, work::add);
             Map<Integer, Long> found = new HashMap<>();
             file.all().forEach(disk -> found.put(disk.node(), disk.position()));
             answered.forEach((node, least) -> assertThat(found.get(node)).isGreaterThanOrEqualTo(least));
@@ -47,10 +61,10 @@ class WitnessFileTest {
     /** The last process may have written it and died before its flush. */
     @Test
     void whatWasOnlyReadBackIsFlushedBeforeItIsAnswered() {
-        add(new WitnessFile(folder, work::add), 1, 5);
+        add(new WitnessStore(folder, work::add), 1, 5);
         runWork();
         answered.clear();
-        WitnessFile next = new WitnessFile(folder, work::add);
+        WitnessStore next = new WitnessStore(folder, work::add);
 
         add(next, 1, 5);
         assertThat(answered).isEmpty();
@@ -63,17 +77,17 @@ class WitnessFileTest {
 
     @Test
     void oneWrongReadMakesItForgetNothing() {
-        add(new WitnessFile(folder, work::add), 1, 5);
+        add(new WitnessStore(folder, work::add), 1, 5);
         runWork();
 
         folder.misread("witnessed", 9, 1);
 
-        assertThat(new WitnessFile(folder, work::add).all()).containsExactly(new DiskWatermark(1, 1, 5));
+        assertThat(new WitnessStore(folder, work::add).all()).containsExactly(new DiskWatermark(1, 1, 5));
     }
 
     @Test
     void noFlippedBitMakesItForgetItsLastSave() {
-        WitnessFile file = new WitnessFile(folder, work::add);
+        WitnessStore file = new WitnessStore(folder, work::add);
         for (long position = 1; position <= 2; position++) {
             add(file, 1, position);
             runWork();
@@ -84,22 +98,39 @@ class WitnessFileTest {
             byte[] damaged = sound.clone();
             damaged[at] ^= 4;
             folder.replace("witnessed", damaged);
-            assertThat(new WitnessFile(folder, work::add).all()).containsExactly(new DiskWatermark(1, 1, 2));
+            assertThat(new WitnessStore(folder, work::add).all()).containsExactly(new DiskWatermark(1, 1, 2));
+        }
+    }
+
+    @Test
+    void norDoesAHalfThatWasErased() {
+        WitnessStore file = new WitnessStore(folder, work::add);
+        for (long position = 1; position <= 2; position++) {
+            add(file, 1, position);
+            runWork();
+        }
+        byte[] sound = folder.read("witnessed", Integer.MAX_VALUE);
+
+        for (int start : new int[] {0, sound.length / 2}) {
+            byte[] damaged = sound.clone();
+            Arrays.fill(damaged, start, start + sound.length / 2, (byte) 0);
+            folder.replace("witnessed", damaged);
+            assertThat(new WitnessStore(folder, work::add).all()).containsExactly(new DiskWatermark(1, 1, 2));
         }
     }
 
     @Test
     void oneThatHasWitnessedNothingDiffersFromOneThatIsLost() {
-        new WitnessFile(folder, work::add).createIfMissing();
-        assertThat(new WitnessFile(folder, work::add).all()).isNotEmpty();
+        new WitnessStore(folder, work::add).createIfMissing();
+        assertThat(new WitnessStore(folder, work::add).all()).isNotEmpty();
 
         folder.replace("witnessed", new byte[8192]);
 
-        assertThat(new WitnessFile(folder, work::add).all()).isEmpty();
+        assertThat(new WitnessStore(folder, work::add).all()).isEmpty();
     }
 
-    private void add(WitnessFile file, int node, long position) {
-        file.add(new DiskWatermark(node, 1, position), () -> answered.put(node, position));
+    private void add(WitnessStore file, int node, long position) {
+        file.add(new DiskWatermark(node, 1, position), NO_ROOM, () -> answered.put(node, position));
     }
 
     private void runWork() {

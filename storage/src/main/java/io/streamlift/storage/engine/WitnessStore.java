@@ -1,0 +1,224 @@
+package io.streamlift.storage.engine;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.DiskWatermark;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.storage.file.Folder;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What other nodes have stated to this one of their journals. Any thread may use it.
+ *
+ * <p>A statement goes into this node's own journal, where it shares a flush with the node's other work. The {@link WitnessFile} is the
+ * checkpoint, and is saved before the journal may be recycled. The file takes a statement itself if the disk is too full for the journal to
+ * grow, or if it does not name that node yet.
+ *
+ * <p>Every directory that has booted has at least one entry in the file. An empty table therefore shows that the file has been lost.
+ */
+public final class WitnessStore {
+    private static final Logger LOG = LoggerFactory.getLogger(WitnessStore.class);
+
+    /** A shard's batch begins with the length of a stream's name, which is never 0. */
+    private static final byte[] BATCH_PREFIX = "\0witness".getBytes(StandardCharsets.US_ASCII);
+
+    /** A disk that hangs must not fill the heap. Whoever gets no answer asks again, and elsewhere. */
+    private static final int MAX_WAITING = 4096;
+
+    /** The journal, as far as statements need it. */
+    interface Log {
+        boolean hasRoom();
+
+        /** The callbacks come in order, and must not block. */
+        void append(byte[] batch, Runnable durable);
+    }
+
+    private record Journalled(DiskWatermark statement, List<Runnable> waiters) {}
+
+    private final Executor worker;
+
+    /** Its lock is held during a save, and is taken before this object's. */
+    private final WitnessFile file;
+
+    // Guarded by this, which is never held during I/O.
+    private final WitnessTable latest;
+    private final WitnessTable durable = new WitnessTable();
+    private final ArrayDeque<Journalled> journalled = new ArrayDeque<>();
+    private List<Runnable> awaitingSave = new ArrayList<>();
+    private int waiting;
+    private boolean saving;
+    private boolean fileIsBehind;
+
+    WitnessStore(Folder folder, Executor worker) {
+        this.worker = worker;
+        file = new WitnessFile(folder);
+        latest = file.read();
+    }
+
+    /** Reads the file of a directory on which no node runs. It names every node that was ever witnessed, but may lack the last positions. */
+    public static List<DiskWatermark> readFrom(Folder folder) {
+        return new WitnessFile(folder).read().watermarks();
+    }
+
+    /** Whether a batch of the journal is a statement, and so no shard's. */
+    public static boolean isStatement(byte[] batch) {
+        int length = BATCH_PREFIX.length;
+        return batch.length > length && Arrays.equals(batch, 0, length, BATCH_PREFIX, 0, length);
+    }
+
+    synchronized List<DiskWatermark> all() {
+        return latest.watermarks();
+    }
+
+    /** Takes a statement that the journal holds. That must not hide the loss of the file, which had the earlier ones. */
+    synchronized void replay(byte[] batch) {
+        if (!latest.isEmpty()) {
+            byte[] statement = Arrays.copyOfRange(batch, BATCH_PREFIX.length, batch.length);
+            fileIsBehind |= latest.raise(DiskWatermark.read(new WireReader(statement)));
+        }
+    }
+
+    /** Writes the file if there is none, with an entry for no node. To be called before the first {@link #add}. */
+    void createIfMissing() {
+        synchronized (this) {
+            if (!latest.isEmpty()) {
+                return;
+            }
+            fileIsBehind |= latest.raise(new DiskWatermark(NodeList.NOBODY, 0, 0));
+        }
+        var _ = trySave();
+    }
+
+    /** Runs the task, which must not block, once the statement or a higher one is durable. On a full disk that may be never. */
+    synchronized void add(DiskWatermark statement, Log log, Runnable done) {
+        if (durable.covers(statement)) {
+            done.run();
+        } else if (waiting < MAX_WAITING) {
+            waiting++;
+            boolean news = latest.raise(statement);
+            fileIsBehind |= news;
+            // A probe, which is stated for no node, must leave an idle node's journal idle.
+            if (statement.node() != NodeList.NOBODY && durable.knows(statement.node()) && log.hasRoom()) {
+                journal(statement, news, log).waiters().add(done);
+            } else {
+                awaitingSave.add(done);
+                saveSoon();
+            }
+        }
+    }
+
+    /** Saves every statement so far, so that the journal no longer has to keep it. It blocks. */
+    void checkpoint() {
+        synchronized (file) {
+            if (isFileBehind()) {
+                save();
+            }
+        }
+    }
+
+    /** No save may be under way. */
+    void close() {
+        synchronized (file) {
+            file.close();
+        }
+    }
+
+    /** A question is repeated for each read that follows it, and the repeats wait for the first one's flush. */
+    private Journalled journal(DiskWatermark statement, boolean news, Log log) {
+        if (!news) {
+            for (Journalled earlier : journalled.reversed()) {
+                if (earlier.statement().equals(statement)) {
+                    return earlier;
+                }
+            }
+        }
+        WireWriter out = new WireWriter();
+        out.raw(BATCH_PREFIX, 0, BATCH_PREFIX.length);
+        statement.write(out);
+        Journalled entry = new Journalled(statement, new ArrayList<>(1));
+        journalled.add(entry);
+        log.append(out.toByteArray(), this::flushed);
+        return entry;
+    }
+
+    private synchronized void flushed() {
+        Journalled entry = journalled.remove();
+        durable.raise(entry.statement());
+        waiting -= entry.waiters().size();
+        entry.waiters().forEach(Runnable::run);
+    }
+
+    private void saveSoon() {
+        if (!saving && !awaitingSave.isEmpty()) {
+            saving = true;
+            worker.execute(this::serveFromFile);
+        }
+    }
+
+    private void serveFromFile() {
+        List<Runnable> served;
+        synchronized (this) {
+            served = awaitingSave;
+            awaitingSave = new ArrayList<>();
+        }
+        boolean saved = trySave();
+        synchronized (this) {
+            waiting -= served.size();
+            saving = false;
+            saveSoon();
+        }
+        if (saved) {
+            served.forEach(Runnable::run);
+        }
+    }
+
+    /** A new file may find no room. A failure to overwrite the open one stops the node. */
+    private boolean trySave() {
+        synchronized (file) {
+            try {
+                save();
+                return true;
+            } catch (UncheckedIOException e) {
+                if (file.isOpen()) {
+                    throw e;
+                }
+                LOG.debug("There is no room to witness for other nodes", e);
+                return false;
+            }
+        }
+    }
+
+    private void save() {
+        synchronized (file) {
+            byte[] table;
+            synchronized (this) {
+                table = latest.encode();
+                fileIsBehind = false;
+            }
+            boolean saved = false;
+            try {
+                file.save(table);
+                saved = true;
+            } finally {
+                synchronized (this) {
+                    fileIsBehind |= !saved;
+                    if (saved) {
+                        durable.merge(table);
+                    }
+                }
+            }
+        }
+    }
+
+    private synchronized boolean isFileBehind() {
+        return fileIsBehind;
+    }
+}

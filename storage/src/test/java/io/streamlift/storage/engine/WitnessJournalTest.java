@@ -1,0 +1,173 @@
+package io.streamlift.storage.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.registry.DiskWatermark;
+import io.streamlift.storage.NodeStorage;
+import io.streamlift.storage.Samples;
+import io.streamlift.storage.ShardStorage;
+import io.streamlift.storage.ShuffledTasks;
+import io.streamlift.storage.disk.SetAsideDirectory;
+import io.streamlift.storage.memory.MemoryDisk;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Statements that a witness keeps in its own journal. */
+class WitnessJournalTest {
+    private static final int BLOCK = EngineSettings.TINY.geometry().blockBytes();
+
+    private final Random random = new Random(1);
+    private final MemoryDisk disk = new MemoryDisk();
+    private final Map<Integer, Long> answered = new HashMap<>();
+    private final List<byte[]> replayed = new ArrayList<>();
+    private ShuffledTasks tasks;
+    private NodeStorage storage;
+    private ShardStorage shard;
+
+    @BeforeEach
+    void witnessTwoNodesOnce() {
+        open();
+        storage.save(Samples.identity(1));
+        shard = storage.openShard(tasks.newLoop());
+        witness(1, 1);
+        witness(2, 1);
+        tasks.idle();
+    }
+
+    @Test
+    void theStatementsAndTheBatchOfATurnShareOneFlush() {
+        byte[] file = file();
+        List<Long> positions = new ArrayList<>();
+
+        witness(1, 2);
+        witness(2, 2);
+        witness(2, 2);
+        shard.journal(new byte[] {42}, positions::add);
+        tasks.drain();
+
+        assertThat(answered).isEqualTo(Map.of(1, 2L, 2, 2L));
+        assertThat(positions).containsExactly((long) BLOCK);
+        assertThat(file()).isEqualTo(file);
+    }
+
+    @Test
+    void aQuestionWithNothingNewCausesNoWrite() {
+        witnessAndWait(1, 5);
+        answered.clear();
+
+        witnessAndWait(1, 5);
+        witnessAndWait(1, 0);
+
+        assertThat(answered).containsEntry(1, 5L);
+        assertThat(cutThePower()).isEqualTo(BLOCK);
+    }
+
+    @Test
+    void whatWasAnsweredOutlastsAPowerCutAtAnyStepOfRecycling() {
+        long position = 1;
+        for (int life = 0; life < 300; life++) {
+            for (int step = random.nextInt(1_500); step > 0; step--) {
+                if (random.nextInt(5) == 0) {
+                    // The second is so seldom heard that only the file can have it.
+                    witness(random.nextInt(200) == 0 ? 2 : 1, ++position);
+                    shard.submitWitnessed();
+                } else if (tasks.hasReady()) {
+                    tasks.step();
+                } else if (random.nextInt(20) == 0) {
+                    tasks.runFor(700);
+                }
+            }
+            cutThePower();
+
+            Map<Integer, Long> found = new HashMap<>();
+            storage.witnessed().forEach(each -> found.put(each.node(), each.position()));
+            answered.forEach((node, least) -> assertThat(found.get(node)).isGreaterThanOrEqualTo(least));
+        }
+        assertThat(disk.folder().list()).as("the journal was recycled").doesNotContain("journal-000000000020");
+        assertThat(replayed).isEmpty();
+    }
+
+    @Test
+    void theJournalOfANodeThatOnlyWitnessesIsRecycled() {
+        for (int position = 2; position < 3_000; position++) {
+            witnessAndWait(1, position);
+            tasks.runFor(10);
+        }
+        tasks.idle();
+
+        assertThat(disk.folder().list())
+                .filteredOn(name -> name.startsWith("journal"))
+                .hasSize(2);
+    }
+
+    @Test
+    void aFullDiskWitnessesWithoutGrowing() {
+        disk.setCapacity(disk.usedBytes());
+
+        witnessAndWait(1, 7);
+
+        assertThat(answered).containsEntry(1, 7L);
+        assertThat(cutThePower()).isZero();
+        assertThat(storage.witnessed()).contains(new DiskWatermark(1, 1, 7));
+    }
+
+    @Test
+    void statementsInTheJournalDoNotHideTheLossOfTheFile() {
+        witnessAndWait(1, 5);
+        disk.folder().delete("witnessed");
+
+        cutThePower();
+
+        assertThat(storage.witnessed()).isEmpty();
+    }
+
+    @Test
+    void aSalvageTakesNoStatementForABatch() {
+        witnessAndWait(1, 5);
+        disk.crash(random);
+
+        try (var directory = SetAsideDirectory.open(disk.folder(), EngineSettings.TINY.geometry())) {
+            assertThat(directory.replay(replayed::add, _ -> {})).isEqualTo(BLOCK);
+            assertThat(replayed).isEmpty();
+            assertThat(directory.witnessed()).extracting(DiskWatermark::node).contains(1, 2);
+        }
+    }
+
+    private void witness(int node, long position) {
+        shard.witness(new DiskWatermark(node, 1, position), () -> answered.merge(node, position, Math::max));
+    }
+
+    private void witnessAndWait(int node, long position) {
+        witness(node, position);
+        shard.submitWitnessed();
+        tasks.drain();
+    }
+
+    private byte[] file() {
+        return disk.folder().read("witnessed", Integer.MAX_VALUE);
+    }
+
+    /** Starts again, and returns where the journal ended. */
+    private long cutThePower() {
+        disk.crash(random);
+        open();
+        long end = storage.replay(replayed::add);
+        storage.finishReplay();
+        shard = storage.openShard(tasks.newLoop());
+        return end;
+    }
+
+    private void open() {
+        tasks = new ShuffledTasks(random);
+        storage = disk.open(tasks.workers(), InstantSource.fixed(Instant.EPOCH), random, failure -> {
+            throw new AssertionError(failure);
+        });
+    }
+}
