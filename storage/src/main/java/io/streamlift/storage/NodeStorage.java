@@ -1,5 +1,6 @@
 package io.streamlift.storage;
 
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
@@ -59,6 +60,17 @@ public interface NodeStorage {
 
     /** The most that shards have been given to {@link ShardStorage#witness} of each node. May also be called while they run. */
     List<DiskWatermark> witnessed();
+
+    /** The latest statements that have events. May also be called while shards run. */
+    List<WitnessStatement> heldEvents();
+
+    /** The nodes whose events those are. */
+    default NodeList holdsEventsOf() {
+        return NodeList.of(heldEvents().stream()
+                .mapToInt(statement -> statement.disk().node())
+                .distinct()
+                .toArray());
+    }
 
     /** Opens one shard's access. Its callbacks run on {@code loop}. */
     ShardStorage openShard(Executor loop);

@@ -1,6 +1,5 @@
 package io.streamlift.storage;
 
-import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import java.util.function.Consumer;
@@ -43,10 +42,11 @@ public interface ShardStorage {
     void afterSealsDurable(Runnable durable);
 
     /**
-     * Stores how far another node's journal has come. The write may wait for the next {@link #journal} or {@link #submitWitnessed}, so that
-     * one flush serves all. It may never call back, if the disk is full or far behind.
+     * Stores another node's statement, and calls back once it or a later one is durable, with the highest serial that its loop has stated.
+     * The write may wait for the next {@link #journal} or {@link #submitWitnessed}, so that one flush serves all.
+     * It may never call back, if the disk is full or far behind.
      */
-    void witness(DiskWatermark disk, Runnable durable);
+    void witness(WitnessStatement statement, LongConsumer durable);
 
     /** Begins to write what {@link #witness} was given. */
     void submitWitnessed();

@@ -78,9 +78,13 @@ public final class JournalWriter {
         return durableBatches + flushing.size();
     }
 
+    public boolean isDurable(long batch) {
+        return batch < durableBatches;
+    }
+
     /** Runs the task once that batch is durable: now, if it already is. */
     public void afterDurable(long batch, Runnable task) {
-        if (batch < durableBatches) {
+        if (isDurable(batch)) {
             task.run();
         } else {
             (batch == openBatch() ? open : flushing.get((int) (batch - durableBatches))).waiters.add(task);

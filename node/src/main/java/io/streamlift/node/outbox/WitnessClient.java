@@ -1,16 +1,24 @@
 package io.streamlift.node.outbox;
 
 import io.streamlift.node.host.Host;
+import io.streamlift.node.log.StreamRun;
 import io.streamlift.node.loop.Turn;
 import io.streamlift.node.peer.PeerMessage;
+import io.streamlift.node.peer.RollbackDetector;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
+import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.WitnessSet;
+import io.streamlift.storage.WitnessStatement;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has one shard's journal position witnessed, for the streams that have no other replica to notice what this disk forgets (P5).
  * It asks the node's {@link WitnessPanel} once a turn, and the registry as well when the panel is slow or too few of it are alive.
+ *
+ * <p>Events that are {@linkplain #carry carried} in the question need not be flushed before it leaves, so their append takes one round. Any
+ * other change takes two: the flush, and then a question with the position after it.
  *
  * <p>An answer also shows that no other process had taken this one's place when the question left.
  */
@@ -34,9 +42,16 @@ public final class WitnessClient {
     private final long maxWaiters;
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private final Host host;
+    private final Membership membership;
+    private final RollbackDetector rollbackDetector;
+    private final CarriedEvents carried;
+    private final WitnessStatement nothingNew;
     private WitnessPanel panel;
 
-    private long position;
+    /** What the questions state until the one that was last asked for a write is answered. It is null if it must be made anew. */
+    private @Nullable WitnessStatement statement;
+
+    private long lastWriteQuestion;
     private long awaitingFlush;
     private long asked;
     private long askedMillis;
@@ -51,6 +66,7 @@ public final class WitnessClient {
     public WitnessClient(
             Host host,
             Membership membership,
+            RollbackDetector rollbackDetector,
             JournalWriter journal,
             Peers peers,
             RegistryClient registryClient,
@@ -66,6 +82,10 @@ public final class WitnessClient {
         this.stats = stats;
         this.shard = shard;
         this.host = host;
+        this.membership = membership;
+        this.rollbackDetector = rollbackDetector;
+        carried = new CarriedEvents(journal);
+        nothingNew = WitnessStatement.of(new DiskWatermark(membership.self(), membership.boot(), 0), shard, 0);
         panel = new WitnessPanel(membership.firstPanel(), peers);
     }
 
@@ -74,9 +94,50 @@ public final class WitnessClient {
         awaitingFlush++;
         return () -> {
             awaitingFlush--;
-            position = journal.durablePosition();
-            afterConfirmed(task);
+            afterStated(task);
         };
+    }
+
+    /**
+     * Offers the witnesses events that have just been journalled, and says whether they get them. They must continue the log under a plain
+     * ballot of this node alone, since only then can the next boot take them back.
+     */
+    public boolean carry(StreamRun run) {
+        boolean taken = panel.hasEnoughAlive() && carried.add(run);
+        stats.add(Stat.APPENDS_CARRIED, taken ? 1 : 0);
+        return taken;
+    }
+
+    /**
+     * Runs the task once a stream's log is durable and witnessed. Tasks that had to wait for an uncarried batch may be overtaken.
+     *
+     * @param uncarriedBatch the last batch with an entry of the log that was not carried, or -1
+     * @param lastBatch the batch with its last entry
+     */
+    public void afterWitnessed(long uncarriedBatch, long lastBatch, Runnable task) {
+        journal.afterDurable(uncarriedBatch, onceWitnessed(() -> {
+            awaitingFlush++;
+            journal.afterDurable(lastBatch, () -> {
+                awaitingFlush--;
+                task.run();
+            });
+        }));
+    }
+
+    /**
+     * Runs the task once the journal's position covers every event that witnesses have been given so far. The registry takes a reported
+     * position to excuse them, so it must not hear one before.
+     */
+    public void afterCarriedAreDurable(Runnable task) {
+        carried.afterFlushed(task);
+    }
+
+    /** Gives a witness a position in place of the events that it has held up to that serial. */
+    public void restate(int witness, long serial) {
+        if (rollbackDetector.holdsBeforeWitness(witness, serial, carried.serial())) {
+            carried.afterFlushed(() -> peers.send(
+                    witness, new PeerMessage.Attest(panel.version(), 0, WitnessStatement.of(disk(), shard, serial))));
+        }
     }
 
     /** Runs the task once witnesses have answered a question that leaves after now. They need not flush for it. */
@@ -108,7 +169,8 @@ public final class WitnessClient {
     }
 
     public void answered(int member, PeerMessage.Attested answer) {
-        if (answer.panel() == panel.version()) {
+        if (answer.panel() == panel.version()
+                && rollbackDetector.holdsBeforeWitness(member, answer.serial(), carried.serial())) {
             panel.answered(member, answer.question(), turn.nowNanos());
             needsRegistry &= !release(panel.confirmed());
         }
@@ -116,6 +178,8 @@ public final class WitnessClient {
 
     public void tick(long elapsedMillis) {
         awakeMillis += elapsedMillis;
+        // Or a later read would bring a witness events that were flushed long ago.
+        statement = statement != null && statement.hasEvents() ? null : statement;
         if (registryClient.isOutOfTouch()) {
             panel.watch();
         }
@@ -144,7 +208,29 @@ public final class WitnessClient {
 
     private void send(int member) {
         stats.count(Stat.WITNESS_QUESTIONS);
-        peers.send(member, new PeerMessage.Attest(shard, panel.version(), asked, position));
+        peers.send(
+                member,
+                new PeerMessage.Attest(
+                        panel.version(), asked, lastWriteQuestion > panel.confirmed() ? statement() : nothingNew));
+    }
+
+    private void afterStated(Runnable task) {
+        statement = null;
+        lastWriteQuestion = asked + 1;
+        afterConfirmed(task);
+    }
+
+    /** It is kept, so that the reads which follow a write cause no second flush. */
+    private WitnessStatement statement() {
+        if (statement == null) {
+            statement = new WitnessStatement(disk(), shard, carried.serial(), carried.unflushed());
+        }
+        return statement;
+    }
+
+    private DiskWatermark disk() {
+        return new DiskWatermark(
+                membership.self(), membership.boot(), rollbackDetector.telling(journal.durablePosition()));
     }
 
     /** A busy loop has turns enough. */
@@ -175,13 +261,13 @@ public final class WitnessClient {
             askingRegistry = true;
             long question = asked;
             stats.count(Stat.REGISTRY_WITNESSINGS);
-            registryClient.witnessNow(witnessed -> {
+            carried.afterFlushed(() -> registryClient.witnessNow(witnessed -> {
                 askingRegistry = false;
                 if (witnessed) {
                     release(question);
                     askRegistry();
                 }
-            });
+            }));
         }
     }
 

@@ -116,6 +116,15 @@ public final class RollbackDetector {
         return holds();
     }
 
+    /** The same, for the serial of a loop's statements to a witness, which is ahead of the position while the loop flushes. */
+    public boolean holdsBeforeWitness(int witness, long heardSerial, long serial) {
+        if (heardSerial > serial) {
+            expose("node " + witness + " has witnessed append " + heardSerial + " of a loop that has made only "
+                    + serial);
+        }
+        return holds();
+    }
+
     public boolean holds() {
         return !broken.get();
     }

@@ -5,6 +5,7 @@ import io.streamlift.node.log.Births;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.log.Run;
 import io.streamlift.node.log.StreamLog;
+import io.streamlift.node.log.StreamRun;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
@@ -47,6 +48,9 @@ public final class LeaderTerm {
     private final boolean standsAlone;
 
     private boolean confirming;
+
+    /** The last batch of the journal with an entry that witnesses are not given, and so can vouch for only by its position. */
+    private long uncarriedBatch = -1;
 
     private LeaderTerm(ShardContext shard, Replica replica, Ballot ballot, Listener listener) {
         this.shard = shard;
@@ -125,11 +129,22 @@ public final class LeaderTerm {
         shard.replicas.append(replica, run, ages);
         pumpSoon();
         Runnable held = () -> {
-            own.held = end;
+            own.held = Math.max(own.held, end);
             own.caughtUp |= end >= committed;
             advance();
         };
-        shard.replicas.afterDurable(replica, needsWitness ? shard.witnessClient.onceWitnessed(held) : held);
+        boolean mayCarry = standsAlone
+                && !ballot.joint()
+                && events.count() > 0
+                && ages.marks().isEmpty();
+        if (!mayCarry || !shard.witnessClient.carry(new StreamRun(replica.stream(), run))) {
+            uncarriedBatch = shard.journal.openBatch();
+        }
+        if (needsWitness) {
+            shard.witnessClient.afterWitnessed(uncarriedBatch, shard.journal.openBatch(), held);
+        } else {
+            shard.replicas.afterDurable(replica, held);
+        }
     }
 
     /** Whether the mark, and the events before this position, are committed. */

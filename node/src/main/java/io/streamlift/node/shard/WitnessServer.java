@@ -3,13 +3,13 @@ package io.streamlift.node.shard;
 import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.node.replica.ShardContext;
-import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.WitnessSet;
+import io.streamlift.storage.WitnessStatement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** One shard's part in other nodes' panels: it stores how far their journals have come, until it is told to stop. */
+/** One shard's part in other nodes' panels: it stores their statements, until it is told to stop. */
 public final class WitnessServer {
     private final ShardContext shard;
     private final Map<Integer, Long> closed = new HashMap<>();
@@ -24,12 +24,17 @@ public final class WitnessServer {
     }
 
     void answer(Sender sender, PeerMessage.Attest question) {
-        if (question.panel() > closed.getOrDefault(sender.node(), 0L)) {
+        WitnessStatement statement = question.statement();
+        boolean isOpen = question.panel() > closed.getOrDefault(sender.node(), 0L);
+        if (isOpen
+                && statement.disk().node() == sender.node()
+                && statement.disk().boot() == sender.boot()) {
             shard.storage.witness(
-                    new DiskWatermark(sender.node(), sender.boot(), question.position()),
-                    () -> shard.peers.send(
+                    statement,
+                    serial -> shard.peers.send(
                             sender.node(),
-                            new PeerMessage.Attested(question.shard(), question.panel(), question.question())));
+                            new PeerMessage.Attested(
+                                    statement.shard(), question.panel(), question.question(), serial)));
             shard.turn.open();
         }
     }

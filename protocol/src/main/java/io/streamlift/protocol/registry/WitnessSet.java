@@ -18,13 +18,14 @@ public record WitnessSet(long version, NodeList members) {
 
     /** Tells a member to witness nothing more for a node's panels up to this version. */
     public record Closing(int node, long version) {
-        public Testimony testimonyFrom(List<DiskWatermark> witnessed) {
+        public Testimony testimonyFrom(List<DiskWatermark> witnessed, NodeList holdsEventsOf) {
             return new Testimony(
                     version,
                     witnessed.stream()
                             .filter(each -> each.node() == node)
                             .findAny()
-                            .orElse(new DiskWatermark(node, 0, 0)));
+                            .orElse(new DiskWatermark(node, 0, 0)),
+                    holdsEventsOf.contains(node));
         }
 
         static Closing read(WireReader in) {
@@ -37,8 +38,12 @@ public record WitnessSet(long version, NodeList members) {
         }
     }
 
-    /** The most that a member has witnessed of a node, after it obeyed the closing of this version. */
-    public record Testimony(long version, DiskWatermark disk) {}
+    /**
+     * The most that a member has witnessed of a node, after it obeyed the closing of this version.
+     *
+     * @param holdsEvents whether it has events beyond that position, which the node has yet to take back
+     */
+    public record Testimony(long version, DiskWatermark disk, boolean holdsEvents) {}
 
     /** One of two, since a cluster of three must go on without the registry and one node. Otherwise a majority. */
     public int needed() {

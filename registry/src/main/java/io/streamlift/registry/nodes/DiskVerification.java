@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * A start closes the node's panel. A member testifies only once it witnesses no more, so a process that the start displaces can
- * acknowledge nothing afterwards.
+ * acknowledge nothing afterwards. A member that holds events counts against the disk at once, and for it only when the node, which
+ * has booted meanwhile, has taken them back.
  *
  * <pre>
  *   panel closed -> enough testify -> admitted, with a new panel
@@ -47,6 +48,9 @@ import org.jspecify.annotations.Nullable;
 final class DiskVerification {
     /** Witnesses that run testify within a second. Waiting for them keeps an old disk from being given a boot at all. */
     private static final long TESTIMONY_PATIENCE_MILLIS = 2_000;
+
+    /** A vouch stands in for witnesses that are silent. One that runs gets this long to hand its events back. */
+    private static final long HAND_BACK_PATIENCE_MILLIS = 5_000;
 
     private final Tables tables;
     private final NodeTable nodes;
@@ -116,17 +120,20 @@ final class DiskVerification {
     @Nullable
     String obstacle(NodeEntry node, Boot boot, boolean whole) {
         // It witnesses nothing until its boot has told it of every closing.
-        inquiriesOf(node.id()).forEach(closing -> take(node.id(), closing.testimonyFrom(boot.witnessed())));
+        inquiriesOf(node.id())
+                .forEach(closing -> take(node.id(), closing.testimonyFrom(boot.witnessed(), boot.holdsEventsOf())));
         if (!needsTestimony(node)) {
             return null;
         }
         if (!node.isPanelClosed()) {
             nodes.edit(node.id()).closedPanel = node.panel.version();
             node.testified = NodeList.EMPTY;
+            node.disk.holders = NodeList.EMPTY;
             node.disk.closedMillis = tables.globals.isFirstRelease() ? 0 : tables.globals.nowMillis;
             closed.set(node.id());
         }
-        NodeList awaited = missingWitnesses(node).filter(id -> isWorthWaitingFor(nodes.get(id), node, whole));
+        NodeList awaited = missingWitnesses(node, heardWitnesses(node))
+                .filter(id -> isWorthWaitingFor(nodes.get(id), node, whole));
         return awaited.isEmpty()
                 ? null
                 : "node '" + node.name()
@@ -236,13 +243,28 @@ final class DiskVerification {
                         && tables.census.sum(shape -> shape.quorum().equals(NodeList.of(node.id()))) > 0);
     }
 
-    private static boolean isVerified(NodeEntry node, int boot) {
-        return node.disk.vouchedBoot == boot || missingWitnesses(node).isEmpty();
+    private boolean isVerified(NodeEntry node, int boot) {
+        return missingWitnesses(node, node.testified).isEmpty()
+                || (node.disk.vouchedBoot == boot
+                        && node.disk.holders.count(id -> isHandingBack(nodes.get(id), node, boot)) == 0);
     }
 
-    /** The members that have not testified, of each panel in which those alone could have let an append be acknowledged. */
-    private static NodeList missingWitnesses(NodeEntry node) {
-        return node.panel.missing(node.testified).union(node.formerPanel.missing(node.testified));
+    private boolean isHandingBack(NodeEntry witness, NodeEntry owner, int boot) {
+        long now = tables.globals.nowMillis;
+        long ownerBootedMillis = boot > owner.boot ? now : owner.bootedMillis;
+        long witnessBootedMillis = isStarting(witness) ? witness.disk.firstAskedMillis : witness.bootedMillis;
+        return (witness.mayBeRunning(now) || isStarting(witness))
+                && now - Math.max(ownerBootedMillis, witnessBootedMillis) < HAND_BACK_PATIENCE_MILLIS;
+    }
+
+    /** The members whose position is known, and would count for the disk. */
+    private NodeList heardWitnesses(NodeEntry node) {
+        return node.testified.union(node.disk.holders.filter(id -> canTestify(nodes.get(id), node)));
+    }
+
+    /** The members that are not among these, of each panel in which those alone could have let an append be acknowledged. */
+    private static NodeList missingWitnesses(NodeEntry node, NodeList heard) {
+        return node.panel.missing(heard).union(node.formerPanel.missing(heard));
     }
 
     private void admit(NodeEntry node) {
@@ -279,7 +301,7 @@ final class DiskVerification {
      */
     private boolean isConfirmedWithoutReboots(NodeEntry node) {
         IntPredicate doubtful =
-                id -> !node.testified.contains(id) || nodes.get(id).rebootPosition > node.reportedPosition;
+                id -> !heardWitnesses(node).contains(id) || nodes.get(id).rebootPosition > node.reportedPosition;
         return node.isPanelClosed()
                 && Stream.of(node.panel, node.formerPanel)
                         .allMatch(panel -> panel.members().count(doubtful) < panel.needed());
@@ -296,7 +318,10 @@ final class DiskVerification {
             return;
         }
         DiskEvidence evidence = nodes.edit(node.id()).disk;
-        if (canTestify(nodes.get(member), node)) {
+        evidence.holders = testimony.holdsEvents()
+                ? evidence.holders.union(NodeList.of(member))
+                : evidence.holders.filter(id -> id != member);
+        if (canTestify(nodes.get(member), node) && !testimony.holdsEvents()) {
             node.testified = node.testified.union(NodeList.of(member));
         }
         if (evidence.unverified != null) {

@@ -1,5 +1,6 @@
 package io.streamlift.registry.table;
 
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.UUID;
@@ -12,6 +13,9 @@ public final class DiskEvidence {
 
     /** The boots after {@link NodeEntry#witnessedBoot} and up to this one ran unverified, on a copy that a longer one has superseded. */
     public int supersededBoot;
+
+    /** The members of its closed panel that have named their position, but hold events that it has yet to take back. */
+    public NodeList holders = NodeList.EMPTY;
 
     /** When its panel was last closed. */
     public long closedMillis;
@@ -45,6 +49,7 @@ public final class DiskEvidence {
         askerVouched = in.bool();
         vouchedBoot = in.varint();
         witnessFileSinceBoot = in.varint();
+        holders = NodeList.read(in);
     }
 
     void write(WireWriter out) {
@@ -61,5 +66,6 @@ public final class DiskEvidence {
         out.bool(askerVouched);
         out.varint(vouchedBoot);
         out.varint(witnessFileSinceBoot);
+        holders.write(out);
     }
 }

@@ -148,7 +148,8 @@ final class Scene {
                 0,
                 node.replacesLostDisk,
                 node.whole,
-                node.witnessed);
+                node.witnessed,
+                NodeList.EMPTY);
     }
 
     Booted start(Node node) {
@@ -204,7 +205,7 @@ final class Scene {
                 Activity.NONE,
                 node.panel.version(),
                 node.inquiries.stream()
-                        .map(closing -> closing.testimonyFrom(node.witnessed))
+                        .map(closing -> closing.testimonyFrom(node.witnessed, NodeList.EMPTY))
                         .toList());
     }
 

@@ -2,7 +2,6 @@ package io.streamlift.storage.engine;
 
 import static io.streamlift.protocol.Invariants.check;
 
-import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.DamagedRange;
@@ -10,6 +9,7 @@ import io.streamlift.storage.Seal;
 import io.streamlift.storage.SealedIds;
 import io.streamlift.storage.SealedState;
 import io.streamlift.storage.ShardStorage;
+import io.streamlift.storage.WitnessStatement;
 import io.streamlift.storage.journal.Journal;
 import io.streamlift.storage.sealed.History;
 import io.streamlift.storage.sealed.SealedStore;
@@ -100,8 +100,8 @@ final class Shard implements ShardStorage {
     }
 
     @Override
-    public void witness(DiskWatermark disk, Runnable durable) {
-        witnesses.add(disk, running.statements, () -> loop.execute(durable));
+    public void witness(WitnessStatement statement, LongConsumer durable) {
+        witnesses.add(statement, running.statements, serial -> loop.execute(() -> durable.accept(serial)));
     }
 
     @Override

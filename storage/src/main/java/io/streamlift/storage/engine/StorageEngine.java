@@ -10,6 +10,7 @@ import io.streamlift.storage.Identity;
 import io.streamlift.storage.NodeStorage;
 import io.streamlift.storage.Seal;
 import io.streamlift.storage.ShardStorage;
+import io.streamlift.storage.WitnessStatement;
 import io.streamlift.storage.journal.Journal;
 import io.streamlift.storage.journal.Recovery;
 import io.streamlift.storage.sealed.History;
@@ -167,6 +168,11 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
     @Override
     public synchronized List<DiskWatermark> witnessed() {
         return witnesses().all();
+    }
+
+    @Override
+    public synchronized List<WitnessStatement> heldEvents() {
+        return witnesses().heldEvents();
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.storage.WitnessStatement;
 import io.streamlift.storage.file.Folder;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +35,8 @@ public final class WitnessStore {
     /** A disk that hangs must not fill the heap. Whoever gets no answer asks again, and elsewhere. */
     private static final int MAX_WAITING = 4096;
 
+    private static final int MAX_JOURNALLED_BYTES = 4 << 20;
+
     /** The journal, as far as statements need it. */
     interface Log {
         boolean hasRoom();
@@ -41,7 +45,7 @@ public final class WitnessStore {
         void append(byte[] batch, Runnable durable);
     }
 
-    private record Journalled(DiskWatermark statement, List<Runnable> waiters) {}
+    private record Journalled(WitnessStatement statement, List<Runnable> waiters) {}
 
     private final Executor worker;
 
@@ -54,6 +58,7 @@ public final class WitnessStore {
     private final ArrayDeque<Journalled> journalled = new ArrayDeque<>();
     private List<Runnable> awaitingSave = new ArrayList<>();
     private int waiting;
+    private int journalledBytes;
     private boolean saving;
     private boolean fileIsBehind;
 
@@ -78,11 +83,15 @@ public final class WitnessStore {
         return latest.watermarks();
     }
 
+    synchronized List<WitnessStatement> heldEvents() {
+        return latest.statements().stream().filter(WitnessStatement::hasEvents).toList();
+    }
+
     /** Takes a statement that the journal holds. That must not hide the loss of the file, which had the earlier ones. */
     synchronized void replay(byte[] batch) {
         if (!latest.isEmpty()) {
             byte[] statement = Arrays.copyOfRange(batch, BATCH_PREFIX.length, batch.length);
-            fileIsBehind |= latest.raise(DiskWatermark.read(new WireReader(statement)));
+            fileIsBehind |= latest.raise(WitnessStatement.read(new WireReader(statement)));
         }
     }
 
@@ -92,21 +101,25 @@ public final class WitnessStore {
             if (!latest.isEmpty()) {
                 return;
             }
-            fileIsBehind |= latest.raise(new DiskWatermark(NodeList.NOBODY, 0, 0));
+            fileIsBehind |= latest.raise(WitnessStatement.of(new DiskWatermark(NodeList.NOBODY, 0, 0), 0, 0));
         }
         var _ = trySave();
     }
 
-    /** Runs the task, which must not block, once the statement or a higher one is durable. On a full disk that may be never. */
-    synchronized void add(DiskWatermark statement, Log log, Runnable done) {
+    /** As {@link io.streamlift.storage.ShardStorage#witness}. The callback must not block. */
+    synchronized void add(WitnessStatement statement, Log log, LongConsumer stored) {
+        long serial = Math.max(statement.serial(), latest.serialOf(statement));
+        Runnable done = () -> stored.accept(serial);
         if (durable.covers(statement)) {
             done.run();
-        } else if (waiting < MAX_WAITING) {
+        } else if (waiting < MAX_WAITING && journalledBytes < MAX_JOURNALLED_BYTES) {
             waiting++;
             boolean news = latest.raise(statement);
             fileIsBehind |= news;
             // A probe, which is stated for no node, must leave an idle node's journal idle.
-            if (statement.node() != NodeList.NOBODY && durable.knows(statement.node()) && log.hasRoom()) {
+            if (statement.disk().node() != NodeList.NOBODY
+                    && durable.knows(statement.disk().node())
+                    && log.hasRoom()) {
                 journal(statement, news, log).waiters().add(done);
             } else {
                 awaitingSave.add(done);
@@ -132,10 +145,10 @@ public final class WitnessStore {
     }
 
     /** A question is repeated for each read that follows it, and the repeats wait for the first one's flush. */
-    private Journalled journal(DiskWatermark statement, boolean news, Log log) {
+    private Journalled journal(WitnessStatement statement, boolean news, Log log) {
         if (!news) {
             for (Journalled earlier : journalled.reversed()) {
-                if (earlier.statement().equals(statement)) {
+                if (earlier.statement().covers(statement)) {
                     return earlier;
                 }
             }
@@ -145,6 +158,7 @@ public final class WitnessStore {
         statement.write(out);
         Journalled entry = new Journalled(statement, new ArrayList<>(1));
         journalled.add(entry);
+        journalledBytes += statement.events().length;
         log.append(out.toByteArray(), this::flushed);
         return entry;
     }
@@ -152,6 +166,7 @@ public final class WitnessStore {
     private synchronized void flushed() {
         Journalled entry = journalled.remove();
         durable.raise(entry.statement());
+        journalledBytes -= entry.statement().events().length;
         waiting -= entry.waiters().size();
         entry.waiters().forEach(Runnable::run);
     }

@@ -3,48 +3,87 @@ package io.streamlift.storage.engine;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.storage.WitnessStatement;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The latest statement of each node. Entries only rise, so statements may be merged in any order. */
+/** The latest statement of each loop of each node's latest boot. Entries only rise, so statements may be merged in any order. */
 final class WitnessTable {
-    private final Map<Integer, DiskWatermark> latest = new TreeMap<>();
+    private final Map<Integer, List<WitnessStatement>> byNode = new TreeMap<>();
 
     boolean isEmpty() {
-        return latest.isEmpty();
+        return byNode.isEmpty();
     }
 
     boolean knows(int node) {
-        return latest.containsKey(node);
+        return byNode.containsKey(node);
     }
 
-    boolean covers(DiskWatermark disk) {
-        DiskWatermark held = latest.get(disk.node());
-        return held != null
-                && (held.boot() > disk.boot() || (held.boot() == disk.boot() && held.position() >= disk.position()));
+    boolean covers(WitnessStatement statement) {
+        for (WitnessStatement held : of(statement.disk().node())) {
+            if (held.covers(statement)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The highest serial that the statement's loop has stated in that boot. */
+    long serialOf(WitnessStatement statement) {
+        for (WitnessStatement held : of(statement.disk().node())) {
+            if (held.disk().boot() == statement.disk().boot() && held.shard() == statement.shard()) {
+                return held.serial();
+            }
+        }
+        return 0;
     }
 
     /** Says whether the statement was news. */
-    boolean raise(DiskWatermark disk) {
-        boolean news = !covers(disk);
+    boolean raise(WitnessStatement statement) {
+        boolean news = !covers(statement);
         if (news) {
-            latest.put(disk.node(), disk);
+            List<WitnessStatement> held =
+                    byNode.computeIfAbsent(statement.disk().node(), _ -> new ArrayList<>());
+            held.removeIf(statement::covers);
+            held.add(statement);
         }
         return news;
     }
 
+    /** The furthest position of each node. */
     List<DiskWatermark> watermarks() {
-        return List.copyOf(latest.values());
+        return byNode.values().stream()
+                .map(held -> held.stream()
+                        .map(WitnessStatement::disk)
+                        .max(Comparator.comparingLong(DiskWatermark::position))
+                        .orElseThrow())
+                .toList();
     }
 
+    List<WitnessStatement> statements() {
+        return byNode.values().stream().flatMap(List::stream).toList();
+    }
+
+    /** The first release wrote a list of positions. That list is now empty, and the statements follow it. */
     byte[] encode() {
         WireWriter out = new WireWriter();
-        out.list(watermarks(), DiskWatermark::write);
+        out.varint(0);
+        out.list(statements(), WitnessStatement::write);
         return out.toByteArray();
     }
 
     void merge(byte[] encoded) {
-        new WireReader(encoded).list(DiskWatermark::read).forEach(this::raise);
+        WireReader in = new WireReader(encoded);
+        in.list(DiskWatermark::read).forEach(disk -> raise(WitnessStatement.of(disk, 0, 0)));
+        if (in.hasMore()) {
+            in.list(WitnessStatement::read).forEach(this::raise);
+        }
+    }
+
+    private List<WitnessStatement> of(int node) {
+        return byNode.getOrDefault(node, List.of());
     }
 }

@@ -7,6 +7,7 @@ import io.streamlift.storage.NodeStorage;
 import io.streamlift.storage.Samples;
 import io.streamlift.storage.ShardStorage;
 import io.streamlift.storage.ShuffledTasks;
+import io.streamlift.storage.WitnessStatement;
 import io.streamlift.storage.disk.SetAsideDirectory;
 import io.streamlift.storage.memory.MemoryDisk;
 import java.time.Instant;
@@ -141,7 +142,9 @@ class WitnessJournalTest {
     }
 
     private void witness(int node, long position) {
-        shard.witness(new DiskWatermark(node, 1, position), () -> answered.merge(node, position, Math::max));
+        shard.witness(
+                WitnessStatement.of(new DiskWatermark(node, 1, position), 0, 0),
+                _ -> answered.merge(node, position, Math::max));
     }
 
     private void witnessAndWait(int node, long position) {

@@ -3,6 +3,7 @@ package io.streamlift.storage.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.registry.DiskWatermark;
+import io.streamlift.storage.WitnessStatement;
 import io.streamlift.storage.memory.MemoryFolder;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -130,7 +131,10 @@ class WitnessStoreTest {
     }
 
     private void add(WitnessStore file, int node, long position) {
-        file.add(new DiskWatermark(node, 1, position), NO_ROOM, () -> answered.put(node, position));
+        file.add(
+                WitnessStatement.of(new DiskWatermark(node, 1, position), 0, 0),
+                NO_ROOM,
+                _ -> answered.put(node, position));
     }
 
     private void runWork() {

@@ -8,6 +8,7 @@ import io.streamlift.sim.world.SimProcess;
 import io.streamlift.sim.world.Trace;
 import io.streamlift.sim.world.World;
 import io.streamlift.storage.DamagedException;
+import io.streamlift.storage.NodeStorage;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import java.util.concurrent.Executor;
 
 /** One process of a node, from its start to its death: the real {@link Node}, and all that the server would give it. */
 final class Life implements Node.Listener {
+    final NodeStorage storage;
     final SimNode machine;
     final SimProcess process;
     final Node node;
@@ -56,9 +58,10 @@ final class Life implements Node.Listener {
                 "http://" + name,
                 machine.hardware.memoryBytes(),
                 machine.replacesLostDisk);
+        storage = machine.disk().open(process, machine.clock, this::escaped);
         this.node = new Node(
                 machine.cluster.cachesAreFull() ? settings.withCacheBytes(0) : settings,
-                machine.disk().open(process, machine.clock, this::escaped),
+                storage,
                 machine.localWatermark,
                 hosts,
                 machine.dice::uuid,

@@ -19,6 +19,7 @@ import io.streamlift.sim.world.Network;
 import io.streamlift.sim.world.SimProcess;
 import io.streamlift.sim.world.Violation;
 import io.streamlift.sim.world.World;
+import io.streamlift.storage.WitnessStatement;
 import io.streamlift.storage.memory.MemoryDisk;
 import java.time.Duration;
 import java.util.List;
@@ -285,12 +286,17 @@ public final class SimNode implements CopyHolder {
                 beat,
                 RollbackDetector.Heard.NOTHING);
         WireWriter attestation = new WireWriter();
-        PeerFrame.add(new PeerMessage.Attest(0, last.panelVersion(), 0, disk.position()), attestation);
+        PeerFrame.add(new PeerMessage.Attest(last.panelVersion(), 0, WitnessStatement.of(disk, 0, 0)), attestation);
         for (SimNode peer : heardBy) {
             Objects.requireNonNull(peer.life).receive(this, PeerFrame.finish(sender, attestation));
         }
         cluster.excuses().diskRestored(id);
         cluster.excuses().diskLost(id);
+    }
+
+    /** Whether the running process holds events of a node that it witnesses. */
+    public boolean holdsOthersEvents() {
+        return life != null && !life.storage.heldEvents().isEmpty();
     }
 
     /** Cuts the power, and takes from the disk all that it knows of other nodes' journals. */

@@ -1,0 +1,87 @@
+package io.streamlift.node.rejoin;
+
+import io.streamlift.node.peer.PeerMessage;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.storage.NodeStorage;
+import io.streamlift.storage.WitnessStatement;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A witness's side of handing events back. An owner's next statement usually takes their place within milliseconds. Events that have
+ * stayed from one heartbeat to the next are offered to their owner, until it lets them go or is retired: see {@link HandBackReceiver}.
+ */
+public final class HandBackSender {
+    /** An owner that has restarted is waiting, so its return is looked for often. */
+    private static final long CHECK_MILLIS = 50;
+
+    private static final long RESEND_MILLIS = 400;
+
+    private final ShardContext home;
+    private final NodeStorage storage;
+    private final Runnable dropped;
+    private final Map<Integer, Long> offeredMillis = new HashMap<>();
+    private List<WitnessStatement> lastSeen = List.of();
+    private List<WitnessStatement> stale = List.of();
+    private boolean checking;
+
+    /** {@code dropped} is told when events have gone, since this node's testimony may then count. */
+    public HandBackSender(ShardContext home, NodeStorage storage, Runnable dropped) {
+        this.home = home;
+        this.storage = storage;
+        this.dropped = dropped;
+    }
+
+    /** To be called with each heartbeat. */
+    public void tick() {
+        stale = lastSeen;
+        lastSeen = storage.heldEvents();
+        if (!checking) {
+            check();
+        }
+    }
+
+    public void takenBack(int owner, PeerMessage.TakenBack answer) {
+        if (answer.statement().disk().node() == owner) {
+            drop(answer.statement());
+        }
+    }
+
+    private void check() {
+        List<WitnessStatement> held = storage.heldEvents();
+        stale = stale.stream()
+                .filter(old -> held.stream().anyMatch(now -> now.covers(old) && old.covers(now)))
+                .toList();
+        stale.stream().map(statement -> statement.disk().node()).distinct().forEach(this::offerTo);
+        checking = !stale.isEmpty();
+        if (checking) {
+            home.host.schedule(CHECK_MILLIS, this::check);
+        } else {
+            offeredMillis.clear();
+        }
+    }
+
+    private void offerTo(int owner) {
+        List<WitnessStatement> owed = stale.stream()
+                .filter(statement -> statement.disk().node() == owner)
+                .toList();
+        long now = home.nowMillis();
+        if (now - offeredMillis.getOrDefault(owner, now - RESEND_MILLIS) < RESEND_MILLIS) {
+            return;
+        }
+        if (home.membership.view().isRetired(owner)) {
+            offeredMillis.put(owner, now);
+            owed.forEach(this::drop);
+        } else if (home.peers.answers(owner)) {
+            offeredMillis.put(owner, now);
+            owed.forEach(statement -> home.peers.send(owner, new PeerMessage.HandBack(statement)));
+        }
+    }
+
+    private void drop(WitnessStatement statement) {
+        home.storage.witness(statement.withoutEvents(), _ -> {});
+        home.turn.open();
+        dropped.run();
+    }
+}
