@@ -15,10 +15,9 @@ import java.util.Comparator;
 public record WitnessStatement(DiskWatermark disk, int shard, long serial, byte[] events) {
     private static final byte[] NO_EVENTS = {};
 
-    /** The serial comes before the position, so that a late position for earlier events never displaces later ones. */
-    private static final Comparator<WitnessStatement> ORDER = Comparator.comparingLong(WitnessStatement::serial)
-            .thenComparingLong(statement -> statement.disk.position())
-            .thenComparing(statement -> !statement.hasEvents());
+    /** Under one serial, events only leave: for a position that covers them, or because the node has taken them back. */
+    private static final Comparator<WitnessStatement> BY_EVENTS =
+            Comparator.comparingLong(WitnessStatement::serial).thenComparingInt(statement -> -statement.events.length);
 
     /** A position alone. */
     public static WitnessStatement of(DiskWatermark disk, int shard, long serial) {
@@ -40,8 +39,17 @@ public record WitnessStatement(DiskWatermark disk, int shard, long serial, byte[
             return false;
         }
         return disk.boot() == other.disk.boot()
-                ? shard == other.shard && ORDER.compare(this, other) >= 0
+                ? shard == other.shard
+                        && disk.position() >= other.disk.position()
+                        && BY_EVENTS.compare(this, other) >= 0
                 : disk.boot() > other.disk.boot();
+    }
+
+    /** The higher position and the later events of two statements by one loop, which may have arrived in either order. */
+    public WitnessStatement mergedWith(WitnessStatement other) {
+        WitnessStatement later = BY_EVENTS.compare(this, other) >= 0 ? this : other;
+        return new WitnessStatement(
+                disk.position() >= other.disk.position() ? disk : other.disk, shard, later.serial, later.events);
     }
 
     public static WitnessStatement read(WireReader in) {

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The latest statement of each loop of each node's latest boot. Entries only rise, so statements may be merged in any order. */
 final class WitnessTable {
@@ -33,12 +34,8 @@ final class WitnessTable {
 
     /** The highest serial that the statement's loop has stated in that boot. */
     long serialOf(WitnessStatement statement) {
-        for (WitnessStatement held : of(statement.disk().node())) {
-            if (held.disk().boot() == statement.disk().boot() && held.shard() == statement.shard()) {
-                return held.serial();
-            }
-        }
-        return 0;
+        WitnessStatement held = ofSameLoop(statement);
+        return held == null ? 0 : held.serial();
     }
 
     /** Says whether the statement was news. */
@@ -47,8 +44,10 @@ final class WitnessTable {
         if (news) {
             List<WitnessStatement> held =
                     byNode.computeIfAbsent(statement.disk().node(), _ -> new ArrayList<>());
-            held.removeIf(statement::covers);
-            held.add(statement);
+            WitnessStatement earlier = ofSameLoop(statement);
+            WitnessStatement merged = earlier == null ? statement : statement.mergedWith(earlier);
+            held.removeIf(merged::covers);
+            held.add(merged);
         }
         return news;
     }
@@ -81,6 +80,15 @@ final class WitnessTable {
         if (in.hasMore()) {
             in.list(WitnessStatement::read).forEach(this::raise);
         }
+    }
+
+    private @Nullable WitnessStatement ofSameLoop(WitnessStatement statement) {
+        for (WitnessStatement held : of(statement.disk().node())) {
+            if (held.disk().boot() == statement.disk().boot() && held.shard() == statement.shard()) {
+                return held;
+            }
+        }
+        return null;
     }
 
     private List<WitnessStatement> of(int node) {

@@ -1,5 +1,6 @@
 package io.streamlift.storage.engine;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.registry.DiskWatermark;
@@ -13,6 +14,7 @@ import io.streamlift.storage.memory.MemoryDisk;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,6 +95,43 @@ class WitnessJournalTest {
         }
         assertThat(disk.folder().list()).as("the journal was recycled").doesNotContain("journal-000000000020");
         assertThat(replayed).isEmpty();
+    }
+
+    @Test
+    void theLatestEventsAndTheHighestPositionAreKeptInAnyOrderOfArrival() {
+        List<WitnessStatement> statements = new ArrayList<>();
+        for (int boot = 2; boot < 40; boot++) {
+            statements.clear();
+            statements.add(new WitnessStatement(new DiskWatermark(1, boot, 10), 0, 1, new byte[] {1}));
+            statements.add(new WitnessStatement(new DiskWatermark(1, boot, 10), 0, 3, new byte[] {1, 2, 3}));
+            statements.add(new WitnessStatement(new DiskWatermark(1, boot, 20), 0, 3, new byte[] {2, 3}));
+            statements.add(WitnessStatement.of(new DiskWatermark(1, boot, 30), 0, 1));
+            statements.add(WitnessStatement.of(new DiskWatermark(1, boot, 5), 1, 9));
+            statements.add(new WitnessStatement(new DiskWatermark(1, boot - 1, 99), 2, 99, new byte[] {4}));
+            Collections.shuffle(statements, random);
+
+            statements.forEach(statement -> shard.witness(statement, _ -> {}));
+            shard.submitWitnessed();
+            tasks.runFor(random.nextInt(5_000));
+            cutThePower();
+
+            assertThat(storage.witnessed()).contains(new DiskWatermark(1, boot, 30));
+            assertThat(storage.heldEvents())
+                    .extracting(WitnessStatement::events)
+                    .containsExactly(new byte[] {2, 3});
+        }
+    }
+
+    @Test
+    void eventsThatWereTakenBackLeaveTheFile() {
+        var statement = new WitnessStatement(new DiskWatermark(1, 1, 10), 0, 1, "a secret".getBytes(US_ASCII));
+        for (WitnessStatement each : List.of(statement, statement.withoutEvents())) {
+            shard.witness(each, _ -> {});
+            shard.submitWitnessed();
+            tasks.idle();
+
+            assertThat(new String(file(), US_ASCII).contains("a secret")).isEqualTo(each.hasEvents());
+        }
     }
 
     @Test

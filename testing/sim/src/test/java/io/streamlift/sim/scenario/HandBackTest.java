@@ -4,6 +4,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.client.Request;
 import io.streamlift.sim.cluster.Backup;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
@@ -85,6 +87,96 @@ class HandBackTest {
         cluster.nodes().forEach(SimNode::start);
 
         requireWhole();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMachineThatDidNotRebootDoesNotLetTheDiskPassWithoutIt(boolean memoryIsPutBackToo) {
+        cluster.registry().stop();
+        Backup backup = a.backUp();
+        Runnable putBack = memoryIsPutBackToo ? a.snapshotWithMemory() : () -> a.restoreWithoutReboot(backup);
+        stream.appendAndAwaitAck("last");
+
+        putBack.run();
+        cluster.registry().start();
+        a.start();
+
+        cluster.runFor(ofSeconds(20));
+        if (!stream.isLost()) {
+            requireWhole();
+        }
+    }
+
+    @Test
+    void theOnlyPeerThatHoldsItIsWaitedForAcrossRestartsOfTheOwner() {
+        use(3);
+        SimNode c = cluster.node("c");
+        cluster.node("b").killProcess();
+        putBackADiskThatLacksTheLastAppend();
+        c.crash();
+        cluster.node("b").start();
+        for (int boot = 0; boot < 2; boot++) {
+            a.crash();
+            a.start();
+            cluster.runFor(ofSeconds(20));
+            assertThat(stream.tryReadAll()).isEmpty();
+        }
+
+        c.start();
+
+        requireWhole();
+    }
+
+    /** The registry has already named the next panel, but the node has not heard of it. */
+    @Test
+    void aPanelThatIsBeingReplacedHandsItBackToo() {
+        use(2);
+        cluster.registry().endpoint().to(a.endpoint()).cut(Wire.Cut.DROPS);
+        cluster.node("b").endpoint().to(cluster.registry().endpoint()).cut(Wire.Cut.DROPS);
+        cluster.runFor(ofSeconds(10));
+        a.endpoint().to(cluster.registry().endpoint()).cut(Wire.Cut.DROPS);
+        cluster.runFor(ofSeconds(1));
+        Backup backup = a.backUp();
+        stream.appendAndAwaitAck("last");
+
+        a.restore(backup);
+        cluster.network().heal();
+        a.start();
+
+        requireWhole();
+    }
+
+    @Test
+    void aWitnessWhoseDiskIsFullHoldsItAllTheSame() {
+        use(2);
+        SimNode b = cluster.node("b");
+        b.disk().setCapacity(b.disk().usedBytes());
+        putBackADiskThatLacksTheLastAppend();
+        b.crash();
+
+        b.start();
+        a.start();
+
+        requireWhole();
+    }
+
+    /** One witness was out of reach when the owner came back, and offers the event only after the stream has been deleted. */
+    @Test
+    void aLateOfferBringsNothingBack() {
+        stream.appendAndAwaitAck("last");
+        SimNode late = holders().getFirst();
+        late.crash();
+        a.crash();
+        a.start();
+        requireWhole();
+        stream.retainAndAwait(new RetentionChange(Request.END, null, true));
+
+        late.start();
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(holders()).isEmpty();
+        assertThat(count("events_taken_back_total")).isZero();
+        cluster.healAndVerify();
     }
 
     @Test
@@ -287,6 +379,7 @@ class HandBackTest {
 
     @Test
     void readsCauseNoFlushAnywhereAndAskOnlyAsManyAsAreNeeded() {
+        long reads = count("reads_total");
         long questions = count("witness_questions_total");
         cluster.nodes().forEach(node -> node.disk().stall());
 
@@ -295,7 +388,9 @@ class HandBackTest {
         }
 
         assertThat(count("registry_witnessings_total")).isZero();
-        assertThat(count("witness_questions_total") - questions).isLessThan(3 * 20);
+        // All three are asked once a second.
+        assertThat(count("witness_questions_total") - questions)
+                .isLessThanOrEqualTo(2 * (count("reads_total") - reads) + 1);
     }
 
     @Test
@@ -314,14 +409,14 @@ class HandBackTest {
         cluster = SimulatedCluster.of(
                 1, List.of("a", "b", "c", "d", "e").subList(0, nodes).toArray(String[]::new));
         a = cluster.node("a");
-stream = begin();
-}
+        stream = begin();
+    }
 
-private SimStream begin() {
-SimStream created = cluster.createStreamOn("a");
-created.appendAndAwaitAck("base");
-cluster.runFor(ofSeconds(3));
-return created;
+    private SimStream begin() {
+        SimStream created = cluster.createStreamOn("a");
+        created.appendAndAwaitAck("base");
+        cluster.runFor(ofSeconds(3));
+        return created;
     }
 
     private Backup putBackADiskThatLacksTheLastAppend() {

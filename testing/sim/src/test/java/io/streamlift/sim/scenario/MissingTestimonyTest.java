@@ -112,7 +112,7 @@ class MissingTestimonyTest {
                 .map(disk -> requireNonNull(disk.copyOf(sole, Salvage.PART_BYTES)))
                 .toList();
         sole.recover(sole.planRecovery(copies), b);
-        assertThat(sole.readAll()).containsExactly("first", "known to c");
+        assertThat(sole.readAll()).containsExactly("first", "known to c", "and this");
     }
 
     @ParameterizedTest
@@ -200,6 +200,8 @@ class MissingTestimonyTest {
         b.killProcess();
         Backup old = a.backUp();
         sole.appendAndAwaitAck("known to c");
+        // A disk that lacked only one flush would be made whole.
+        sole.appendAndAwaitAck("and this");
         Backup trueDisk = a.backUp();
         c.crash();
         a.restore(old);

@@ -27,6 +27,7 @@ class PutBackWithMemoryTest {
         cluster.registry().stop();
         Runnable putBack = a.snapshotWithMemory();
         stream.appendAndAwaitAck("second");
+        stream.appendAndAwaitAck("third");
         putBack.run();
         cluster.registry().start();
         for (SimNode witness : theyHaveRestarted ? List.of(b, c) : List.<SimNode>of()) {
@@ -45,6 +46,7 @@ class PutBackWithMemoryTest {
         cluster.registry().stop();
         Runnable putBack = a.snapshotWithMemory();
         stream.appendAndAwaitAck("second");
+        stream.appendAndAwaitAck("third");
         putBack.run();
         b.crash();
         c.crash();

@@ -30,10 +30,10 @@ class WitnessesTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 5})
-    void aDiskThatLacksOnlyTheLastAppendIsOld(int nodes) {
+    void aDiskThatLacksOnlyTheLastTwoAppendsIsOld(int nodes) {
         use(nodes);
         Backup backup = a.backUp();
-        stream.appendAndAwaitAck("last");
+        appendTwo("last");
 
         a.restore(backup);
 
@@ -64,7 +64,7 @@ class WitnessesTest {
         SimStream ofC = cluster.createStreamOn("c");
         cluster.registry().stop();
         Backup backup = a.backUp();
-        stream.appendAndAwaitAck("last");
+        appendTwo("last");
 
         cluster.nodes().forEach(SimNode::crash);
         if (diskIsOld) {
@@ -89,7 +89,7 @@ class WitnessesTest {
     void aMachineThatDidNotRebootDoesNotVouchForAnOldDisk() {
         cluster.registry().stop();
         Backup backup = a.backUp();
-        stream.appendAndAwaitAck("last");
+        appendTwo("last");
 
         a.restoreWithoutReboot(backup);
         cluster.registry().start();
@@ -102,7 +102,7 @@ class WitnessesTest {
         cluster.registry().stop();
         cluster.node("b").crash();
         Backup backup = a.backUp();
-        stream.appendAndAwaitAck("known to c");
+        appendTwo("known to c");
         cluster.node("c").crash();
         a.restore(backup);
         cluster.registry().start();
@@ -245,7 +245,7 @@ class WitnessesTest {
         a.endpoint().to(cluster.registry().endpoint()).cut(Wire.Cut.DROPS);
         cluster.runFor(ofSeconds(1));
         Backup backup = a.backUp();
-        stream.appendAndAwaitAck("known to b");
+        appendTwo("known to b");
 
         a.restore(backup);
         cluster.network().heal();
@@ -400,11 +400,17 @@ class WitnessesTest {
         return created;
     }
 
+    /** A disk that lacked only the second would be made whole: see {@link HandBackTest}. */
+    private void appendTwo(String data) {
+        stream.appendAndAwaitAck(data);
+        stream.appendAndAwaitAck(data + " too");
+    }
+
     private void putBackADiskThatOnlyCKnowsToBeOld() {
         cluster.registry().stop();
         cluster.node("b").crash();
         Backup backup = a.backUp();
-        stream.appendAndAwaitAck("known to c");
+        appendTwo("known to c");
         a.restore(backup);
         cluster.registry().start();
         cluster.node("b").start();
