@@ -14,6 +14,9 @@ public final class RejoinLog {
     private static final Logger LOG = LoggerFactory.getLogger(RejoinLog.class);
     private static final long REPEAT_MILLIS = 60_000;
 
+    /** Witnesses that run hand their events back within this time, and the operator need do nothing. */
+    private static final long HAND_BACK_MILLIS = 2_000;
+
     private final ShardContext home;
     private DiskStanding last;
     private long dueMillis = Long.MIN_VALUE;
@@ -21,6 +24,10 @@ public final class RejoinLog {
     public RejoinLog(ShardContext home) {
         this.home = home;
         last = home.membership.disk() == DiskStanding.VOUCHED ? DiskStanding.ADMITTED : home.membership.disk();
+        if (last == DiskStanding.AWAITS_WITNESSES) {
+            LOG.info("This node has restarted, and its streams at factor 1 wait for more of its witnesses");
+            dueMillis = home.nowMillis() + HAND_BACK_MILLIS;
+        }
     }
 
     public void tick() {

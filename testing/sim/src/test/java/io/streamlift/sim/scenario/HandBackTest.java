@@ -249,7 +249,7 @@ class HandBackTest {
         cluster.registry().stop();
         cluster.network().heal();
         cluster.runUntil(() -> count("events_taken_back_total") == 1);
-        cluster.runFor(ofSeconds(2));
+        cluster.runFor(ofSeconds(20));
 
         a.restore(backup);
         cluster.registry().start();
