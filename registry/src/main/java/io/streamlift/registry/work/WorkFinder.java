@@ -126,7 +126,8 @@ public final class WorkFinder {
                 StreamRecord record = tables.records.stored(stream).record();
                 NodeList quorum = record.quorum();
                 boolean mayFree = ripe && !tables.nodes.needsRecovery(quorum) && quorum.majority(tables.nodes::isUp);
-                if (mayFree || !note.learnt()) {
+                // A new plan frees the copy with no order, and the node's report of that may have been lost.
+                if (mayFree || !note.learnt() || record.lists(request.node())) {
                     items.add(new WorkItem(stream, record, mayFree ? quorum : NodeList.EMPTY));
                 }
             }
