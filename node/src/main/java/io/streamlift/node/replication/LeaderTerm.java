@@ -2,10 +2,13 @@ package io.streamlift.node.replication;
 
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.Births;
+import io.streamlift.node.log.Group;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.log.Run;
 import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.log.StreamRun;
+import io.streamlift.node.outbox.Receipt;
+import io.streamlift.node.peer.Entry;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
@@ -23,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * accepted the ballot at some time after round n began.
  */
 public final class LeaderTerm {
+    /** A member that has this much uncommitted is told the commit point, so that it can seal it. */
+    public static final int NOTICE_BYTES = 2 << 10;
+
     /** Told whenever the commit point, the confirmed round or a member's progress may have risen. */
     public interface Listener {
         void progressed();
@@ -32,6 +38,10 @@ public final class LeaderTerm {
     private final Replica replica;
     private final Ballot ballot;
     private final Listener listener;
+
+    /** Null unless the term's messages can go as entries. A plan ends that, and any other record ends the term. */
+    private @Nullable Group group;
+
     final SliceReader pieces;
     private final ProgressTracker members;
     private final Progress own;
@@ -50,17 +60,20 @@ public final class LeaderTerm {
     private boolean confirming;
 
     /** The last batch of the journal with an entry that witnesses are not given, and so can vouch for only by its position. */
-    private long uncarriedBatch = -1;
+    private long uncarriedBatch;
 
     private LeaderTerm(ShardContext shard, Replica replica, Ballot ballot, Listener listener) {
         this.shard = shard;
         this.replica = replica;
         this.ballot = ballot;
         this.listener = listener;
+        group = Group.of(replica.record(), ballot);
         members = new ProgressTracker(shard, replica.record(), ballot.joint());
         pieces = new SliceReader(shard, replica);
         own = members.own;
         standsAlone = shard.soleMember.standsAlone(replica.record(), ballot);
+        // A row may hand over entries that are still being flushed.
+        uncarriedBatch = replica.log().committed().equals(replica.log().last()) ? -1 : shard.journal.openBatch();
         if (standsAlone) {
             own.round = 0;
         }
@@ -103,6 +116,27 @@ public final class LeaderTerm {
         return term;
     }
 
+    /**
+     * Takes up the term of a row that had entries outstanding. Their answers are taken like any others.
+     *
+     * @param held how far each member of the quorum is known to hold the log
+     */
+    public static LeaderTerm takeUp(ShardContext shard, Replica replica, long[] held, Listener listener) {
+        LeaderTerm term = new LeaderTerm(shard, replica, replica.state().promised(), listener);
+        term.committed = replica.log().committed().position();
+        for (Progress member : term.members.all) {
+            member.held = held[term.members.voters.indexOf(member.node)];
+        }
+        return term;
+    }
+
+    /** Takes note that this node's own copy counts up to there. */
+    public void holds(long end) {
+        own.held = Math.max(own.held, end);
+        own.caughtUp |= end >= committed;
+        advance();
+    }
+
     public Ballot ballot() {
         return ballot;
     }
@@ -128,11 +162,7 @@ public final class LeaderTerm {
                 standsAlone && (events.count() > 0 || replica.log().committed().position() < position);
         shard.replicas.append(replica, run, ages);
         pumpSoon();
-        Runnable held = () -> {
-            own.held = Math.max(own.held, end);
-            own.caughtUp |= end >= committed;
-            advance();
-        };
+        Runnable held = () -> holds(end);
         boolean mayCarry = standsAlone
                 && !ballot.joint()
                 && events.count() > 0
@@ -306,6 +336,7 @@ public final class LeaderTerm {
 
     /** Takes note of a plan. An unproven member may need its sync nodes from now on, though they do not vote. */
     public void planned() {
+        group = null;
         members.voters = members.voters.including(replica.record());
     }
 
@@ -380,6 +411,16 @@ public final class LeaderTerm {
                 own.round = Math.max(own.round, round);
                 pumpSoon();
             });
+        }
+    }
+
+    /** Sends the message to a member, as an entry if it can. */
+    void send(int node, StreamMessage.Replicate message) {
+        Entry entry = group == null ? null : Entry.of(replica.stream(), group, message);
+        if (entry == null) {
+            shard.send(node, replica, message);
+        } else {
+            shard.peers.send(node, entry, new Receipt(entry));
         }
     }
 
