@@ -50,6 +50,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [What the registry stores, and how fast](registry-state.md)
 - [Few peers and even load](registry-placement.md)
 - [How a registry member restarts](registry-restarts.md)
+- [An append at factor 1 in one round](one-round-witnesses.md)
 - [Spreading the witnesses](spreading-witnesses.md)
 - [Starting without the witnesses](starting-without-witnesses.md)
 - [The operator vouches for the disks](vouching.md)

@@ -12,7 +12,6 @@ import io.streamlift.protocol.registry.AdminRequest.Recover;
 import io.streamlift.protocol.registry.AdminRequest.Retire;
 import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.NodeHealth;
-import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.NodeRequest.Change;
 import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RecordChange.Abort;
@@ -350,10 +349,10 @@ class RetirementTest {
         scene.retire(4);
         scene.pass(Limits.LEFT_COPY_MILLIS + 1_000);
 
-        var work = (RegistryReply.Work)
-                scene.ask(new NodeRequest.FindWork(3, Long.MAX_VALUE - 1, null, 10, NodeList.EMPTY, List.of()));
+        Scene.Node three = scene.node(3);
+        var items = scene.work(three, scene.beat(three).jobs().getLast());
 
-        assertThat(work.items())
+        assertThat(items)
                 .singleElement()
                 .satisfies(item -> assertThat(item.target()).isEqualTo(NodeList.EMPTY));
     }

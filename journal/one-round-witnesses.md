@@ -1,0 +1,48 @@
+# An append at factor 1 in one round
+
+**Problem.** On separate machines, three quarters of a factor-1 append's time in the leader was the wait for its witnesses, who were asked only after its own flush. Most appends during a wave are still at factor 1.
+Each witness also flushed a file of its own beside its journal, and all three were asked though two would do.
+
+## Step 1: one flush a turn, and two witnesses
+
+| option | verdict |
+|---|---|
+| A record in the shard's own batch | The sealer, the rows and the salvage would all have to know of it. |
+| A small batch of its own, queued without waking the journal until the turn ends | Chosen. It shares the frame all the same, and only `storage` knows. |
+| Hold the journal back until the file is saved | It needs a hold that outlasts a restart on a full disk. |
+| Save the file before every spill | Chosen. Only a spill lets the journal go. |
+
+A node that only witnesses seals nothing, so an empty seal follows its statements. A full disk, a probe and an owner's first statement still go to the file.
+The file now covers 15 s of statements and not one, so falling back on its older half would lose too much. Both halves are written at each save, which also ends a fault: an erased later half passed for a torn save.
+
+Asking two of three makes the slower of the two the wait, where it was the median of three. So the third is asked after three smoothed round trips, between 2 and 10 ms, and all race once a second.
+
+## Step 2: the events travel with the question
+
+A position alone cannot be sent early. A flush that a power cut interrupted leaves the same disk as one that was acknowledged and then rolled back. So the witness must be able to make that disk whole.
+
+| option | verdict |
+|---|---|
+| Hand the events back through the registry, before the boot | The simplest order, but users' bytes would lie in the registry's log and snapshots. |
+| Carry raw journal records, and replay them by version | A node boots before its witnesses have testified, and then changes those versions. |
+| Carry whole frames from the journal's thread | It spares a killed process the hand-back, but carries replicated events too, and leaves only when the frame does. |
+| Carry runs of a log, and take one back if the replica still ends before it in its ballot | Chosen. |
+| Send each run once, with numbers and retransmission | The witness would need a log, and the third witness a way to catch up. |
+| Send all that is unflushed in every statement, up to 32 KiB | Chosen. A witness keeps one statement for each loop, and a lost message needs no repair. |
+
+The registry learnt one thing: a witness that holds events counts against a disk at once, and for it only when it has dropped them. The rest is one message, by which a witness offers back whatever it has held for half a second.
+That also bounds how long it holds users' bytes, whether the owner has gone idle, has changed its panel or has restarted.
+
+**What the model found.** A heartbeat excuses a witness that has lost its file, and ends a former panel, on the ground that its position covers all that they knew. That was no longer so for an event in mid-flush.
+The first design checked the answers again after the flush, which mends only the change of panel. Heartbeats now wait for the flush of what has been carried.
+
+**What the simulator found.** Statements were first ordered by their serial and then their position, so a higher position under a lower serial was thrown away, and a machine that had been put back went unnoticed.
+The position and the events are now merged separately. A witness also repeats the serial, since a machine that is put back by one append has not yet told anybody a higher position.
+
+**A vouch** used to be harmless beside a running witness, which would expose the disk. One that holds the event exposes nothing, so a vouch now gives it 5 s to hand it back.
+
+**Cost.** A node that dies under load always boots unverified, and its streams at factor 1 wait for the hand-back. They go on waiting if its witnesses reach the registry but not the node.
+The events are written on two more disks, and those whose flush spans several turns are sent several times.
+
+**Tests.** `HandBackTest` in the simulator and on real processes, `WitnessJournalTest`, five planted bugs, and seven weakenings of `witnesses.pml`.
+Scenarios that showed an old disk by one missing append now use two, and `HandBackTest` has each case with one.
