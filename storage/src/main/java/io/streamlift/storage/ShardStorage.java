@@ -1,6 +1,5 @@
 package io.streamlift.storage;
 
-import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import java.util.function.Consumer;
@@ -48,8 +47,15 @@ public interface ShardStorage {
     /** The same, but without bringing the next spill forward. That may take a quarter of a minute. */
     void afterNextSpill(Runnable durable);
 
-    /** Stores how far another node's journal has come. It may never call back, if the disk is full or far behind. */
-    void witness(DiskWatermark disk, Runnable durable);
+    /**
+     * Stores another node's statement, and calls back once it or a later one is durable, with the highest serial that its loop has stated.
+     * The write may wait for the next {@link #journal} or {@link #submitWitnessed}, so that one flush serves all.
+     * It may never call back, if the disk is full or far behind.
+     */
+    void witness(WitnessStatement statement, LongConsumer durable);
+
+    /** Begins to write what {@link #witness} was given. */
+    void submitWitnessed();
 
     /**
      * Fetches sealed states, in order. Null stands for a stream that has none, and an empty array for a state of more
