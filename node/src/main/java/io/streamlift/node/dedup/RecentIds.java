@@ -1,8 +1,8 @@
 package io.streamlift.node.dedup;
 
-import io.streamlift.node.row.RowRole;
 import io.streamlift.node.log.Births;
 import io.streamlift.node.replica.IdBudget;
+import io.streamlift.node.row.RowRole;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.storage.SealedIds;

@@ -1,6 +1,5 @@
 package io.streamlift.node.leader;
 
-import io.streamlift.node.stats.Stat;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.node.call.Call;
@@ -12,6 +11,7 @@ import io.streamlift.node.peer.Entry;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.replication.LeaderTerm;
 import io.streamlift.node.replication.Voters;
+import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
@@ -206,7 +206,8 @@ final class OpenRow {
             call.answer(new Response.Appended(call.id(), uncommitted.position, uncommitted.end));
             if (shard.rows.role(row) instanceof RowTails tails) {
                 shard.stats.count(Stat.APPENDS_DELIVERED_BY_ROWS);
-                tails.deliver(uncommitted.position, events, group.record().retention().firstKept(committed));
+                tails.deliver(
+                        uncommitted.position, events, group.record().retention().firstKept(committed));
             }
         }
         long settled = committed;

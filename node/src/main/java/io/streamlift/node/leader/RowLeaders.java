@@ -1,6 +1,5 @@
 package io.streamlift.node.leader;
 
-import io.streamlift.node.row.RowRole;
 import io.streamlift.node.call.Call;
 import io.streamlift.node.dedup.RecentIds;
 import io.streamlift.node.dedup.RetryDetector;
@@ -11,6 +10,7 @@ import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.Rows;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.replication.Voters;
+import io.streamlift.node.row.RowRole;
 import io.streamlift.node.row.RowTable;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.client.Request;

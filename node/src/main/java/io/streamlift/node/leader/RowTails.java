@@ -1,14 +1,15 @@
 package io.streamlift.node.leader;
 
+import static java.util.Objects.requireNonNull;
+
+import io.streamlift.node.call.Subscription;
+import io.streamlift.node.dedup.RecentIds;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.row.RowRole;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.streamlift.node.dedup.RecentIds;
-import io.streamlift.node.row.RowRole;
-import io.streamlift.node.replica.ShardContext;
-import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.node.call.Subscription;
-import static java.util.Objects.requireNonNull;
 
 /**
  * The role of a row whose stream has tails. All of them had caught up when it was folded, and each is given each append as

@@ -1,6 +1,5 @@
 package io.streamlift.node.replica;
 
-import io.streamlift.node.row.RowRole;
 import static io.streamlift.protocol.Invariants.check;
 
 import io.streamlift.node.log.Ballot;
@@ -10,10 +9,12 @@ import io.streamlift.node.log.Point;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.row.Column;
+import io.streamlift.node.row.RowRole;
 import io.streamlift.node.row.RowTable;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireWriter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,8 @@ public final class Folder {
     /** Folding and unfolding copy this much of the log at most, however often a stream changes form. */
     static final int MAX_UNSEALED_BYTES = 8 << 10;
 
+    private static final int FOLDS_PER_TURN = 32;
+
     /** Told of each unfolding, before anyone else sees the replica. */
     public interface Listener {
         /** {@code row} is the number that it had. */
@@ -41,10 +44,13 @@ public final class Folder {
     private final WireWriter scratch = new WireWriter();
     private Listener listener = (_, _, _) -> {};
 
-    /** Those that were listed since the last tick, and those that the next tick tries. The wait bounds how often one changes form. */
-    private List<Replica> listed = new ArrayList<>();
+    /** Each waits for one whole tick, which bounds how often a stream changes form. */
+    private final ArrayDeque<Replica> listed = new ArrayDeque<>();
 
-    private List<Replica> due = new ArrayList<>();
+    /** How many of the first were listed before the last tick, and before the one before. */
+    private int ripe;
+
+    private int due;
     private int hand;
     private long roundBeganMillis;
 
@@ -66,11 +72,26 @@ public final class Folder {
     }
 
     void tick() {
-        List<Replica> now = due;
-        due = listed;
-        listed = new ArrayList<>();
-        shard.cache.prefetcher().fetch(now);
-        for (Replica replica : now) {
+        due = ripe;
+        ripe = listed.size();
+        if (due > 0) {
+            shard.turn.open();
+        }
+        visitRows(Math.ceilDiv(rows.size(), ReplicaCache.TICKS_PER_ROUND), false);
+        rows.shrink();
+    }
+
+    /** Tries a few of those that are due. A wave brings hundreds with each tick, and appends must not wait for them all. */
+    void flush() {
+        if (due == 0) {
+            return;
+        }
+        List<Replica> next = new ArrayList<>(FOLDS_PER_TURN);
+        for (; due > 0 && next.size() < FOLDS_PER_TURN; due--, ripe--) {
+            next.add(listed.remove());
+        }
+        shard.cache.prefetcher().fetch(next);
+        for (Replica replica : next) {
             replica.listedToFold = false;
             if (!replica.isEvicted()
                     && !fold(replica)
@@ -78,8 +99,9 @@ public final class Folder {
                 list(replica);
             }
         }
-        visitRows(Math.ceilDiv(rows.size(), ReplicaCache.TICKS_PER_ROUND), false);
-        rows.shrink();
+        if (due > 0) {
+            shard.turn.open();
+        }
     }
 
     /** Folds the replica if it may be, and says whether it did. */

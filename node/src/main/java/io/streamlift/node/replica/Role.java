@@ -1,9 +1,8 @@
 package io.streamlift.node.replica;
 
-import io.streamlift.node.row.RowRole;
 import io.streamlift.node.log.Ballot;
+import io.streamlift.node.row.RowRole;
 import io.streamlift.protocol.cluster.StreamRecord;
-import org.jspecify.annotations.Nullable;
 
 /** What a replica does beyond following: in practice, leading or trying to. */
 public interface Role {

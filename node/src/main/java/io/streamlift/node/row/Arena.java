@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Arena {
     static final long NOWHERE = -1;
 
-    private static final int MAX_SPARE_SEGMENTS = 8;
+    private static final int MAX_SPARE_SEGMENTS = 32;
 
     private static final class Segment {
         final int number;

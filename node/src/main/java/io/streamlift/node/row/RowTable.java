@@ -45,6 +45,9 @@ public final class RowTable {
 
     private static final int GROUP_BYTES = 400;
 
+    /** ZGC takes a larger array from a page of another size, and a loop can wait tens of milliseconds for one. */
+    private static final int MAX_SEGMENT_BYTES = 128 << 10;
+
     private static final int CACHE_LINE_BYTES = 64;
     private static final int USUAL_ADDITION_BYTES = 5 * CACHE_LINE_BYTES;
 
@@ -60,7 +63,7 @@ public final class RowTable {
 
     /** {@code limitBytes} is about the most that it will be given to hold. */
     public RowTable(long limitBytes) {
-        segmentBytes = Math.clamp(limitBytes / 256, 1 << 10, 1 << 20);
+        segmentBytes = Math.clamp(limitBytes / 256, 1 << 10, MAX_SEGMENT_BYTES);
         states = new Arena(segmentBytes);
         additions = new Arena(segmentBytes);
     }

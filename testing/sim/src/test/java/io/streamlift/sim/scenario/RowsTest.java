@@ -1,8 +1,5 @@
 package io.streamlift.sim.scenario;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import io.streamlift.sim.cluster.SimTail;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,10 +13,13 @@ import io.streamlift.sim.cluster.Backup;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimTail;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Wire;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -346,7 +346,9 @@ class RowsTest {
 
     private static int eventsIn(List<Response> responses) {
         return responses.stream()
-                .mapToInt(response -> response instanceof Response.Delivery delivery ? delivery.events().count() : 0)
+                .mapToInt(response -> response instanceof Response.Delivery delivery
+                        ? delivery.events().count()
+                        : 0)
                 .sum();
     }
 
