@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,8 @@ final class JobPoller {
 
     /** Copies that have left are kept for a while, so most passes over them find nothing to do. */
     private static final long DROP_PAUSE_MILLIS = 1_000;
+
+    private static final long BUSY_MILLIS = 5_000;
 
     private final class Puller {
         final Job job;
@@ -42,23 +45,37 @@ final class JobPoller {
             this.job = job;
         }
 
-        /** Long streams that are being written go first. They decide when a job ends, and they grow while they wait. */
-        void begin() {
-            List<StreamName> first = Collections.synchronizedList(new ArrayList<>());
-            asking = true;
+        /**
+         * Long streams that are being written go first. They decide when a job ends, they grow while they wait, and most clients
+         * depend on them. They are asked for again and again, so that none waits for the end of a pass after a setback or a new fault.
+         */
+        void pullBusy(Runnable taken) {
+            List<StreamName> busy = Collections.synchronizedList(new ArrayList<>());
+            Runnable again = () -> home.host.schedule(BUSY_MILLIS, () -> pullBusy(() -> {}));
+            if (!listed || job.kind() == Job.Kind.DROP) {
+                taken.run();
+                return;
+            }
             shards.ask(
                     (shard, done) -> {
-                        first.addAll(shard.context().sealer.longStreams());
+                        busy.addAll(shard.context().sealer.longStreams());
                         done.run();
                     },
-                    () -> {
-                        if (first.isEmpty() || job.kind() == Job.Kind.DROP) {
-                            asking = false;
-                            pull();
-                        } else {
-                            ask(first.stream().sorted().limit(PAGE).toList());
-                        }
-                    });
+                    () -> findAmong(busy.stream().sorted().limit(PAGE).toList(), items -> {
+                        share(items, true, again);
+                        taken.run();
+                    }));
+        }
+
+        void findAmong(List<StreamName> streams, Consumer<List<WorkItem>> found) {
+            if (streams.isEmpty()) {
+                found.accept(List.of());
+                return;
+            }
+            home.host.ask(
+                    new NodeRequest.FindWork(home.self(), job.id(), null, PAGE, avoided, streams),
+                    reply -> found.accept(
+                            listed && reply instanceof RegistryReply.Work work ? work.items() : List.of()));
         }
 
         void pull() {
@@ -67,38 +84,35 @@ final class JobPoller {
                 pause();
             } else if (listed && !asking && !atEnd) {
                 asking = true;
-                ask(List.of());
+                home.host.ask(
+                        new NodeRequest.FindWork(home.self(), job.id(), after, PAGE, avoided, List.of()), this::take);
             }
         }
 
-        void ask(List<StreamName> only) {
-            home.host.ask(
-                    new NodeRequest.FindWork(home.self(), job.id(), after, PAGE, avoided, only),
-                    reply -> take(reply, !only.isEmpty()));
-        }
-
-        void take(RegistryReply reply, boolean ahead) {
+        void take(RegistryReply reply) {
             if (!listed || !(reply instanceof RegistryReply.Work work)) {
                 pause();
                 return;
             }
-            if (!ahead) {
-                after = work.resumeAfter();
-                atEnd = after == null;
-            }
+            after = work.resumeAfter();
+            atEnd = after == null;
             pagesOut++;
-            shards.share(
-                    work.items(),
-                    WorkItem::stream,
-                    (shard, share, done) -> shard.moveScheduler().take(job, share, ahead, done),
-                    () -> {
-                        pagesOut--;
-                        pull();
-                    });
+            share(work.items(), false, () -> {
+                pagesOut--;
+                pull();
+            });
             shards.ask((shard, ready) -> shard.moveScheduler().whenHungry(job, ready), () -> {
                 asking = false;
                 pull();
             });
+        }
+
+        void share(List<WorkItem> items, boolean ahead, Runnable finished) {
+            shards.share(
+                    items,
+                    WorkItem::stream,
+                    (shard, share, done) -> shard.moveScheduler().take(job, share, ahead, done),
+                    finished);
         }
 
         /** The next pass must know of a target that was given up a moment ago, or it would choose it again. */
@@ -118,7 +132,7 @@ final class JobPoller {
     private final Map<Long, Puller> pullers = new LinkedHashMap<>();
     private NodeList avoided = NodeList.EMPTY;
     private List<Job> limits = List.of();
-    private boolean hurried;
+    private boolean hadWaves;
 
     JobPoller(Shards shards) {
         this.shards = shards;
@@ -144,7 +158,7 @@ final class JobPoller {
             if (!pullers.containsKey(job.id())) {
                 Puller puller = new Puller(job);
                 pullers.put(job.id(), puller);
-                puller.begin();
+                puller.pullBusy(puller::pull);
             }
         }
     }
@@ -163,14 +177,18 @@ final class JobPoller {
     }
 
     private void hurry(List<Job> jobs) {
-        List<Job> due = jobs.stream().filter(job -> job.millisLeft() > 0).toList();
-        if (hurried || !due.isEmpty()) {
-            hurried = !due.isEmpty();
+        List<Job> waves =
+                jobs.stream().filter(job -> job.kind() == Job.Kind.WAVE).toList();
+        if (hadWaves || !waves.isEmpty()) {
+            hadWaves = !waves.isEmpty();
+            List<Job> due = waves.stream().filter(job -> job.millisLeft() > 0).toList();
+            double streams = waves.stream().mapToDouble(Job::streamsLeft).sum();
             double streamsPerSecond = due.stream()
                     .mapToDouble(job -> job.streamsLeft() * 1e3 / job.millisLeft())
                     .sum();
             long millis = due.stream().mapToLong(Job::millisLeft).min().orElse(0);
-            shards.tell(shard -> shard.context().pacer.finishIn(streamsPerSecond / shards.count(), millis));
+            shards.tell(shard ->
+                    shard.context().pacer.expect(streams / shards.count(), streamsPerSecond / shards.count(), millis));
         }
     }
 

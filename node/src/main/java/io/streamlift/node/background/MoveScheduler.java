@@ -91,7 +91,7 @@ public final class MoveScheduler {
         Runnable one = Countdown.of(items.size(), done);
         for (WorkItem item : items) {
             if (job.kind() == Job.Kind.DROP) {
-                drop(new Task(item, job, 0, one));
+                drop(new Task(item, job, ++taken, one));
             } else {
                 enqueue(new Task(item, job, ahead ? 0 : ++taken, one), ahead);
             }
@@ -310,9 +310,11 @@ public final class MoveScheduler {
     /** It counts as waiting until it is done, so that the job asks the quorums no faster than they answer. */
     private void drop(Task task) {
         waitingByJob.merge(task.job().id(), 1, Integer::sum);
-        replicaGc.take(task.item(), () -> {
-            dequeued(task);
-            task.done().run();
-        });
+        shard.pacer.admitCleanUp(
+                task.order(),
+                () -> replicaGc.take(task.item(), () -> {
+                    dequeued(task);
+                    task.done().run();
+                }));
     }
 }

@@ -176,6 +176,6 @@ public final class ReplicaGc {
     }
 
     private void report(Replica replica, RecordChange change, Runnable done) {
-        shard.replicas.afterDurable(replica, () -> shard.registryClient.change(change, _ -> done.run()));
+        shard.replicas.afterDurable(replica, () -> shard.registryClient.changeInBatch(change, _ -> done.run()));
     }
 }

@@ -1,16 +1,16 @@
 package io.streamlift.node.move;
 
+import io.streamlift.node.replication.ProgressTracker;
+
 /**
  * Tells when a sync node that does answer will never catch up, since the stream grows as fast as it takes events.
  *
- * <p>It is judged only once it holds all that there was when its copy began. Until then the pacer sets its speed, and a
- * growing gap says nothing about it.
+ * <p>It is judged only once it has been sent all that there was when its copy began, and only while the pacer does not set its speed.
  */
 final class CatchUpMonitor {
     private static final long PATIENCE_MILLIS = 15_000;
 
     private final long backlogEnd;
-    private long held;
     private long smallestGap = Long.MAX_VALUE;
     private long gainedMillis;
 
@@ -18,20 +18,17 @@ final class CatchUpMonitor {
         this.backlogEnd = backlogEnd;
     }
 
-    void acked(long position) {
-        held = Math.max(held, position);
-    }
-
     /** Must be asked regularly. {@code end} is that of the leader's log. */
-    boolean isHopeless(long end, boolean synced, long nowMillis) {
-        if (synced || held < backlogEnd) {
+    boolean isHopeless(ProgressTracker members, int node, long end, long nowMillis) {
+        long sent = members.sentTo(node);
+        if (members.isSynced(node) || sent < backlogEnd) {
             smallestGap = Long.MAX_VALUE;
             return false;
         }
-        if (end - held < smallestGap) {
-            smallestGap = end - held;
+        if (end - sent < smallestGap) {
+            smallestGap = end - sent;
             gainedMillis = nowMillis;
         }
-        return nowMillis - gainedMillis > PATIENCE_MILLIS;
+        return Math.min(nowMillis - gainedMillis, members.unpacedMillis(node)) > PATIENCE_MILLIS;
     }
 }

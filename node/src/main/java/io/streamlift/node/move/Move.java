@@ -77,6 +77,7 @@ public final class Move {
     private final StreamRecord plan;
     private final Runnable changed;
     private final long beganMillis;
+    private final long beganPosition;
     private final long shelterMillis;
 
     /**
@@ -85,6 +86,7 @@ public final class Move {
      */
     private final boolean inherited;
 
+    private final Probation probation;
     private @Nullable SyncNodeSurvey survey;
 
     private final Map<Integer, CatchUpMonitor> chases = new HashMap<>();
@@ -99,6 +101,7 @@ public final class Move {
     private boolean asking;
     private long askAgainMillis = Long.MIN_VALUE;
     private long jointSinceMillis;
+    private long jointSincePosition;
     private long firstSyncedMillis = Long.MAX_VALUE;
     private @Nullable LeaderTerm syncingIn;
     private @Nullable RecordChange verdict;
@@ -109,7 +112,9 @@ public final class Move {
         this.replica = replica;
         this.plan = replica.record();
         this.changed = changed;
+        probation = new Probation(shard);
         beganMillis = shard.nowMillis();
+        beganPosition = replica.log().last().position();
         shelterMillis = shard.setbacks.shelterMillis(replica.stream());
         inherited = plan.factor() == 1 && !replica.isRecordFresh();
         needsVerifying = plan.next().all(plan.quorum()::contains)
@@ -133,6 +138,7 @@ public final class Move {
         if (joint && phase == Phase.SYNCING) {
             phase = Phase.JOINT;
             jointSinceMillis = shard.nowMillis();
+            jointSincePosition = replica.log().last().position();
             shard.stats.count(Stat.MOVES_JOINT);
         }
         return !joint || alreadyJoint || phase == Phase.JOINT || phase == Phase.PROMOTING;
@@ -164,10 +170,7 @@ public final class Move {
             // The lag only decides when to try. Safety comes from the joint ballot.
             return !needsVerifying && isSteady(term);
         }
-        if (phase == Phase.JOINT
-                && term.isMarkHeld()
-                && plan.next().all(term.members()::isCaughtUp)
-                && canStandAlone(term)) {
+        if (phase == Phase.JOINT && isReadyToPromote(term) && !isOnProbation()) {
             term.holdCommits(false);
             decide(
                     Phase.PROMOTING,
@@ -211,6 +214,11 @@ public final class Move {
                 : !plan.next().all(this::isWithinReach)) {
             abort(shard.membership.names(plan.next().filter(node -> !isWithinReach(node))) + " did not answer");
         }
+        if (phase == Phase.JOINT && isOnProbation()) {
+            dismiss(probation::hasFailed, " is slow");
+            // No answer may come to end the probation.
+            shard.turn.defer(changed);
+        }
         long patienceMillis = isLong() ? LONG_CLIENT_STALL_MILLIS : (isFromLoneOwner() ? 1 : 2) * CLIENT_STALL_MILLIS;
         long ownDiskMillis = OWN_FLUSHES * shard.journal.lastWaitMillis();
         if (jointMillis > JOINT_STALL_MILLIS || clientWaitMillis - ownDiskMillis > patienceMillis) {
@@ -226,7 +234,8 @@ public final class Move {
             boolean hold = jointMillis >= HOLD_AFTER_MILLIS
                     && jointMillis < HOLD_UNTIL_MILLIS
                     && phase == Phase.JOINT
-                    && term.hasCommittedMark();
+                    && term.hasCommittedMark()
+                    && !isReadyToPromote(term);
             shard.stats.add(Stat.MOVES_HELD_COMMITS, hold ? 1 : 0);
             term.holdCommits(hold);
         }
@@ -248,6 +257,18 @@ public final class Move {
 
     public boolean isFromLoneOwner() {
         return plan.factor() == 1;
+    }
+
+    private boolean isReadyToPromote(LeaderTerm term) {
+        return term.isMarkHeld() && plan.next().all(term.members()::isCaughtUp) && canStandAlone(term);
+    }
+
+    /** Only appends show how a disk goes on. A repair does not wait, and a long copy is worth more than the choice. */
+    private boolean isOnProbation() {
+        return replica.log().last().position() > jointSincePosition
+                && probation.isPending(shard.nowMillis() - jointSinceMillis)
+                && !isRepair()
+                && !isLong();
     }
 
     private boolean isLong() {
@@ -309,10 +330,10 @@ public final class Move {
         }
     }
 
-    public void acked(int node, long position) {
-        CatchUpMonitor catchUpMonitor = chases.get(node);
-        if (catchUpMonitor != null) {
-            catchUpMonitor.acked(position);
+    /** Is told of a member's answer before the term is. */
+    public void acked(int node, LeaderTerm term) {
+        if (phase == Phase.JOINT && !plan.quorum().contains(node)) {
+            probation.answered(node, term.members().stalledMillis(node));
         }
     }
 
@@ -340,7 +361,7 @@ public final class Move {
         CatchUpMonitor catchUpMonitor = chases.get(node);
         return catchUpMonitor != null
                 && catchUpMonitor.isHopeless(
-                        replica.log().last().position(), term.members().isSynced(node), shard.nowMillis());
+                        term.members(), node, replica.log().last().position(), shard.nowMillis());
     }
 
     private boolean isWithinReach(int node) {
@@ -372,14 +393,21 @@ public final class Move {
         }
         asking = true;
         if (change == null) {
-            shard.replicas.afterDurable(replica, () -> shard.registryClient.witness(this::witnessed));
+            shard.replicas.afterDurable(
+                    replica, () -> shard.registryClient.witness(mayWaitForBatch(), this::witnessed));
         } else if (inherited) {
             // The abort witnesses the disk, which must have what was taken back by then.
             shard.replicas.afterDurable(
                     replica, () -> shard.registryClient.change(change, record -> answered(change, record)));
+        } else if (phase == Phase.PROMOTING && mayWaitForBatch()) {
+            shard.registryClient.changeInBatch(change, record -> answered(change, record));
         } else {
             shard.registryClient.change(change, record -> answered(change, record));
         }
+    }
+
+    private boolean mayWaitForBatch() {
+        return replica.log().last().position() == beganPosition && !isRepair();
     }
 
     private void witnessed(boolean done) {

@@ -11,7 +11,6 @@ import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.storage.ShardStorage;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
 
 /** Gathers a turn's changes into one batch for the disk, and runs what waits for them once they are durable. */
 public final class JournalWriter {
@@ -31,7 +30,6 @@ public final class JournalWriter {
     private final LocalWatermark localWatermark;
     private final Turn turn;
     private final Stats stats;
-    private final LongConsumer flushTimes;
     private final WireWriter buffer = new WireWriter(1 << 12);
     private final List<Batch> flushing = new ArrayList<>();
     private Batch open = new Batch();
@@ -42,22 +40,14 @@ public final class JournalWriter {
     private long worstWaitNanos;
     private long lastWaitNanos;
 
-    /** {@code flushTimes} is told how many nanoseconds each batch waited for the disk. */
     public JournalWriter(
-            Host host,
-            ShardStorage storage,
-            LocalWatermark localWatermark,
-            Turn turn,
-            Stats stats,
-            long position,
-            LongConsumer flushTimes) {
+            Host host, ShardStorage storage, LocalWatermark localWatermark, Turn turn, Stats stats, long position) {
         this.localWatermark = localWatermark;
         this.host = host;
         this.storage = storage;
         this.turn = turn;
         this.stats = stats;
         this.durablePosition = position;
-        this.flushTimes = flushTimes;
     }
 
     /** Applies the change to the state and adds it to the open batch. Returns the bytes that it takes there. */
@@ -116,7 +106,6 @@ public final class JournalWriter {
         long waitNanos = host.nanoTime() - batch.submittedNanos;
         worstWaitNanos = Math.max(worstWaitNanos, waitNanos);
         lastWaitNanos = waitNanos;
-        flushTimes.accept(waitNanos);
         stats.flushed(batch.submittedNanos, batch.submittedNanos + waitNanos);
         batch.waiters.forEach(Runnable::run);
     }

@@ -27,6 +27,11 @@ public final class RegistryClient {
     private static final int MAX_BATCHES_OUT = 2;
     private static final int MAX_WAITING = 20_000;
 
+    /** A change costs the registry 25 µs in a request of 8, and 9.5 in one of this many. */
+    private static final int GATHERED = 64;
+
+    private static final long GATHER_MILLIS = 30;
+
     /** How long a request waits for the registry before the node makes do with what it knows. */
     public static final long PATIENCE_MILLIS = 1_000;
 
@@ -100,9 +105,19 @@ public final class RegistryClient {
         changes.add(new Entry<>(change, outcome));
     }
 
+    /** The same for a step of a move that nobody waits for. It stays here a moment, unless a batch fills or leaves anyway. */
+    public void changeInBatch(RecordChange change, Outcome outcome) {
+        changes.gather(new Entry<>(change, outcome));
+    }
+
     /** Has the registry witness all that this shard knows to be durable, and says whether it did. */
-    public void witness(Consumer<Boolean> done) {
-        changes.add(new Entry<>(null, record -> done.accept(record != null)));
+    public void witness(boolean inBatch, Consumer<Boolean> done) {
+        Entry<RecordChange> entry = new Entry<>(null, record -> done.accept(record != null));
+        if (inBatch) {
+            changes.gather(entry);
+        } else {
+            changes.add(entry);
+        }
     }
 
     /** The same for a client that is waiting, so it does not queue behind creations and moves. */
@@ -159,17 +174,40 @@ public final class RegistryClient {
         int batchesOut;
         long lastSentMillis;
 
+        /** Whether some of those that wait should go as soon as they can. */
+        boolean due;
+
+        boolean gathering;
+
         Lane(Function<List<Q>, NodeRequest> request) {
             this.request = request;
         }
 
         void add(Entry<Q> entry) {
             waiting.add(entry);
+            release();
+        }
+
+        void gather(Entry<Q> entry) {
+            waiting.add(entry);
+            if (waiting.size() >= GATHERED) {
+                release();
+            } else if (!gathering) {
+                gathering = true;
+                host.schedule(GATHER_MILLIS, () -> {
+                    gathering = false;
+                    release();
+                });
+            }
+        }
+
+        void release() {
+            due = !waiting.isEmpty();
             turn.open();
         }
 
         void flush() {
-            while (!closed && !waiting.isEmpty() && batchesOut < (waiting.size() < MAX_BATCH ? 1 : MAX_BATCHES_OUT)) {
+            while (!closed && due && batchesOut < (waiting.size() < MAX_BATCH ? 1 : MAX_BATCHES_OUT)) {
                 List<Entry<Q>> batch = new ArrayList<>();
                 List<Q> questions = new ArrayList<>();
                 int weight = 0;
@@ -181,6 +219,7 @@ public final class RegistryClient {
                         weight += entry.question() instanceof RecordChange change ? change.weight() : 1;
                     }
                 }
+                due = !waiting.isEmpty();
                 batchesOut++;
                 lastSentMillis = turn.nowMillis();
                 host.ask(request.apply(questions), reply -> answered(batch, reply));
@@ -208,6 +247,7 @@ public final class RegistryClient {
                 // Those behind would only wait as long again, and their owners know better what is still wanted.
                 batch.addAll(waiting);
                 waiting.clear();
+                due = false;
                 batch.forEach(entry -> entry.outcome().accept(null));
             }
         }

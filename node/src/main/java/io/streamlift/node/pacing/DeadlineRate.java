@@ -24,6 +24,7 @@ final class DeadlineRate {
     }
 
     void started() {
+        cost += Pacer.START_COST;
         if (++streams > 2 * MEMORY_STREAMS) {
             streams /= 2;
             cost /= 2;

@@ -1,127 +1,104 @@
 package io.streamlift.node.pacing;
 
-import static java.util.Objects.requireNonNull;
-
 import io.streamlift.node.host.Host;
 import io.streamlift.node.loop.Turn;
+import io.streamlift.node.pacing.FairQueue.Share;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.Job;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.EnumMap;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Admission control for one shard's background work: copying, and starting moves or other elections. Work needs room in the
- * shard's own budget, which its {@link RateController} sets, and in one for each node that it goes to, which that node sets.
+ * Admission control for one shard's background work: copying, verifying and freeing copies, and starting moves or other elections.
+ * {@link RateController} says how much the shard can bear, {@link Budgets} whether there is room, and this class what goes next.
  *
- * <p>Costs are in bytes. A start costs the loops about as much as copying {@link #START_COST}, for an empty stream as for a full one.
- * Work is admitted in small batches, with clients' requests between them. Appends notice a large batch, and they notice a
+ * <p>Repairs go before everything else: first those of busy streams, then those of short ones. The rest of the budget is divided
+ * between long copies and other work by what each has left, so that they end together.
+ *
+ * <p>Work is admitted in batches, with clients' requests between them. Appends notice a large batch, and they notice a
  * trickle too, since every stream then pays for its own wake-ups, packets and flushes.
  */
 public final class Pacer {
-    /** Half as much falls on each of the stream's other nodes. */
+    /** A start costs the loops about as much as copying this many bytes. Half as much falls on each of the stream's other nodes. */
     public static final int START_COST = 24 << 10;
-
-    private static final double UNPACED = 1L << 40;
-
-    /** So that an operator's cap holds back a wave of empty streams too. */
-    private static final int START_BYTES = 4 << 10;
 
     /** All that a slow node takes of a wave from each shard. It is more than nothing, so that the wave ends. */
     private static final double TRICKLE = 256 << 10;
 
-    /** Restoring a copy gets this much whatever the strain, since the next fault would stop its stream. */
-    private static final double URGENT_FLOOR = 16 << 20;
+    /** A slow node takes this share of its floor for repairs. */
+    private static final double SLOW_REPAIR_SHARE = 0.25;
 
-    /** Starts, and copies to a slow node, get this many times less of it. Both are what a node that has just returned suffers from. */
-    private static final int URGENT_SURCHARGE = 4;
-
-    private static final long BATCH_MILLIS = 8;
+    private static final long PAUSE_MILLIS = 8;
     private static final int STEPS_PER_TURN = 16;
 
-    /** Copies of this size or more get half of the budget. With many of them waiting, they get all of it. */
-    private static final long LONG_BYTES = 1 << 20;
-
-    private static final int MANY_LONG_COPIES = 32;
+    /** A grant, or a batch of starts, is what the budgets allow in this time. */
+    private static final double GRANT_SECONDS = 0.05;
 
     private static final int LEAST_GRANT = 128 << 10;
     private static final int LARGEST_GRANT = 1 << 20;
-    private static final double GRANT_SECONDS = 0.05;
+    private static final int LARGEST_BATCH = 64;
+
+    private static final long LONG_BYTES = 1 << 20;
+
+    /** With this many copies waiting, more moves would only wait too. */
+    private static final int MANY_COPIES = 32;
+
+    /** Long copies get at least half of the budget, since nothing can hurry one that is left for last. */
+    private static final double LEAST_LONG_WEIGHT = 1;
+
+    private static final double MOST_LONG_WEIGHT = 16;
 
     /** A node that takes less than this share of what the shard could send holds up the streams that wait behind its own. */
     private static final double LAGGARD_SHARE = 0.125;
 
-    private enum Kind {
-        URGENT,
-        LONG,
-        SHORT
-    }
-
-    /** A copy of {@code totalBytes} in all, of which about {@code leftBytes} remain. Urgent ones restore a replica, and due ones have a deadline.
-     * The job is the one whose {@link RateLimits cap} applies. */
-    public record Copy(int node, long totalBytes, long leftBytes, boolean urgent, boolean due, long job) {
-        private Kind kind() {
-            return urgent ? Kind.URGENT : totalBytes >= LONG_BYTES ? Kind.LONG : Kind.SHORT;
+    /**
+     * A copy of {@code totalBytes} in all, of which about {@code leftBytes} remain.
+     *
+     * @param busy whether its stream is being appended to
+     * @param urgent whether it restores a replica
+     * @param due whether it has a deadline
+     * @param job the one whose {@link RateLimits cap} applies
+     */
+    public record Copy(int node, long totalBytes, long leftBytes, boolean busy, boolean urgent, boolean due, long job) {
+        private Demand demand() {
+            return new Demand(NodeList.of(node), urgent, due, job);
         }
     }
 
-    private record Grant(Copy copy, Supplier<Copy> latest, IntConsumer step) {}
+    sealed interface Step {}
 
-    private record Start(long order, Runnable step) {}
+    private record Grant(Copy copy, Supplier<Copy> latest, IntConsumer granted) implements Step {}
 
-    private record Route(NodeList nodes, boolean due, long job) {}
+    private record Task(Cost cost, Runnable work) implements Step {}
 
-    /** The budget for one other node, and the copies that wait for it. */
-    private static final class Lane {
-        final TokenBucket budget = new TokenBucket();
-        final Map<Kind, ArrayDeque<Grant>> copies = new EnumMap<>(Kind.class);
-        double rate = RateController.FIRST;
-        boolean slow;
-
-        ArrayDeque<Grant> copies(Kind kind) {
-            return copies.computeIfAbsent(kind, _ -> new ArrayDeque<>());
-        }
-    }
-
-    public final RateController pace = new RateController();
-    public final RateLimits caps = new RateLimits();
+    public final RateController pace;
+    public final RateLimits caps;
 
     private final Host host;
     private final Turn turn;
     private final Stats stats;
     private final NodeLoad load;
+    private final Budgets budgets;
     private final DeadlineRate deadline = new DeadlineRate();
-    private final TokenBucket own = new TokenBucket();
-    private final TokenBucket deadlineFloor = new TokenBucket();
-    private final TokenBucket urgentFloor = new TokenBucket();
 
-    /** The one that was served longest ago is first. */
-    private final LinkedHashMap<Integer, Lane> lanes = new LinkedHashMap<>();
+    private final FairQueue repairs = new FairQueue();
+    private final Share busyRepairs = repairs.add(32);
+    private final Share shortRepairs = repairs.add(8);
+    private final Share longRepairs = repairs.add(1);
 
-    private final Map<Route, ArrayDeque<Start>> starts = new LinkedHashMap<>();
-    private final ArrayDeque<Runnable> urgentStarts = new ArrayDeque<>();
-    private final int[] waitingCopies = new int[Kind.values().length];
+    private final FairQueue others = new FairQueue();
+    private final Share longWork = others.add(LEAST_LONG_WEIGHT);
+    private final Share shortWork = others.add(1);
 
-    private int waitingStarts;
-    private boolean paced = true;
-    private double deadlineRate;
+    private double streamsLeft;
+    private long sequence;
     private double spent;
-
-    /** What long copies have had more than the rest, lately. */
-    private double longLead;
-
-    private long refilledNanos;
+    private int stepsInTurn;
     private boolean scheduled;
 
     public Pacer(Host host, Turn turn, Stats stats, NodeLoad load) {
@@ -129,126 +106,135 @@ public final class Pacer {
         this.turn = turn;
         this.stats = stats;
         this.load = load;
-        this.refilledNanos = host.nanoTime();
+        pace = new RateController(stats);
+        budgets = new Budgets(host.nanoTime());
+        caps = budgets.caps;
     }
 
     /** Grants the copy some bytes when there is budget, and charges them. Each copy asks again when it has used them, and goes to the back. */
-    public void admitCopy(Supplier<Copy> copy, IntConsumer granted) {
-        enqueue(new Grant(copy.get(), copy, granted));
-    }
-
-    private void enqueue(Grant grant) {
-        lane(grant.copy().node()).copies(grant.copy().kind()).add(grant);
-        waitingCopies[grant.copy().kind().ordinal()]++;
+    public void admitCopy(Supplier<Copy> latest, IntConsumer granted) {
+        Copy copy = latest.get();
+        shareOf(copy).begun.add(copy.demand(), ++sequence, new Grant(copy, latest, granted));
         schedule();
     }
 
-    /** Runs a step that sets off elections for one stream on those other nodes. Of those with budget, the lowest order goes first.
-     * Only one that is {@code due} may draw on a deadline's floor. */
+    /** Runs a step that reads that many bytes of history back. */
+    public void admitRead(long bytes, boolean urgent, Runnable step) {
+        (urgent ? longRepairs : longWork)
+                .begun.add(Demand.local(urgent), ++sequence, new Task(Cost.ofRead((double) bytes), step));
+        schedule();
+    }
+
+    /**
+     * Runs a step that sets off elections for one stream on those other nodes. Of those with budget, the lowest order goes first.
+     * Steps for the same nodes follow it in a batch, also those that it adds itself.
+     */
     public void admitStart(NodeList nodes, boolean due, long job, long order, Runnable step) {
-        starts.computeIfAbsent(new Route(nodes, due, job), _ -> new ArrayDeque<>())
-                .add(new Start(order, step));
-        waitingStarts++;
+        shortWork.starts.add(new Demand(nodes, false, due, job), order, new Task(Cost.START, step));
         schedule();
     }
 
     /** The same for a step that restores a replica, and so goes ahead of waves. */
     public void admitUrgentStart(Runnable step) {
-        urgentStarts.add(step);
+        shortRepairs.starts.add(Demand.local(true), 0, new Task(Cost.START, step));
+        schedule();
+    }
+
+    /** The same for a step that frees a copy. */
+    public void admitCleanUp(long order, Runnable step) {
+        shortWork.starts.add(Demand.local(false), order, new Task(Cost.CLEAN_UP, step));
         schedule();
     }
 
     public int waitingStarts() {
-        return waitingStarts + urgentStarts.size();
+        return shortWork.starts.size() + shortRepairs.starts.size();
     }
 
     /** Charges bytes that the copy sent without a grant, or with a negative number, gives back what it did not use. */
     public void charge(Copy copy, long bytes) {
-        Lane lane = lane(copy.node());
-        lane.budget.spend((double) bytes);
-        spend((double) bytes, copy.kind() == Kind.LONG);
-        if (copy.urgent()) {
-            urgentFloor.spend((double) bytes * (lane.slow ? URGENT_SURCHARGE : 1));
-            return;
-        }
-        caps.spend(copy.job(), (double) bytes);
-        if (copy.due()) {
-            deadlineFloor.spend((double) bytes);
-            deadline.spent(copy.totalBytes() < DeadlineRate.GIANT_BYTES ? (double) bytes : 0);
+        charge(shareOf(copy), copy.demand(), Cost.ofCopy((double) bytes));
+        if (copy.due() && !copy.urgent() && copy.totalBytes() < DeadlineRate.GIANT_BYTES) {
+            deadline.spent((double) bytes);
         }
     }
 
     /** Whether one of the nodes takes work much more slowly than this shard could send it. */
     public boolean hasLaggard(NodeList nodes) {
-        return paced && !nodes.all(node -> rateOf(lane(node)) >= LAGGARD_SHARE * ownRate() / 2);
+        return budgets.grantsLessThan(LAGGARD_SHARE, nodes);
     }
 
     /** Takes the operators' limits: the jobs that caps apply to, each of which is shared among that many shards. */
     public void limit(List<Job> jobs, int shards, boolean byFeedback) {
-        refill();
+        budgets.refill(host.nanoTime());
         caps.set(jobs, shards);
-        paced = byFeedback;
+        budgets.setPaced(byFeedback);
     }
 
-    /** Takes what the operator's deadlines ask of this shard, and the time to the nearest, which is 0 if there is none. */
-    public void finishIn(double streamsPerSecond, long millis) {
-        deadline.set(streamsPerSecond, millis);
+    /** Takes how many streams waves have yet to move from here, what their deadlines ask, and the time to the nearest, or else 0. */
+    public void expect(double streams, double dueStreamsPerSecond, long millisLeft) {
+        streamsLeft = streams;
+        deadline.set(dueStreamsPerSecond, millisLeft);
     }
 
-    /** The rate that peers are told they may each send at. */
+    /** The rate at which each peer is told that it may send. */
     public long grantedRate() {
         return (long) (isSlow() ? TRICKLE : pace.rate());
     }
 
-    public void heardFrom(int node, long grantedRate, boolean slow) {
-        Lane lane = lane(node);
-        lane.rate = (double) grantedRate;
-        lane.slow = slow;
+    /** The rate at which each peer may send repairs, whatever the strain. */
+    public long grantedRepairRate() {
+        return (long) (pace.repairRate() * (isSlow() ? SLOW_REPAIR_SHARE : 1));
     }
 
-    public void tick(long elapsedMillis) {
-        if (pace.tick(elapsedMillis, spent)) {
+    public void heardFrom(int node, long grantedRate, long repairRate, boolean slow) {
+        budgets.granted(node, (double) grantedRate, (double) repairRate, slow);
+    }
+
+    public void tick(long elapsedMillis, boolean storageIsBehind) {
+        if (pace.tick(elapsedMillis, spent, storageIsBehind)) {
             stats.count(Stat.PACER_CUTS);
         }
         spent = 0;
-        deadlineRate = deadline.rate(giantBytesLeft());
-        double rate = Math.max(ownRate(), deadlineRate);
-        stats.set(Stat.COPY_BUDGET_BYTES_PER_SECOND, (long) Math.min(rate, caps.totalRate()));
+        double longBytes = 0;
+        double dueGiantBytes = 0;
+        for (Step step : longWork.begun.steps().toList()) {
+            if (step instanceof Grant(Copy copy, var _, var _)) {
+                longBytes += (double) copy.leftBytes();
+                dueGiantBytes +=
+                        copy.due() && copy.totalBytes() >= DeadlineRate.GIANT_BYTES ? (double) copy.leftBytes() : 0;
+            }
+        }
+        longWork.weight =
+                Math.clamp(longBytes / Math.max(1, streamsLeft * START_COST), LEAST_LONG_WEIGHT, MOST_LONG_WEIGHT);
+        // A deadline overrides feedback, but nothing is gained by flooding a node that is slow.
+        budgets.setRates(isSlow() ? 2 * TRICKLE : pace.ownRate(), isSlow() ? 0 : deadline.rate(dueGiantBytes));
+        stats.set(Stat.COPY_BUDGET_BYTES_PER_SECOND, (long) budgets.totalRate());
         if (caps.isAnySet()) {
-            reviewCapped();
+            reviewCapped(longWork);
+            reviewCapped(shortWork);
         }
     }
 
     /** A copy may wait for its cap for hours. Meanwhile it may become a repair, or be claimed by another job. */
-    private void reviewCapped() {
-        List<Grant> changed = new ArrayList<>();
-        for (Lane lane : lanes.values()) {
-            for (Kind kind : List.of(Kind.LONG, Kind.SHORT)) {
-                for (Iterator<Grant> each = lane.copies(kind).iterator(); each.hasNext(); ) {
-                    Grant grant = each.next();
-                    Copy now = caps.isOpen(grant.copy().job())
-                            ? grant.copy()
-                            : grant.latest().get();
-                    if (now.urgent() || now.job() != grant.copy().job()) {
-                        each.remove();
-                        waitingCopies[kind.ordinal()]--;
-                        changed.add(new Grant(now, grant.latest(), grant.step()));
-                    }
-                }
-            }
+    private void reviewCapped(Share share) {
+        for (Step step : share.begun.remove(this::hasLeftItsCap)) {
+            Grant grant = (Grant) step;
+            admitCopy(grant.latest(), grant.granted());
         }
-        changed.forEach(this::enqueue);
     }
 
-    private double giantBytesLeft() {
-        return waitingCopies[Kind.LONG.ordinal()] == 0
-                ? 0
-                : lanes.values().stream()
-                        .flatMap(lane -> lane.copies(Kind.LONG).stream())
-                        .map(Grant::copy)
-                        .filter(copy -> copy.due() && copy.totalBytes() >= DeadlineRate.GIANT_BYTES)
-                        .mapToDouble(Copy::leftBytes)
-                        .sum();
+    private boolean hasLeftItsCap(Step step) {
+        return step instanceof Grant(Copy copy, Supplier<Copy> latest, var _)
+                && !caps.isOpen(copy.job())
+                && latest.get().demand().job() != copy.job();
+    }
+
+    private Share shareOf(Copy copy) {
+        boolean isLong = copy.totalBytes() >= LONG_BYTES;
+        if (copy.urgent()) {
+            return copy.busy() ? busyRepairs : isLong ? longRepairs : shortRepairs;
+        }
+        return isLong ? longWork : shortWork;
     }
 
     private void schedule() {
@@ -259,12 +245,12 @@ public final class Pacer {
     }
 
     private void drain() {
-        refill();
-        for (int steps = 0; steps < STEPS_PER_TURN; steps++) {
+        budgets.refill(host.nanoTime());
+        for (stepsInTurn = 0; stepsInTurn < STEPS_PER_TURN; ) {
             if (!runNext()) {
-                scheduled = waitingStarts() > 0 || Arrays.stream(waitingCopies).sum() > 0;
+                scheduled = waitingStarts() + repairs.begun() + others.begun() > 0;
                 if (scheduled) {
-                    host.schedule(BATCH_MILLIS, this::drain);
+                    host.schedule(PAUSE_MILLIS, this::drain);
                 }
                 return;
             }
@@ -272,148 +258,60 @@ public final class Pacer {
         host.execute(this::drain);
     }
 
-    private void refill() {
-        long elapsedNanos = host.nanoTime() - refilledNanos;
-        refilledNanos += elapsedNanos;
-        own.refill(ownRate(), elapsedNanos);
-        caps.refill(elapsedNanos);
-        deadlineFloor.refill(deadlineRate, elapsedNanos);
-        urgentFloor.refill(URGENT_FLOOR, elapsedNanos);
-        lanes.values().forEach(lane -> lane.budget.refill(rateOf(lane), elapsedNanos));
-    }
-
-    /** Copies that have begun go ahead of starts, so moves are never opened faster than they can be finished. */
     private boolean runNext() {
-        boolean longFirst = longLead <= 0 || waitingCopies[Kind.LONG.ordinal()] >= MANY_LONG_COPIES;
-        return runUrgentStart()
-                || runCopy(Kind.URGENT)
-                || (longFirst && runCopy(Kind.LONG))
-                || runCopy(Kind.SHORT)
-                || runStart()
-                || runCopy(Kind.LONG);
+        return repairs.serve(share -> resume(share) || (repairs.begun() < MANY_COPIES && startBatch(share)))
+                || (longWork.begun.size() >= MANY_COPIES && resume(longWork))
+                || others.serve(share -> resume(share) || startBatch(share));
     }
 
-    private boolean runUrgentStart() {
-        if (urgentStarts.isEmpty()
-                || waitingCopies[Kind.URGENT.ordinal()] >= MANY_LONG_COPIES
-                || !(own.isOpen() || urgentFloor.isOpen())) {
+    private boolean resume(Share share) {
+        Demand demand = share.begun.next(budgets::hasRoom);
+        return demand != null && run(share, demand, share.begun.poll(demand));
+    }
+
+    /** The batch overdraws the budgets, so that its streams share their frames, their flushes and their requests to the registry. */
+    private boolean startBatch(Share share) {
+        Demand demand = share.starts.next(budgets::hasRoom);
+        if (demand == null) {
             return false;
         }
-        spend(START_COST, false);
-        urgentFloor.spend(URGENT_SURCHARGE * START_COST);
-        urgentStarts.remove().run();
+        long left = Math.clamp((long) (GRANT_SECONDS * budgets.timesPerSecond(demand, Cost.START)), 1, LARGEST_BATCH);
+        while (left > 0 && run(share, demand, share.starts.poll(demand))) {
+            left--;
+        }
         return true;
     }
 
-    private boolean runCopy(Kind kind) {
-        if (waitingCopies[kind.ordinal()] == 0) {
-            return false;
-        }
-        for (Lane lane : lanes.values()) {
-            Grant grant = takeCopy(lane, kind);
-            if (grant != null) {
-                waitingCopies[kind.ordinal()]--;
-                lanes.putLast(grant.copy().node(), lane);
-                double rate = Math.min(
-                        Math.max(Math.min(ownRate(), rateOf(lane)), grant.copy().due() ? deadlineRate : 0),
-                        caps.rateOf(
-                                kind == Kind.URGENT
-                                        ? RateLimits.EXEMPT
-                                        : grant.copy().job()));
-                int bytes = (int) Math.min(
-                        (double) grant.copy().leftBytes(),
-                        Math.clamp(rate * GRANT_SECONDS, LEAST_GRANT, LARGEST_GRANT));
-                charge(grant.copy(), bytes);
-                grant.step().accept(bytes);
-                return true;
+    private boolean run(Share share, Demand demand, @Nullable Step step) {
+        switch (step) {
+            case null -> {
+                return false;
             }
-        }
-        return false;
-    }
-
-    private @Nullable Grant takeCopy(Lane lane, Kind kind) {
-        ArrayDeque<Grant> waiting = lane.copies(kind);
-        boolean roomForAll = hasRoom(lane, false) || (kind == Kind.URGENT && urgentFloor.isOpen());
-        if (roomForAll || hasRoom(lane, true)) {
-            for (Iterator<Grant> each = waiting.iterator(); each.hasNext(); ) {
-                Grant grant = each.next();
-                Copy copy = grant.copy();
-                if ((roomForAll || copy.due()) && (copy.urgent() || caps.isOpen(copy.job()))) {
-                    each.remove();
-                    return grant;
+            case Task(Cost cost, Runnable work) -> {
+                charge(share, demand, cost);
+                if (demand.due()) {
+                    deadline.started();
                 }
+                work.run();
+            }
+            case Grant(Copy copy, var _, IntConsumer granted) -> {
+                double allowed = GRANT_SECONDS * budgets.timesPerSecond(demand, Cost.ofCopy(1));
+                int bytes = (int) Math.min(copy.leftBytes(), Math.clamp((long) allowed, LEAST_GRANT, LARGEST_GRANT));
+                charge(copy, bytes);
+                granted.accept(bytes);
             }
         }
-        return null;
-    }
-
-    private boolean runStart() {
-        if (!own.isOpen() && !isBehindDeadline()) {
-            return false;
-        }
-        Route best = null;
-        long bestOrder = Long.MAX_VALUE;
-        for (Map.Entry<Route, ArrayDeque<Start>> each : starts.entrySet()) {
-            Route route = each.getKey();
-            long order = each.getValue().element().order();
-            if (order < bestOrder
-                    && caps.isOpen(route.job())
-                    && (own.isOpen() || route.due())
-                    && route.nodes().all(node -> hasRoom(lane(node), route.due()))) {
-                best = route;
-                bestOrder = order;
-            }
-        }
-        if (best == null) {
-            return false;
-        }
-        ArrayDeque<Start> queue = requireNonNull(starts.get(best));
-        Start start = queue.remove();
-        if (queue.isEmpty()) {
-            starts.remove(best);
-        }
-        waitingStarts--;
-        best.nodes().stream().forEach(node -> lane(node).budget.spend(START_COST / 2.0));
-        spend(START_COST, false);
-        caps.spend(best.job(), START_BYTES);
-        if (best.due()) {
-            deadlineFloor.spend(START_COST);
-            deadline.started();
-            deadline.spent(START_COST);
-        }
-        start.step().run();
+        stepsInTurn++;
         return true;
     }
 
-    private boolean hasRoom(Lane lane, boolean due) {
-        return (own.isOpen() && lane.budget.isOpen()) || (due && isBehindDeadline() && !lane.slow);
-    }
-
-    /** A deadline overrides feedback, but nothing is gained by flooding a node that is slow. */
-    private boolean isBehindDeadline() {
-        return deadlineRate > 0 && deadlineFloor.isOpen() && !isSlow();
-    }
-
-    private void spend(double cost, boolean isLong) {
-        own.spend(cost);
-        spent += cost;
-        longLead = Math.clamp(longLead + (isLong ? cost : -cost), -2.0 * LARGEST_GRANT, 2.0 * LARGEST_GRANT);
-    }
-
-    private Lane lane(int node) {
-        return lanes.computeIfAbsent(node, _ -> new Lane());
+    private void charge(Share share, Demand demand, Cost cost) {
+        budgets.charge(demand, cost);
+        share.spent(demand.urgent() ? cost.repair() : cost.own());
+        spent += cost.own();
     }
 
     private boolean isSlow() {
         return load.fitness() == Fitness.SLOW;
-    }
-
-    /** Most streams go to two nodes. */
-    private double ownRate() {
-        return paced ? 2 * (isSlow() ? TRICKLE : Math.max(RateController.FLOOR, pace.rate())) : UNPACED;
-    }
-
-    private double rateOf(Lane lane) {
-        return paced ? lane.rate : UNPACED;
     }
 }

@@ -54,6 +54,7 @@ public final class LogReader {
     private final Membership membership;
     private final Peers peers;
     private final Sealer sealer;
+    private final HistoryVerifier verifier;
     private final Stats stats;
 
     // Two, so that a live tail never waits behind the disk.
@@ -74,6 +75,7 @@ public final class LogReader {
             Membership membership,
             Peers peers,
             Sealer sealer,
+            HistoryVerifier verifier,
             Stats stats,
             ReadBudget fromMemory,
             ReadBudget fromDisk,
@@ -85,6 +87,7 @@ public final class LogReader {
         this.membership = membership;
         this.peers = peers;
         this.sealer = sealer;
+        this.verifier = verifier;
         this.stats = stats;
     }
 
@@ -242,7 +245,7 @@ public final class LogReader {
 
     private void verifyFrom(Replica replica, StreamLog log, long from) {
         long end = log.memoryStart();
-        storage.verifyHistory(replica.stream(), Math.min(Math.max(from, log.floor()), end), end, intactEnd -> {
+        verifier.verify(replica, log, from, end, intactEnd -> {
             replica.damagedAt = intactEnd < end ? intactEnd : -1;
             if (intactEnd < end || log != replica.log()) {
                 // Some of it may never be mended, and what has been must not wait for that.

@@ -92,6 +92,10 @@ public final class MoveBackoff {
         nodes.stream().forEach(node -> avoidedSinceMillis.put(node, turn.nowMillis()));
     }
 
+    public boolean isAvoided(int node) {
+        return avoidedSinceMillis.containsKey(node);
+    }
+
     public NodeList avoided() {
         return NodeList.of(
                 avoidedSinceMillis.keySet().stream().mapToInt(Integer::intValue).toArray());

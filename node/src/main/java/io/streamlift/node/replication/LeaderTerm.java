@@ -36,6 +36,9 @@ public final class LeaderTerm {
     private final Progress own;
     private long committed = Progress.BEFORE_MARK;
 
+    /** The size of all events that have been appended in this term. */
+    long appendedBytes;
+
     private long wantedRound;
     private long confirmedRound;
     private boolean pumpDeferred;
@@ -122,6 +125,7 @@ public final class LeaderTerm {
         // P5. A mark that commits no event may be forgotten, so a stream can be read while nobody can witness.
         boolean needsWitness =
                 standsAlone && (events.count() > 0 || replica.log().committed().position() < position);
+        appendedBytes += events.sizeBytes();
         shard.replicas.append(replica, run, ages);
         pumpSoon();
         Runnable held = () -> {

@@ -52,6 +52,18 @@ public final class ProgressTracker {
         return logSenders.stream().anyMatch(LogSender::isUnreadable);
     }
 
+    /** The position up to which the member has been sent the log. Its window keeps that close to what it has taken in. */
+    public long sentTo(int node) {
+        LogSender logSender = shipperTo(node);
+        return logSender == null ? 0 : logSender.sentPosition();
+    }
+
+    /** For how long nothing that the member lacks has had to wait for the pacer. */
+    public long unpacedMillis(int node) {
+        LogSender logSender = shipperTo(node);
+        return logSender == null ? 0 : logSender.unpacedMillis();
+    }
+
     public long stalledMillis(int node) {
         LogSender logSender = shipperTo(node);
         return logSender == null ? 0 : logSender.stalledMillis();

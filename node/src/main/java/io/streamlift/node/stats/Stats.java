@@ -1,7 +1,9 @@
 package io.streamlift.node.stats;
 
 import io.streamlift.protocol.registry.Latencies;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One shard's figures. Only its loop writes them; a reader on another thread may see them slightly late. */
 public final class Stats {
@@ -10,11 +12,21 @@ public final class Stats {
     private final Latencies[] latencies =
             Stream.generate(Latencies::new).limit(Timing.values().length).toArray(Latencies[]::new);
     private final long[] sumsNanos = new long[Timing.values().length];
+    private final @Nullable LongConsumer[] watchers = new LongConsumer[Timing.values().length];
     private final RecentFlushes flushes = new RecentFlushes();
 
     public void record(Timing timing, long nanos) {
         latencies[timing.ordinal()].record(nanos);
         sumsNanos[timing.ordinal()] += nanos;
+        LongConsumer watcher = watchers[timing.ordinal()];
+        if (watcher != null) {
+            watcher.accept(nanos);
+        }
+    }
+
+    /** Names who is told of each wait of that kind, to the nanosecond. */
+    public void watch(Timing timing, LongConsumer watcher) {
+        watchers[timing.ordinal()] = watcher;
     }
 
     /** Times an append that ends now, and each of its stages. */

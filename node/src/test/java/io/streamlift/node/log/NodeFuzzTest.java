@@ -27,6 +27,7 @@ class NodeFuzzTest {
                                 2,
                                 3,
                                 4,
+                                7,
                                 Fitness.BUSY,
                                 5,
                                 true,

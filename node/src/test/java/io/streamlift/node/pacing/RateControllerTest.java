@@ -3,14 +3,18 @@ package io.streamlift.node.pacing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.streamlift.node.stats.Stats;
+import io.streamlift.node.stats.Timing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** Feeds a pace with made-up flush times. The shard always uses all that it is allowed. */
+/** Feeds a pace with made-up waits. The shard always uses all that it is allowed. */
 class RateControllerTest {
     private static final long TICK_MILLIS = 50;
     private static final int FLUSHES_PER_TICK = 20;
@@ -19,8 +23,11 @@ class RateControllerTest {
     /** More than the shard could use. */
     private static final double MOST = 200 * MIB;
 
-    private final RateController pace = new RateController();
+    private final Stats stats = new Stats();
+    private final RateController pace = new RateController(stats);
     private final SplittableRandom random = new SplittableRandom(7);
+    private Timing timing = Timing.JOURNAL_FLUSH;
+    private boolean storageIsBehind;
 
     @Test
     void noiseThatTheWorkDoesNotCauseLeavesItOffTheFloor() {
@@ -39,8 +46,10 @@ class RateControllerTest {
         assertThat(run(30, true, slower)).allMatch(rate -> rate > 8 * MIB);
     }
 
-    @Test
-    void itSettlesWhereTheWorkBeginsToDelayAppendsAndDoesNotCreepUp() {
+    @ParameterizedTest
+    @EnumSource(names = {"APPEND_DURATION", "JOURNAL_FLUSH", "LOOP_DELAY"})
+    void itSettlesWhereTheWorkBeginsToDelayAppendsAndDoesNotCreepUp(Timing delayed) {
+        timing = delayed;
         DoubleUnaryOperator loaded = rate -> 2 + random.nextDouble() + rate / (10 * MIB);
         run(60, false, loaded);
         run(20, true, loaded);
@@ -49,12 +58,42 @@ class RateControllerTest {
     }
 
     @Test
+    void theDelaysOfColdCodeAreNotTakenForTheMachinesOwn() {
+        DoubleUnaryOperator loaded = rate -> 2 + random.nextDouble() + rate / (10 * MIB);
+        run(60, false, loaded);
+
+        assertThat(run(6, true, _ -> 20 + random.nextDouble())).allMatch(rate -> rate == RateController.FLOOR);
+        assertThat(run(120, true, loaded)).allMatch(rate -> rate < 35 * MIB);
+    }
+
+    @Test
+    void storageThatFallsBehindLowersItBeforeAnyAppendIsLate() {
+        run(60, false, _ -> 1);
+        assertThat(run(20, true, _ -> 1).getLast()).isGreaterThan(50 * MIB);
+
+        storageIsBehind = true;
+
+        assertThat(run(10, true, _ -> 1).getLast()).isEqualTo(RateController.FLOOR);
+    }
+
+    @Test
+    void whatSomeSendersLeaveOfTheFloorForRepairsGoesToTheOthers() {
+        for (int tick = 0; tick < 200; tick++) {
+            IntStream.range(0, 2).forEach(node -> pace.received(node, pace.repairRate() * TICK_MILLIS / 1e3));
+            IntStream.range(2, 10).forEach(node -> pace.received(node, MIB * TICK_MILLIS / 1e3));
+            pace.tick(TICK_MILLIS, 0, false);
+        }
+
+        assertThat(2 * pace.repairRate() + 8 * MIB).isCloseTo(Inflows.REPAIR_FLOOR, withinPercentage(5));
+    }
+
+    @Test
     void manySendersShareTheFloor() {
         for (int tick = 0; tick < 30; tick++) {
             IntStream.range(0, 16).forEach(node -> pace.received(node, 10_000));
             pace.observeAppend();
-            pace.observeFlush(500_000_000);
-            pace.tick(TICK_MILLIS, 0);
+            stats.record(Timing.JOURNAL_FLUSH, 500_000_000);
+            pace.tick(TICK_MILLIS, 0, false);
         }
 
         assertThat(16 * pace.rate()).isCloseTo(RateController.SHARED_FLOOR, withinPercentage(10));
@@ -67,9 +106,9 @@ class RateControllerTest {
             double rate = working ? Math.min(MOST, pace.rate()) : 0;
             pace.observeAppend();
             for (int flush = 0; flush < FLUSHES_PER_TICK; flush++) {
-                pace.observeFlush((long) (1e6 * flushMillis.applyAsDouble(rate)));
+                stats.record(timing, (long) (1e6 * flushMillis.applyAsDouble(rate)));
             }
-            pace.tick(TICK_MILLIS, 2 * rate * TICK_MILLIS / 1e3);
+            pace.tick(TICK_MILLIS, 2 * rate * TICK_MILLIS / 1e3, storageIsBehind);
             rates.add(pace.rate());
         }
         return rates;

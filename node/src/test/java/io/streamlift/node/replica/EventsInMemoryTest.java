@@ -55,8 +55,7 @@ class EventsInMemoryTest {
 
     private final Host host = stub(Host.class, (_, _, _) -> 0L);
     private final Turn turn = new Turn(host);
-    private final JournalWriter journal =
-            new JournalWriter(host, storage, LocalWatermark.NONE, turn, new Stats(), 0, _ -> {});
+    private final JournalWriter journal = new JournalWriter(host, storage, LocalWatermark.NONE, turn, new Stats(), 0);
     private final ReplicaCache cache = new ReplicaCache(storage, turn, new Stats(), 32 * MIB, new IdBudget(MIB));
 
     @Test

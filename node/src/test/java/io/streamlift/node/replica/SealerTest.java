@@ -30,7 +30,7 @@ class SealerTest {
     private final Stats stats = new Stats();
     private final Sealer sealer = new Sealer(
             storage,
-            new JournalWriter(host, storage, LocalWatermark.NONE, turn, stats, 0, _ -> {}),
+            new JournalWriter(host, storage, LocalWatermark.NONE, turn, stats, 0),
             new ReplicaCache(storage, turn, stats, LIMIT_BYTES, new IdBudget(LIMIT_BYTES)),
             turn,
             stats,

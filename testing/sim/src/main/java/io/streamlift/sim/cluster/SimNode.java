@@ -277,6 +277,7 @@ public final class SimNode implements CopyHolder {
                 disk.boot(),
                 disk.position(),
                 0,
+                0,
                 Fitness.FIT,
                 0,
                 false,

@@ -10,18 +10,31 @@ import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A target that the registry takes for healthy, but that a move cannot use, is replaced and never blocks the wave. */
 class BadTargetsTest {
     private static final long SEED = 5;
 
-    private final SimulatedCluster cluster = SimulatedCluster.of(SEED, "a", "b", "c", "d");
-    private final SimStream stream = cluster.createStreamOn("a");
+    private SimulatedCluster cluster;
+    private SimStream stream;
 
     /** The node that placement picks first. */
-    private final SimNode usual =
-            cluster.machineOf(cluster.registry().view().slotOf(stream.name()).get(1));
+    private SimNode usual;
+
+    BadTargetsTest() {
+        begin(SEED);
+    }
+
+    private void begin(long seed) {
+        cluster = SimulatedCluster.of(seed, "a", "b", "c", "d");
+        stream = cluster.createStreamOn("a");
+        usual = cluster.machineOf(
+                cluster.registry().view().slotOf(stream.name()).get(1));
+    }
 
     @Test
     void oneThatOnlyTheOwnerCannotReach() {
@@ -85,9 +98,15 @@ class BadTargetsTest {
         stream.appendAndAwaitAck("served under both quorums");
     }
 
-    /** Its flushes take 95 to 380 ms. A joint ballot that meets only quick ones promotes it, so this depends on the seed. */
-    @Test
-    void oneThatIsTooSlowForAJointBallot() {
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, 30);
+    }
+
+    /** Its flushes take 95 to 380 ms, so under many seeds the first ones are quick enough. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void oneThatIsTooSlowForAJointBallot(long seed) {
+        begin(seed);
         usual.disk().slowTo(ofMillis(380));
         var traffic = new Traffic(cluster, stream, ofMillis(20));
 
