@@ -71,7 +71,8 @@ public final class ProgressTracker {
 
     /** Whether the member has, in its present boot, held the mark and all that was committed at that moment. */
     public boolean isCaughtUp(int node) {
-        return all.stream().anyMatch(member -> member.node == node && member.caughtUp);
+        LogSender logSender = shipperTo(node);
+        return logSender == null ? node == own.node && own.caughtUp : logSender.member.caughtUp;
     }
 
     /** Whether the member's latest answer was that of a proven replica. */

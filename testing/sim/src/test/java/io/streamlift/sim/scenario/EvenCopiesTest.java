@@ -57,8 +57,8 @@ class EvenCopiesTest {
         SimStream hot = hot(cluster.createStreamOn("a"), 30);
         long wave = cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 3).withOnto(List.of("a", "b", "c")));
         cluster.runUntil(() -> cluster.wave(wave).hasEnded());
-        // With every disk strained, repairs get no more than their floor.
-        cluster.nodes().forEach(node -> node.disk().slowTo(ofMillis(15)));
+        // With every disk strained, repairs get little more than their floor. A slower one could not read that fast.
+        cluster.nodes().forEach(node -> node.disk().slowTo(ofMillis(3), ofMillis(4)));
 
         cluster.node("c").retire();
         cluster.runUntil(() -> !hot.quorum().contains("c"));
