@@ -11,7 +11,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Ages without a time of day](ages.md)
 - [How a replica converges when nobody asks for it](unsettled-replicas.md)
 - [Statuses that an operator can act on](statuses.md)
-- [Pacing a wave](waves-under-load.md), and [the design that replaced it](pacing-by-grants.md)
+- [Pacing a wave](waves-under-load.md), and [the design that replaced it](pacing-by-grants.md); [pacing by the waits that clients see](pacing-by-latency.md)
 - [Fewer steps for the move of a short stream](cheaper-moves.md)
 - [How copied history reaches the disk](catch-up-path.md)
 - [Targets that are up but of no use](bad-targets.md)

@@ -19,4 +19,16 @@ A stall under the joint ballot can be anyone's fault, so the sync nodes are blam
 
 `BadTargetsTest` has a scenario for each of the first three and for the back-off, and `ObstaclesTest` has the fourth.
 
-**Not covered.** A target that is slow but does finish is kept, however long that takes.
+## A disk of which only some flushes are slow
+
+A short stream's move needs one flush of its target. With flushes of 95 to 380 ms, half of the seeds of `BadTargetsTest` met a quick one and promoted the node. It had been idle, and so did not know that it was slow.
+
+| option | why not, or why |
+|---|---|
+| A lower limit for the joint ballot | Every stall of 100 ms would abort hundreds of moves, and three in a row would blame a sound node. |
+| Idle nodes probe their disks | The node would still need a second and a half to judge, and idle nodes would never stop flushing. |
+| **Probation** | A new member that answers 80 ms late is not promoted until it has been prompt for half a second. Meanwhile it takes the stream's appends, and so finds out whether it is slow. A passing stall aborts nothing. |
+
+The scenario now passes under 30 seeds. Only a stream that is being appended to gives such evidence, but a wave of many idle streams keeps its targets busy, and placement passes over a node that says it is slow.
+
+**Not covered.** A long copy, or a repair, keeps a target that is slow but does finish. So does an idle stream that moves before its target has noticed.

@@ -4,7 +4,7 @@
 and the baseline was frozen before the wave. On separate machines its budget read 8 MiB/s, the floor, on nearly every node for nearly the whole wave. Giants started in name order and were served last, so they decided when a wave ended.
 Repairs shared that floor: in `hearthline-faults.json` a hot stream still had only two copies 200 s after a disk was lost, and the next fault stopped it.
 
-This entry is unfinished. The design below is built, and the targets of 45 s and B + 2 ms are not met.
+The design below did not meet the targets of 45 s and B + 2 ms, and has since been [changed](pacing-by-latency.md).
 
 ## The design
 
