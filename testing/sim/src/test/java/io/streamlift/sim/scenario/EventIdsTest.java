@@ -1,5 +1,6 @@
 package io.streamlift.sim.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -77,6 +78,8 @@ class EventIdsTest {
 
         SimNode heir = cluster.node(stream.inspectOn("b").leading() ? "b" : "c");
         assertThat(stream.inspectOn(heir.name()).committedEnd()).isEqualTo(80_000);
+        // The gauge is set at each tick, and the retries may all have been answered between two.
+        cluster.runFor(ofMillis(50));
         assertThat(heir.stats().get("id_bytes")).isBetween(1L, MEMORY_BYTES / 16);
         assertThat(ask(heir, withAnotherIdAt(1_000, sent.get(20))))
                 .isInstanceOfSatisfying(
