@@ -267,14 +267,14 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
     private Running start(Recovery recovery) {
         check(store().progress().replayFrom() == recovery.end(), "the replay is finished before shards open");
         reserve.take();
-        Journal journal =
-                new Journal(volume.folder(), recovery, workers.gatherer(), workers.journal(), workers.preparer());
+        Journal journal = new Journal(
+                volume.folder(), recovery, workers.gatherer(), workers.journal(), workers.preparer(), workers.pacer());
         return new Running(journal, store(), volume, settings, workers, clock);
     }
 
     private SealedStore store() {
         if (store == null) {
-            store = new SealedStore(volume.folder(), settings.store());
+            store = new SealedStore(volume.folder(), settings.store(), workers.pacer());
         }
         return store;
     }

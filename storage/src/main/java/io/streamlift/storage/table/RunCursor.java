@@ -54,6 +54,25 @@ public final class RunCursor {
 
     public @Nullable Entry next() {
         entryIndex++;
+        if (!flaggedOnly && entry != null && entryIndex < section().count()) {
+            entry = section().after(entry, entryIndex);
+            return entry;
+        }
+        return settle();
+    }
+
+    boolean isAtStartOfTable() {
+        return sectionIndex == 0 && entryIndex == 0;
+    }
+
+    /** Goes on to the first entry of the next table. */
+    @Nullable
+    Entry nextTable() {
+        tableIndex++;
+        sectionIndex = 0;
+        entryIndex = 0;
+        head = null;
+        section = null;
         return settle();
     }
 

@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
 final class Scrubber {
     private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
 
-    /** A store that is small enough is read this slowly: 4 MiB a second, with pieces of 256 KiB. */
-    private static final long LONGEST_REST_MILLIS = 64;
+    /** A store that is small enough is read this slowly: 4 MiB a second, with pieces of 128 KiB. */
+    private static final long LONGEST_REST_MILLIS = 32;
 
     /** The rests take at most this share of the longest pass. The remainder is for reading, and for waiting behind other work. */
     private static final double RESTING_SHARE = 0.5;
@@ -97,6 +97,8 @@ final class Scrubber {
     }
 
     private void scrub(Table table, TableWalk walk) {
+        // Reads use the disk too.
+        store.pacer().awaitTurn(store.sizes().pieceBytes(), 0);
         if (!walk.step(this::check)) {
             lane.after(restMillis(), () -> scrub(table, walk));
             return;
