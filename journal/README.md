@@ -34,6 +34,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [The collector, on one core and at rest](collectors.md)
 - [The journal's flushes beside a wave](flushes-beside-a-wave.md)
 - [What a small machine is short of](small-machines.md)
+- [Where an append waits on separate machines](separate-machines.md)
 - [What a node with one core spends it on](one-core.md)
 - [Restarting, and failing over](restarting.md)
 - [Being fair to Kafka](kafka-tuning.md)
