@@ -313,14 +313,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             case Reply.Whole whole -> sendWhole(arrival, whole);
             case Reply.Tail tail ->
                 new EventStream(
-                                channel,
-                                arrival.head.protocolVersion(),
-                                slot,
-                                worker,
-                                traffic,
+                                connectionFor(arrival),
+                                tail,
                                 failure -> sendWhole(arrival, replyTo(arrival.head, failure)))
-                        .start(tail);
+                        .start();
+            case Reply.Tails tails -> new TailSet(connectionFor(arrival), tails).start(tails.first());
         }
+    }
+
+    private SseResponse.Connection connectionFor(Arrival arrival) {
+        return new SseResponse.Connection(channel, arrival.head.protocolVersion(), slot, traffic);
     }
 
     private void sendWhole(Arrival arrival, Reply.Whole outcome) {
