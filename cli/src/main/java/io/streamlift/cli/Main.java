@@ -24,6 +24,7 @@ import io.streamlift.cli.wave.WaveCommand;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.net.Addresses;
+import io.streamlift.server.ThreadPriorities;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -83,6 +84,11 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
+        if (args.length > 0 && List.of("bench", "demo", "workload").contains(args[0])) {
+            // A load generator's wait for a core counts as latency. Its main thread, "java" to the kernel, starts each
+            // arrival.
+            ThreadPriorities.keep(List.of("java", "streamlift-clie"));
+        }
         Addresses.shortenJvmCache();
         // Building every command's parser takes a third of a second, which a server's start would wait for.
         List<Class<?>> named = COMMANDS.stream()

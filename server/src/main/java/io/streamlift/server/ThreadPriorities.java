@@ -39,18 +39,30 @@ public final class ThreadPriorities {
     private static final List<String> BACKGROUND =
             List.of("C1 Compiler", OPTIMIZER, "ZWorker", "storage-", "history", "warm-up");
 
+    private final List<String> serving;
     private Set<Path> seen = Set.of();
 
-    ThreadPriorities() {}
+    ThreadPriorities() {
+        this(SERVING);
+    }
+
+    private ThreadPriorities(List<String> serving) {
+        this.serving = serving;
+    }
 
     /** Sees to the threads that exist, and to later ones within seconds. Does nothing on other systems. */
     public static void keep() {
+        keep(SERVING);
+    }
+
+    /** The same for a process that is no server, with the beginnings of the names of its threads that should go first. */
+    public static void keep(List<String> serving) {
         if (!Files.isDirectory(THREADS)) {
             return;
         }
         Thread.ofPlatform().name("priorities").daemon().start(() -> {
             try {
-                ThreadPriorities priorities = new ThreadPriorities();
+                ThreadPriorities priorities = new ThreadPriorities(serving);
                 while (true) {
                     priorities.applyToNewThreads();
                     Thread.sleep(CHECK_MILLIS);
@@ -80,8 +92,8 @@ public final class ThreadPriorities {
     }
 
     /** A thread inherits from the one that started it, so the others are set back. */
-    private static void apply(int thread, String name) {
-        if (SERVING.stream().anyMatch(name::startsWith)) {
+    private void apply(int thread, String name) {
+        if (serving.stream().anyMatch(name::startsWith)) {
             LinuxScheduler.set(thread, LinuxScheduler.NORMAL, 0, SERVING_SLICE_NANOS);
         } else if (BACKGROUND.stream().anyMatch(name::startsWith)) {
             // A busy loop leaves none of a lone core over, and would run slow code for minutes.

@@ -99,7 +99,9 @@ public final class JsonReport {
     }
 
     private static void limits(ObjectNode out, WaveLimits judged) {
-        out.put("hold", judged.hold()).putPOJO("disturbances", judged.disturbances());
+        out.put("hold", judged.hold())
+                .putPOJO("disturbances", judged.disturbances())
+                .putPOJO("starved", judged.starved());
         ArrayNode limits = out.putArray("limits");
         judged.limits()
                 .forEach(limit -> limits.addObject()
@@ -168,6 +170,7 @@ public final class JsonReport {
         }
         latencies(out.putObject("runner_lag_ms"), tally.all().lag());
         out.put("worst_runner_lag_p99_ms", number(span.worstLagP99Millis()));
+        out.put("median_stolen_share", number(span.medianStolenShare()));
         out.put("worst_stolen_share", number(span.stolenShare()));
         out.putPOJO("machines", span.machines());
         out.putPOJO("processes", span.processes());

@@ -67,6 +67,15 @@ public record Recording(
             return machines.stream().mapToDouble(MachineUse::stolenShare).max().orElse(0);
         }
 
+        public double medianStolenShare() {
+            return machines.stream()
+                    .mapToDouble(MachineUse::stolenShare)
+                    .sorted()
+                    .skip(machines.size() / 2)
+                    .findFirst()
+                    .orElse(0);
+        }
+
         /** Of the runner that was latest. */
         public double worstLagP99Millis() {
             return lagP99Millis.stream().mapToDouble(lag -> lag).max().orElse(0);

@@ -142,7 +142,7 @@ public final class Summary {
                     at(all.deliveries(), 0.99),
                     Words.format("%.1f", span.serverCpuSeconds() / span.seconds()),
                     Words.millis(span.worstLagP99Millis()),
-                    Words.percent(span.stolenShare())));
+                    Words.percent(span.medianStolenShare())));
         }
         return rows;
     }

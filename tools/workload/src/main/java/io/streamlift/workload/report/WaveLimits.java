@@ -13,8 +13,9 @@ import java.util.stream.Stream;
  * together and for each hot stream alone. The baseline is the append p99 of the same streams in the phase named {@code after}.
  *
  * @param disturbances why the run's latencies say little about the store, whether or not they are within the limits
+ * @param starved the single machines that lost much to their hosts. Every large cluster has some, so they void nothing
  */
-public record WaveLimits(List<Limit> limits, List<String> disturbances) {
+public record WaveLimits(List<Limit> limits, List<String> disturbances, List<String> starved) {
     private static final double APPEND_P99_MILLIS = 20;
     private static final double BASELINE_FACTOR = 1.25;
     private static final double BASELINE_MARGIN_MILLIS = 2;
@@ -61,6 +62,7 @@ public record WaveLimits(List<Limit> limits, List<String> disturbances) {
                         : misses.size() + " of the " + limits.size() + " latency limits of a wave are missed:");
         lines.addAll(misses);
         disturbances.forEach(why -> lines.add("This run settles nothing: " + why + "."));
+        starved.forEach(which -> lines.add("Starved: " + which + "."));
         return lines;
     }
 
@@ -85,11 +87,11 @@ public record WaveLimits(List<Limit> limits, List<String> disturbances) {
                     .forEach((name, hot) -> limits.addAll(
                             judge(span.name(), name, hot, after.tally().hot().getOrDefault(name, Operations.none()))));
         }
+        List<Span> judged = Stream.concat(spans.stream(), Stream.of(after)).toList();
         return new WaveLimits(
                 limits,
-                Stream.concat(spans.stream(), Stream.of(after))
-                        .flatMap(WaveLimits::disturbances)
-                        .toList());
+                judged.stream().flatMap(WaveLimits::disturbances).toList(),
+                judged.stream().flatMap(WaveLimits::starved).toList());
     }
 
     private static List<Limit> judge(String span, String streams, Operations during, Operations after) {
@@ -107,17 +109,22 @@ public record WaveLimits(List<Limit> limits, List<String> disturbances) {
     }
 
     private static Stream<String> disturbances(Span span) {
-        Stream<String> robbed = span.machines().stream()
-                .filter(machine -> machine.stolenShare() > MOST_STOLEN_SHARE)
-                .map(machine -> Words.format(
-                        "in %s, the host of %s stole %s",
-                        span.name(), machine.name(), Words.percent(machine.stolenShare())));
-        return span.worstLagP99Millis() > MOST_LAG_P99_MILLIS
-                ? Stream.concat(
-                        robbed,
-                        Stream.of("in " + span.name() + ", a runner's lag p99 was "
-                                + Words.millis(span.worstLagP99Millis())))
-                : robbed;
+        Stream.Builder<String> reasons = Stream.builder();
+        if (span.medianStolenShare() > MOST_STOLEN_SHARE) {
+            reasons.add("in " + span.name() + ", the median machine's host stole "
+                    + Words.percent(span.medianStolenShare()));
+        }
+        if (span.worstLagP99Millis() > MOST_LAG_P99_MILLIS) {
+            reasons.add("in " + span.name() + ", a runner's lag p99 was " + Words.millis(span.worstLagP99Millis()));
+        }
+        return reasons.build();
+    }
+
+    private static Stream<String> starved(Span span) {
+        return span.machines().stream()
+                .filter(machine -> span.machines().size() > 1 && machine.stolenShare() > MOST_STOLEN_SHARE)
+                .map(machine -> "in " + span.name() + ", the host of " + machine.name() + " stole "
+                        + Words.percent(machine.stolenShare()));
     }
 
     private static Optional<Span> phase(Recording recording, String name) {

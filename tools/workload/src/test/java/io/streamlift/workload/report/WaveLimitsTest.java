@@ -67,9 +67,12 @@ class WaveLimitsTest {
     }
 
     @Test
-    void stolenTimeIsNamed() {
-        assertThat(judge(10, 0.06, _ -> {}).sentences())
-                .contains("This run settles nothing: in wave, the host of m stole 6.0%.");
+    void theMedianMachinesStolenTimeVoidsARunAndOneStarvedMachineIsOnlyNamed() {
+        assertThat(judge(10, 0.06, _ -> {}).disturbances()).contains("in wave, the median machine's host stole 6.0%");
+
+        WaveLimits judged = judge(10, 0.04, _ -> {});
+        assertThat(judged.disturbances()).isEmpty();
+        assertThat(judged.starved()).hasSize(3).contains("in wave, the host of starved stole 30.0%");
     }
 
     private static List<String> misses(WaveLimits judged) {
@@ -87,7 +90,10 @@ class WaveLimitsTest {
 
     private static WaveLimits judge(int waveSeconds, double stolenShare, Consumer<Recorder> more) {
         Recorder recorder = Recorder.start();
-        List<MachineUse> machines = List.of(new MachineUse("m", 0, 0, stolenShare, 0, 0, 0));
+        List<MachineUse> machines = List.of(
+                new MachineUse("starved", 0, 0, 0.3, 0, 0, 0),
+                new MachineUse("spared", 0, 0, 0, 0, 0, 0),
+                new MachineUse("median", 0, 0, stolenShare, 0, 0, 0));
         Recording.Span wave = span("wave 1", 0, waveSeconds, recorder, machines);
         List<Recording.Span> phases =
                 List.of(span("wave", 0, 20, recorder, machines), span("after", 20, 30, recorder, machines));
