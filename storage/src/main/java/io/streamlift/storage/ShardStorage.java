@@ -28,6 +28,9 @@ public interface ShardStorage {
     /** The same for events that a leader has already taken, which are let in for a little longer. */
     boolean hasRoomForReplication(long backlogBytes);
 
+    /** Whether spills or merges are falling behind, and will soon write in bursts that appends notice. Background work should slow down. */
+    boolean isBehind();
+
     /**
      * Applies the seals, each atomically and in order, but not before every batch journalled so far is durable.
      * Reads begun after the callback see them.
@@ -41,6 +44,9 @@ public interface ShardStorage {
      * second. This is for seals that hold what was never journalled. Calls that wait together share the work.
      */
     void afterSealsDurable(Runnable durable);
+
+    /** The same, but without bringing the next spill forward. That may take a quarter of a minute. */
+    void afterNextSpill(Runnable durable);
 
     /** Stores how far another node's journal has come. It may never call back, if the disk is full or far behind. */
     void witness(DiskWatermark disk, Runnable durable);

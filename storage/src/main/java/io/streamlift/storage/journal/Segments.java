@@ -2,10 +2,12 @@ package io.streamlift.storage.journal;
 
 import io.streamlift.storage.file.Folder;
 import io.streamlift.storage.file.OpenFile;
+import io.streamlift.storage.task.WritePacer;
 import java.util.Locale;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +20,15 @@ import org.jspecify.annotations.Nullable;
 final class Segments {
     private static final String PREFIX = "journal-";
     private static final String DRAFT = "segment.draft";
-    private static final int ZERO_FILL_BYTES = 256 << 10;
+    private static final int ZERO_FILL_BYTES = 128 << 10;
 
     private final Folder folder;
     private final Geometry geometry;
     private final Executor preparer;
+    private final WritePacer pacer;
+
+    /** The share of the last segment that the journal has used, or 0 if there is a spare. */
+    private volatile double usedOfLast;
 
     // Guarded by this, which is never held during I/O.
     private final NavigableSet<Long> ready;
@@ -32,7 +38,14 @@ final class Segments {
     private boolean busy;
     private @Nullable Runnable waitingWriter;
 
-    Segments(Folder folder, Geometry geometry, NavigableSet<Long> existing, long end, Executor preparer) {
+    Segments(
+            Folder folder,
+            Geometry geometry,
+            NavigableSet<Long> existing,
+            long end,
+            Executor preparer,
+            WritePacer pacer) {
+        this.pacer = pacer;
         this.folder = folder;
         this.geometry = geometry;
         this.preparer = preparer;
@@ -54,10 +67,11 @@ final class Segments {
         return segments;
     }
 
-    static void create(Folder folder, Geometry geometry, long segment) {
+    static void create(Folder folder, Geometry geometry, long segment, IntConsumer beforePiece) {
         byte[] zeros = new byte[Math.min(ZERO_FILL_BYTES, geometry.segmentBytes())];
         try (OpenFile file = folder.create(DRAFT)) {
             for (int offset = 0; offset < geometry.segmentBytes(); offset += zeros.length) {
+                beforePiece.accept(zeros.length);
                 file.write(offset, zeros, Math.min(zeros.length, geometry.segmentBytes() - offset));
                 // In steps, so that the journal's own flush never queues behind a whole segment.
                 file.flush();
@@ -88,6 +102,7 @@ final class Segments {
         current = geometry.segmentOf(position);
         shrinking = false;
         int room = geometry.segmentBytes() - geometry.offsetOf(position);
+        usedOfLast = spares() == 0 ? (double) geometry.offsetOf(position) / geometry.segmentBytes() : 0;
         if (spares() == 0) {
             room -= geometry.blockBytes();
             waitingWriter = room == 0 ? retry : null;
@@ -132,7 +147,11 @@ final class Segments {
         }
         if (spares() == 0) {
             return () -> {
-                create(folder, geometry, next);
+                create(
+                        folder,
+                        geometry,
+                        next,
+                        bytes -> pacer.awaitTurn(bytes, WritePacer.urgency(usedOfLast, 0.25, 0.6)));
                 added(next);
             };
         }

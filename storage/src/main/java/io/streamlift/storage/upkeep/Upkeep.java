@@ -83,7 +83,7 @@ public final class Upkeep {
                 historyMerger.holdBack(afterImportMillis);
             }
             historyMerger.consider();
-            reclaimer.consider(false);
+            reclaimer.consider();
         });
     }
 
@@ -116,6 +116,11 @@ public final class Upkeep {
         return Math.max(stateScrubber.ageMillis(), historyScrubber.ageMillis());
     }
 
+    /** Whether merges have had to speed up to twice their calm rate, or more. */
+    public boolean isBehind() {
+        return stateMerger.isBehind() || historyMerger.isBehind();
+    }
+
     /** Whether merging has fallen so far behind that no more runs should be added. */
     public boolean isCrowded() {
         return (stateMerger.isCrowded() && !stateMerger.isStarved())
@@ -146,8 +151,12 @@ public final class Upkeep {
         return stateMerger.isUrgent();
     }
 
-    private void historyMerged(boolean missedCuts) {
-        reclaimer.consider(missedCuts);
+    private void historyMerged(long missedFrom) {
+        if (missedFrom == Compactor.Listener.NONE) {
+            reclaimer.consider();
+        } else {
+            reclaimer.recountFrom(missedFrom);
+        }
         afterMerge.run();
     }
 }

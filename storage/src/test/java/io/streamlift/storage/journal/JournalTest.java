@@ -6,6 +6,7 @@ import io.streamlift.storage.ShuffledTasks;
 import io.streamlift.storage.file.Folder;
 import io.streamlift.storage.file.OpenFile;
 import io.streamlift.storage.memory.MemoryFolder;
+import io.streamlift.storage.task.WritePacer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -186,7 +187,7 @@ class JournalTest {
     }
 
     private Journal resume() {
-        return new Journal(folder, Recovery.scan(folder, GEOMETRY, SALT, 0), tasks, tasks, tasks);
+        return new Journal(folder, Recovery.scan(folder, GEOMETRY, SALT, 0), tasks, tasks, tasks, WritePacer.NONE);
     }
 
     private byte[] append(Journal journal, int size) {
