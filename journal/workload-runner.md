@@ -16,6 +16,28 @@ a delivery is timed across two clocks. With split streams each runner plays the 
 and leaves a hot stream to one runner. We split the streams, on that reasoning alone. Plain `index % n` would not do, because hot streams sit at round
 places and would all have fallen to runner 0.
 
+**Chance was not enough either.** With two runners at scale 0.05, one got both hot streams and 71% of the appends. Now the hot streams and the 65,536 busiest others are dealt by their cost, the dearest first,
+each to the runner that has least. Only their rows are turned by choice, so a runner still numbers its streams densely. With 2, 3, 4 and 32 runners, no runner has two hot streams, and each rate is within a fifth of the mean.
+
+## What a runner spends its time on
+
+One runner had a hot stream with 16 tails, 6,200 appends/s and 60,000 tails, on two cores of a busy machine. A profile of the whole process gave 37% to system calls and wake-ups, 13% to the collector, and 8% to checking events.
+**The guess that the client had a hot spot was wrong**: none of its own methods had over 1.3%, so it was left alone. Fewer wake-ups would take longer turns, which add to every latency and make the servers' work cheaper than real clients would.
+
+| in % of a core, run in turn | the whole runner | its collector |
+|---|---|---|
+| as it was | 80, 63, 82 | 9.0, 5.0, 7.3 |
+| a hot event's bytes made once for all its tails | 79, 73, 82 | 6.6, 6.0, 6.4 |
+| and a large heap, touched beforehand and collected every 10 s | 52, 76 | 2.1, 1.9 |
+
+Only the collector's gain is larger than the noise, and the first change shows none. `bin/many-machines` gives that heap to a runner that has a machine to itself. In a third run of it, on a starved machine, touching the heap took so long that the runner missed its start.
+
+**Lag in a wave.** In `bench` on a quiet 32-core machine, the lag p99 was 1.0 to 1.5 ms after a wave and 3.1, 3.1 and 3.6 in it. We took that for the servers' doing, but with four cores to itself the runner still had 2.8, 2.8 and 2.7.
+That is about one time slice, so its pacing thread and its clients now ask for [short slices](thread-priorities.md), as a node's loops do. This takes a little off every latency that it measures, so figures from before and after are not quite comparable.
+
+**Chat events** have a mean of 408 bytes. In blocks of 16 KiB, zstd 1 packs them 2.9 to 1 with one event of each stream, 3.6 with five, and 4.3 with forty. Real text in a like envelope gave 3.3 to 3.6.
+Their ids in the store are a stream and a serial, which compress better than random ones would.
+
 ## Keeping out of the way
 
 Measured against a throw-away server that acknowledges at once and stores nothing, with `saturate.json`'s traffic for 8 to 12 s a rate. The 32-core machine
