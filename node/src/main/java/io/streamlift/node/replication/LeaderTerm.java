@@ -6,6 +6,7 @@ import io.streamlift.node.log.Group;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.log.Run;
 import io.streamlift.node.log.StreamLog;
+import io.streamlift.node.log.StreamRun;
 import io.streamlift.node.outbox.Receipt;
 import io.streamlift.node.peer.Entry;
 import io.streamlift.node.peer.Sender;
@@ -61,6 +62,9 @@ public final class LeaderTerm {
 
     private boolean confirming;
 
+    /** The last batch of the journal with an entry that witnesses are not given, and so can vouch for only by its position. */
+    private long uncarriedBatch;
+
     private LeaderTerm(ShardContext shard, Replica replica, Ballot ballot, Listener listener) {
         this.shard = shard;
         this.replica = replica;
@@ -71,6 +75,8 @@ public final class LeaderTerm {
         pieces = new SliceReader(shard, replica);
         own = members.own;
         standsAlone = shard.soleMember.standsAlone(replica.record(), ballot);
+        // A row may hand over entries that are still being flushed.
+        uncarriedBatch = replica.log().committed().equals(replica.log().last()) ? -1 : shard.journal.openBatch();
         if (standsAlone) {
             own.round = 0;
         }
@@ -161,7 +167,18 @@ public final class LeaderTerm {
         shard.replicas.append(replica, run, ages);
         pumpSoon();
         Runnable held = () -> holds(end);
-        shard.replicas.afterDurable(replica, needsWitness ? shard.witnessClient.onceWitnessed(held) : held);
+        boolean mayCarry = standsAlone
+                && !ballot.joint()
+                && events.count() > 0
+                && ages.marks().isEmpty();
+        if (!mayCarry || !shard.witnessClient.carry(new StreamRun(replica.stream(), run))) {
+            uncarriedBatch = shard.journal.openBatch();
+        }
+        if (needsWitness) {
+            shard.witnessClient.afterWitnessed(uncarriedBatch, shard.journal.openBatch(), held);
+        } else {
+            shard.replicas.afterDurable(replica, held);
+        }
     }
 
     /** Whether the mark, and the events before this position, are committed. */
