@@ -393,8 +393,7 @@ public final class Move {
         }
         asking = true;
         if (change == null) {
-            shard.replicas.afterDurable(
-                    replica, () -> shard.registryClient.witness(mayWaitForBatch(), this::witnessed));
+            shard.replicas.afterDurable(replica, this::askToWitness);
         } else if (inherited) {
             // The abort witnesses the disk, which must have what was taken back by then.
             shard.replicas.afterDurable(
@@ -403,6 +402,14 @@ public final class Move {
             shard.registryClient.changeInBatch(change, record -> answered(change, record));
         } else {
             shard.registryClient.change(change, record -> answered(change, record));
+        }
+    }
+
+    private void askToWitness() {
+        if (mayWaitForBatch()) {
+            shard.registryClient.witnessInBatch(this::witnessed);
+        } else {
+            shard.registryClient.witness(this::witnessed);
         }
     }
 

@@ -111,13 +111,13 @@ public final class RegistryClient {
     }
 
     /** Has the registry witness all that this shard knows to be durable, and says whether it did. */
-    public void witness(boolean inBatch, Consumer<Boolean> done) {
-        Entry<RecordChange> entry = new Entry<>(null, record -> done.accept(record != null));
-        if (inBatch) {
-            changes.gather(entry);
-        } else {
-            changes.add(entry);
-        }
+    public void witness(Consumer<Boolean> done) {
+        changes.add(new Entry<>(null, record -> done.accept(record != null)));
+    }
+
+    /** The same, as {@link #changeInBatch}. */
+    public void witnessInBatch(Consumer<Boolean> done) {
+        changes.gather(new Entry<>(null, record -> done.accept(record != null)));
     }
 
     /** The same for a client that is waiting, so it does not queue behind creations and moves. */
