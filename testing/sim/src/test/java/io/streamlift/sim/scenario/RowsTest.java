@@ -234,7 +234,7 @@ class RowsTest {
         cluster.runFor(ofMillis(9_900));
         long sealed = count("replicas_sealed");
         a.disk().slowTo(ofMillis(400));
-        var unused = other.append("slow");
+        var _ = other.append("slow");
         cluster.runUntil(() -> count("replicas_sealed") > sealed);
 
         assertThat(stream.readAll()).containsExactly("at rest", "x".repeat(2_000));
