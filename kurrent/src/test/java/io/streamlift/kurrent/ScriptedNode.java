@@ -110,7 +110,7 @@ final class ScriptedNode implements AutoCloseable, Pass {
     private Response answer(Request request) {
         return switch (request) {
             case Request.Ping(long id) -> new Response.Pong(id, view.version());
-            case Request.FetchView(long id) -> new Response.View(id, view);
+            case Request.FetchView(long id, var _) -> new Response.View(id, view);
             default -> script.apply(request);
         };
     }

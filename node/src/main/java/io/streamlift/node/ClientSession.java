@@ -1,5 +1,7 @@
 package io.streamlift.node;
 
+import io.streamlift.protocol.cluster.ViewHistory;
+import io.streamlift.protocol.cluster.ViewChange;
 import io.streamlift.node.call.Caller;
 import io.streamlift.node.host.ClientLink;
 import io.streamlift.node.replica.Prefetcher;
@@ -118,10 +120,15 @@ public final class ClientSession {
                 case Request.SyncTokens sync ->
                     caller.send(new Response.Failure(sync.id(), ErrorCode.INVALID, "this node checks no tokens"));
                 case Request.Deadline _ -> caller.send(new Response.Clock(clockMillis));
-                case Request.FetchView(var id) -> caller.send(new Response.View(id, context.membership.view()));
+                case Request.FetchView fetch -> caller.send(answer(fetch, context.membership.views()));
                 case Request.Administer administer -> shard.forward(caller, administer);
             }
         }
+    }
+
+    private static Response answer(Request.FetchView fetch, ViewHistory views) {
+        ViewChange change = fetch.knownVersion() == 0 ? null : views.since(fetch.knownVersion());
+        return change == null ? new Response.View(fetch.id(), views.view()) : new Response.ViewChanged(fetch.id(), change);
     }
 
     /**

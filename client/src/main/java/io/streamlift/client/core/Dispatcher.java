@@ -1,5 +1,6 @@
 package io.streamlift.client.core;
 
+import io.streamlift.protocol.cluster.ViewChange;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.protocol.client.ErrorCode;
@@ -240,6 +241,13 @@ final class Dispatcher {
         }
     }
 
+    void adopt(ViewChange change) {
+        ClusterView view = requireNonNull(links.view());
+        if (change.appliesTo(view)) {
+            adopt(change.applyTo(view));
+        }
+    }
+
     long poll() {
         if (closed) {
             return Long.MAX_VALUE;
@@ -477,14 +485,14 @@ final class Dispatcher {
         call.fail(ErrorCode.REFUSED, "time ran out: " + problem);
     }
 
-    /** Asks the node that showed it knows more. A view is large, so one is fetched at a time. */
+    /** Asks the node that showed it knows more. The answer may be large, so one is fetched at a time. */
     private void refreshView(int node) {
         long now = transport.nowMillis();
         if (now >= nextViewMillis) {
             nextViewMillis = Long.MAX_VALUE;
             dispatch(new NodeCall(
                     node,
-                    Request.FetchView::new,
+                    id -> new Request.FetchView(id, requireNonNull(links.view()).version()),
                     now + VIEW_TIMEOUT_MILLIS,
                     answer -> nextViewMillis = transport.nowMillis() + MILLIS_BETWEEN_VIEWS));
         }

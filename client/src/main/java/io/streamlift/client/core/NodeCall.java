@@ -31,7 +31,9 @@ class NodeCall extends Call {
     void answered(Response response, Link link, Dispatcher dispatcher) {
         if (response instanceof Response.View view) {
             dispatcher.adopt(view.view());
-        }
+        } else if (response instanceof Response.ViewChanged changed) {
+ dispatcher.adopt(changed.change());
+}
         finish(response);
     }
 }

@@ -1,5 +1,6 @@
 package io.streamlift.node.outbox;
 
+import io.streamlift.protocol.cluster.ViewHistory;
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.protocol.cluster.ClusterView;
@@ -20,6 +21,7 @@ public final class Membership {
     private final WitnessSet firstPanel;
     private final int vouchedSinceBoot;
     private volatile ClusterView view;
+    private ViewHistory views;
     private NodeList toCompare;
     private DiskStanding disk;
 
@@ -30,6 +32,7 @@ public final class Membership {
         this.firstPanel = booted.panel();
         this.vouchedSinceBoot = booted.vouchedSinceBoot();
         this.view = booted.view();
+        this.views = new ViewHistory(view);
         this.toCompare = booted.toCompare();
         this.disk = booted.disk();
     }
@@ -58,10 +61,15 @@ public final class Membership {
                 .collect(Collectors.joining(", "));
     }
 
-    /** Takes the view if it is newer. */
-    public void offer(ClusterView other) {
-        if (other.version() > view.version()) {
-            view = other;
+    public ViewHistory views() {
+        return views;
+    }
+
+    /** Takes the history if its view is newer. */
+    public void offer(ViewHistory other) {
+        if (other.view().version() > view.version()) {
+            views = other;
+            view = other.view();
         }
     }
 

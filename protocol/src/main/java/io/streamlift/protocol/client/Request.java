@@ -251,8 +251,13 @@ public sealed interface Request {
     /** Answered by {@code Pong}; shows that the node is alive. */
     record Ping(long id) implements Request {}
 
-    /** Answered by {@code View}. */
-    record FetchView(long id) implements Request {}
+    /** Answered by {@code ViewChanged} if the node knows what has changed since that version, and otherwise by {@code View}. */
+    record FetchView(long id, long knownVersion) implements Request {
+        /** Always answered by {@code View}. */
+        public FetchView(long id) {
+            this(id, 0);
+        }
+    }
 
     /** Passed on to the registry, and answered by {@code Administered}. */
     record Administer(long id, AdminRequest request) implements Request {}

@@ -34,6 +34,7 @@ final class RequestCodec {
     private static final int RETAIN_WITH_METADATA = 29;
     private static final int IMPORT = 34;
     private static final int SYNC_TOKENS = 32;
+    private static final int FETCH_VIEW_SINCE = 36;
 
     private static final int INSIST = 1;
     private static final int HAS_POSITION = 2;
@@ -120,6 +121,9 @@ final class RequestCodec {
         } else if (request instanceof Request.Administer administer) {
             writeHead(ADMINISTER, administer, out);
             RegistryCodec.writeRequest(administer.request(), out);
+        } else if (request instanceof Request.FetchView fetch && fetch.knownVersion() > 0) {
+            writeHead(FETCH_VIEW_SINCE, fetch, out);
+            out.varint(fetch.knownVersion());
         } else if (request instanceof Request.SyncTokens sync) {
             writeHead(SYNC_TOKENS, sync, out);
             out.varint(sync.from());
@@ -157,6 +161,7 @@ final class RequestCodec {
             case SYNC_TOKENS -> new Request.SyncTokens(id, in.varint(), in.varlong(), in.varint());
             case PING -> new Request.Ping(id);
             case DEADLINE -> new Request.Deadline(in.varlong());
+case FETCH_VIEW_SINCE -> new Request.FetchView(id, in.varlong());
             case FETCH_VIEW -> new Request.FetchView(id);
             case ADMINISTER -> readAdminister(id, in);
             default -> throw new MalformedException("unknown kind of request " + kind);

@@ -1,5 +1,6 @@
 package io.streamlift.protocol.client;
 
+import io.streamlift.protocol.cluster.ViewChange;
 import io.streamlift.protocol.access.LeaseVoters;
 import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.ClusterView;
@@ -186,6 +187,8 @@ public sealed interface Response {
     record Pong(long id, long viewVersion) implements Response {}
 
     record View(long id, ClusterView view) implements Response {}
+
+    record ViewChanged(long id, ViewChange change) implements Response {}
 
     record Administered(long id, RegistryReply reply) implements Response {}
 }

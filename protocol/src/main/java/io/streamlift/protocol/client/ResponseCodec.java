@@ -1,5 +1,6 @@
 package io.streamlift.protocol.client;
 
+import io.streamlift.protocol.cluster.ViewChange;
 import io.streamlift.protocol.access.LeaseVoters;
 import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.ClusterView;
@@ -31,6 +32,7 @@ final class ResponseCodec {
     private static final int CLOCK = 16;
     private static final int COPY_PART_WITH_NOTES = 20;
     private static final int TOKENS_SYNCED = 32;
+    private static final int VIEW_CHANGED = 36;
 
     private static final ErrorCode[] CODES = ErrorCode.values();
 
@@ -128,6 +130,9 @@ final class ResponseCodec {
         } else if (response instanceof Response.Clock clock) {
             writeHead(CLOCK, response, out);
             out.varint(clock.nodeMillis());
+        } else if (response instanceof Response.ViewChanged changed) {
+            writeHead(VIEW_CHANGED, response, out);
+            changed.change().write(out);
         } else if (response instanceof Response.View view) {
             writeHead(VIEW, response, out);
             view.view().write(out);
@@ -177,6 +182,7 @@ final class ResponseCodec {
                 new Response.TokensSynced(id, in.varlong(), in.list(TokenInfo::read), LeaseVoters.read(in), in.bytes());
             case PONG -> new Response.Pong(id, in.varlong());
             case CLOCK -> new Response.Clock(in.varlong());
+case VIEW_CHANGED -> new Response.ViewChanged(id, ViewChange.read(in));
             case VIEW -> new Response.View(id, ClusterView.read(in));
             case ADMINISTERED -> new Response.Administered(id, RegistryCodec.readReply(in));
             default -> throw new MalformedException("unknown kind of response " + kind);

@@ -26,7 +26,7 @@ public record ClusterView(
 
     public static ClusterView read(WireReader in) {
         ClusterView view = new ClusterView(
-                in.uuid(), in.varlong(), in.list(NodeInfo::read), in.list(NodeList::read), readUnvouched(in));
+                in.uuid(), in.varlong(), in.list(NodeInfo::read), in.list(NodeList::read), readLists(in));
         if (view.slots.size() != StreamName.SLOTS) {
             throw new MalformedException("a slot table of " + view.slots.size() + " slots");
         }
@@ -38,18 +38,22 @@ public record ClusterView(
         out.varint(version);
         out.list(nodes, NodeInfo::write);
         out.list(slots, NodeList::write);
-        out.list(List.copyOf(unvouched.entrySet()), (entry, to) -> {
+        writeLists(unvouched, out);
+    }
+
+    static void writeLists(Map<Integer, NodeList> lists, WireWriter out) {
+        out.list(List.copyOf(lists.entrySet()), (entry, to) -> {
             to.varint(entry.getKey());
             entry.getValue().write(to);
         });
     }
 
-    private static Map<Integer, NodeList> readUnvouched(WireReader in) {
-        Map<Integer, NodeList> unvouched = new TreeMap<>();
+    static Map<Integer, NodeList> readLists(WireReader in) {
+        Map<Integer, NodeList> lists = new TreeMap<>();
         for (int left = in.count(); left > 0; left--) {
-            unvouched.put(in.varint(), NodeList.read(in));
+            lists.put(in.varint(), NodeList.read(in));
         }
-        return unvouched;
+        return lists;
     }
 
     /** The node with this id, or null if it joined after this view was taken. */

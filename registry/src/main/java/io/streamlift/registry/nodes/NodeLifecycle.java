@@ -34,13 +34,21 @@ public final class NodeLifecycle {
     }
 
     public void tick() {
-        dealOwedSlots();
         long now = tables.globals.nowMillis;
+        if (tables.globals.isFirstRelease() || !isFilling(now)) {
+            dealOwedSlots();
+        }
         for (NodeEntry node : nodes.all()) {
             if (node.isUp() && now - node.heardMillis >= DOWN_AFTER_MILLIS) {
                 markDown(node.id());
             }
         }
+    }
+
+    /** A deal changes most of the table, which every node must then be sent. So it waits for a pause in the joins, of a millisecond a node. */
+    private boolean isFilling(long nowMillis) {
+        List<NodeEntry> all = nodes.all();
+        return all.size() > DEALT_AT_ONCE && nowMillis - all.getLast().bootedMillis < all.size();
     }
 
     void markDown(int id) {

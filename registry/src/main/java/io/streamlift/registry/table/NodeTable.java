@@ -1,5 +1,6 @@
 package io.streamlift.registry.table;
 
+import io.streamlift.protocol.cluster.ViewHistory;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
@@ -30,7 +31,7 @@ public final class NodeTable {
     private final Map<String, NodeEntry> byName = new HashMap<>();
     private final BitSet dirty = new BitSet();
     private List<NodeList> slots = SlotTables.EMPTY;
-    private @Nullable ClusterView view;
+    private ViewHistory views;
     private @Nullable Placement placement;
 
     NodeTable(Meta meta, Globals globals) {
@@ -39,6 +40,7 @@ public final class NodeTable {
         meta.load(Meta.Kind.NODE, in -> index(NodeEntry.read(in)));
         meta.load(Meta.Kind.SLOTS, in -> slots = List.copyOf(in.list(NodeList::read)));
         placement = placement(NodeTable::takesStreams);
+        views = new ViewHistory(currentView());
     }
 
     public List<NodeEntry> all() {
@@ -217,20 +219,30 @@ public final class NodeTable {
         return true;
     }
 
-    /** For commands only: it caches. */
     public ClusterView view() {
-        if (view == null) {
-            view = new ClusterView(
-                    globals.cluster,
-                    globals.viewVersion,
-                    entries.stream().map(node -> node.info).toList(),
-                    slots,
-                    entries.stream()
-                            .filter(node -> !node.unvouched.isEmpty())
-                            .collect(Collectors.toMap(
-                                    NodeEntry::id, node -> node.unvouched, (one, _) -> one, TreeMap::new)));
+        return views().view();
+    }
+
+    /**
+     * Every command leaves it up to date, so queries only read. A view is given out only from here, and at the same points of the
+     * log on every member. So any member knows the difference between two that were given out.
+     */
+    public ViewHistory views() {
+        if (views.view().version() != globals.viewVersion) {
+            views = views.with(currentView());
         }
-        return view;
+        return views;
+    }
+
+    private ClusterView currentView() {
+        return new ClusterView(
+                globals.cluster,
+                globals.viewVersion,
+                entries.stream().map(node -> node.info).toList(),
+                slots,
+                entries.stream()
+                        .filter(node -> !node.unvouched.isEmpty())
+                        .collect(Collectors.toMap(NodeEntry::id, node -> node.unvouched, (one, _) -> one, TreeMap::new)));
     }
 
     /** Places streams on the nodes that can take them now. Every command leaves it built, so queries only read. */
@@ -253,6 +265,7 @@ public final class NodeTable {
         dirty.stream().forEach(id -> meta.put(Meta.key(Meta.Kind.NODE, id), get(id)::write));
         dirty.clear();
         placement = placement();
+        views = views();
     }
 
     private static boolean takesStreams(NodeEntry node) {
@@ -267,7 +280,6 @@ public final class NodeTable {
 
     private void viewChanged() {
         globals.viewVersion++;
-        view = null;
         placement = null;
     }
 }

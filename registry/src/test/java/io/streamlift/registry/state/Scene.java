@@ -245,8 +245,8 @@ final class Scene {
     }
 
     ClusterView view() {
-        running().getFirst().viewVersion = 0;
-        return requireNonNull(beat(running().getFirst()).view());
+        beat(running().getFirst());
+        return registry.view();
     }
 
     List<Node> running() {

@@ -252,7 +252,7 @@ final class ClientConnection extends Connection implements ClientLink {
             SCRATCH.remove();
         }
         for (Response response : responses) {
-            if (response instanceof Response.View) {
+            if (response instanceof Response.View || response instanceof Response.ViewChanged) {
                 viewsOwed.decrementAndGet();
             }
         }

@@ -136,7 +136,7 @@ class DescribeDeletedTest {
 
         private Response answer(Request request) {
             return switch (request) {
-                case Request.FetchView(var id) -> new Response.View(id, view());
+                case Request.FetchView(var id, var _) -> new Response.View(id, view());
                 case Request.Administer administer ->
                     new Response.Administered(administer.id(), registry.apply(administer.request()));
                 case Request.Retain retain -> leader.apply(retain);
