@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
         name = "registry",
         header = "Measure a registry alone, under heartbeats, lookups and a wave from pretend nodes.",
         description =
-                "Fills three members, times a wave, and then, during a second, kills leaders, replaces a member and"
+                "Fills three members, restarts some nodes, times a wave, and then, during a second, kills leaders, replaces a member and"
                         + " restarts all three. Checks every answer. The defaults take about 11 minutes, and 10 GB of disk.")
 final class BenchRegistryCommand extends MeasuringCommand {
     @Option(names = "--records", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")

@@ -58,11 +58,11 @@ public final class ViewChange {
     /** One change for several that follow each other. */
     static ViewChange merged(List<ViewChange> oldestFirst) {
         if (oldestFirst.size() == 1) {
-            return oldestFirst.getFirst();
+            return oldestFirst.get(0);
         }
-        ViewChange last = oldestFirst.getLast();
+        ViewChange last = oldestFirst.get(oldestFirst.size() - 1);
         ViewChange all = new ViewChange(
-                oldestFirst.getFirst().since, last.version, new TreeMap<>(), new TreeMap<>(), last.unvouched);
+                oldestFirst.get(0).since, last.version, new TreeMap<>(), new TreeMap<>(), last.unvouched);
         for (ViewChange change : oldestFirst) {
             all.nodes.putAll(change.nodes);
             all.slots.putAll(change.slots);
@@ -88,7 +88,7 @@ public final class ViewChange {
             WireWriter own = new WireWriter();
             own.varint(since);
             own.varint(version);
-            own.list(List.copyOf(nodes.values()), NodeInfo::write);
+            own.list(nodes(), NodeInfo::write);
             ClusterView.writeLists(slots, own);
             ClusterView.writeLists(unvouched, own);
             bytes = own.toByteArray();
@@ -106,6 +106,16 @@ public final class ViewChange {
         return version;
     }
 
+    /** The nodes that it has, by rising id. */
+    public List<NodeInfo> nodes() {
+ return List.copyOf(nodes.values());
+}
+
+    /** The highest id of a node that it has, or nobody's. */
+ public int highestNode() {
+ return nodes.isEmpty() ? NodeList.NOBODY : nodes.lastKey();
+}
+
     /** How many nodes and slots it has. */
     public int size() {
         return nodes.size() + slots.size();
@@ -116,7 +126,7 @@ public final class ViewChange {
         int known = view.nodes().size();
         return since <= view.version()
                 && view.version() < version
-                && (nodes.isEmpty() || nodes.lastKey() <= known + nodes.tailMap(known + 1).size());
+                && highestNode() <= known + nodes.tailMap(known + 1).size();
     }
 
     public ClusterView applyTo(ClusterView view) {

@@ -61,13 +61,13 @@ public final class ViewHistory {
         List<ViewChange> missed = oldestFirst.subList(first, oldestFirst.size());
         return missed.size() > MAX_CACHED
                 ? ViewChange.merged(missed)
-                : merged.computeIfAbsent(first, _ -> ViewChange.merged(missed));
+                : merged.computeIfAbsent(first, key -> ViewChange.merged(missed));
     }
 
     /** As {@link #since}, but falls back on the whole view. */
     public ViewChange sinceOrWhole(long version) {
         ViewChange change = since(version);
-        return change != null ? change : merged.computeIfAbsent(WHOLE, _ -> ViewChange.whole(view));
+        return change != null ? change : merged.computeIfAbsent(WHOLE, key -> ViewChange.whole(view));
     }
 
     private ViewHistory after(ViewChange change, ClusterView next) {

@@ -5,7 +5,8 @@ package io.streamlift.protocol.registry;
  *
  * @param capBytesPerSecond the most this node may copy for it, or 0 for no cap
  * @param paced false if the operator asked for copying that ignores foreground latency
- * @param streamsLeft how many this node has yet to move within {@code millisLeft}; both are 0 if there is no deadline
+ * @param streamsLeft how many this node has yet to move for a wave or for repair, as far as they have been counted
+ * @param millisLeft the time for that, or 0 if there is no deadline
  */
 public record Job(long id, Kind kind, long capBytesPerSecond, boolean paced, long streamsLeft, long millisLeft) {
     public Job(long id, Kind kind, long capBytesPerSecond, boolean paced) {

@@ -58,6 +58,16 @@ public final class RequestLimits {
         }
     }
 
+    /** As {@link #problemWith}, for a request whose size has been checked already. */
+    public static @Nullable String problemWithFields(RegistryRequest request) {
+        try {
+            checkFields(request);
+            return null;
+        } catch (Exceeded exceeded) {
+            return exceeded.getMessage();
+        }
+    }
+
     public static int sizeBytes(RegistryRequest request) {
         WireWriter out = new WireWriter();
         RegistryCodec.writeRequest(request, out);

@@ -1,5 +1,6 @@
 package io.streamlift.registry.activity;
 
+import java.util.HashMap;
 import io.streamlift.protocol.registry.Activity;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.Timeline;
@@ -25,7 +26,11 @@ public final class ActivityLog {
     /** They reach back 12 minutes, 2 hours and a day. */
     private final List<Series> finestFirst = List.of(new Series(1_000), new Series(10_000), new Series(120_000));
 
-    private final Map<Integer, Node> nodes = new TreeMap<>();
+    private final Map<Integer, Node> nodes = new HashMap<>();
+
+    /** What has come since the last tick. */
+    private Sum arrived = new Sum();
+
     private long nowMillis;
 
     /** Takes a heartbeat that the registry has accepted. A repeat of the last is not counted again. */
@@ -41,13 +46,17 @@ public final class ActivityLog {
             node.closed = node.open;
             node.open = new Sum();
         }
-        finestFirst.forEach(series -> series.add(activity));
+        arrived.add(activity);
     }
 
     /** Asks for {@code waves} only when a step ends. */
     public void tick(long wallMillis, Supplier<List<Timeline.Progress>> waves) {
         nowMillis = wallMillis;
-        finestFirst.forEach(series -> series.tick(wallMillis, waves));
+        for (Series series : finestFirst) {
+ series.add(arrived);
+ series.tick(wallMillis, waves);
+}
+ arrived = new Sum();
     }
 
     /** In the finest steps that reach that far back. */
@@ -58,7 +67,7 @@ public final class ActivityLog {
                 .findFirst()
                 .orElse(finestFirst.getLast());
         List<Timeline.Load> loads = new ArrayList<>();
-        nodes.forEach((id, node) -> {
+        new TreeMap<>(nodes).forEach((id, node) -> {
             Sum sum = node.closed;
             if (isUp.test(id) && sum.millis > 0) {
                 loads.add(new Timeline.Load(

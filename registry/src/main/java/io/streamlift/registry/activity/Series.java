@@ -24,8 +24,8 @@ final class Series {
         return (long) MAX_POINTS * stepMillis;
     }
 
-    void add(Activity activity) {
-        open.add(activity);
+    void add(Sum more) {
+        open.add(more);
     }
 
     /** Closes the open step if the time has left it. */

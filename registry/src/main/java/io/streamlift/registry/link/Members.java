@@ -30,12 +30,6 @@ import org.jspecify.annotations.Nullable;
  * so nobody is ever sent to a leader that has died or paused.
  */
 final class Members {
-    /** A member that owes an answer is asked for a sign of life after this long, and given up on after the next. */
-    private static final long DOUBT_MILLIS = 250;
-
-    private static final long DEAD_MILLIS = 1_000;
-    private static final long SEARCH_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
     /** How often connections to followers are renewed while all is well. */
     private static final long REFRESH_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -53,6 +47,8 @@ final class Members {
     private final int preference = ThreadLocalRandom.current().nextInt(1 << 16);
 
     private int turn = preference;
+    private int nodes;
+    private Patience patience = Patience.amongNodes(0);
     private volatile List<String> learnt;
     private long searchedNanos = System.nanoTime() - REFRESH_GAP_NANOS;
     private UUID cluster = Hello.ANY_CLUSTER;
@@ -83,6 +79,12 @@ final class Members {
     void belongTo(UUID id) {
         cluster = id;
         remember();
+    }
+
+    /** Notes that a node has this id, and so how many others are asking the same members. */
+    void heardOfNode(int id) {
+        nodes = Math.max(nodes, id);
+        patience = Patience.amongNodes(nodes);
     }
 
     /** Everywhere that a member may be: the configured addresses, and those that members have given. Any thread. */
@@ -153,7 +155,7 @@ final class Members {
 
     /** Asks every member whether it leads: often while none does, and otherwise rarely. */
     void search() {
-        if (System.nanoTime() - searchedNanos < (leader() == null ? SEARCH_GAP_NANOS : REFRESH_GAP_NANOS)) {
+        if (System.nanoTime() - searchedNanos < (leader() == null ? TimeUnit.MILLISECONDS.toNanos(patience.searchGapMillis()) : REFRESH_GAP_NANOS)) {
             return;
         }
         searchedNanos = System.nanoTime();
@@ -201,9 +203,9 @@ final class Members {
     void watch() {
         for (String address : List.copyOf(connections.keySet())) {
             Connection connection = connections.get(address);
-            if (connection != null && connection.silentMillis() >= DEAD_MILLIS) {
+            if (connection != null && connection.silentMillis() >= patience.deadMillis()) {
                 connection.close();
-            } else if (connection != null && connection.silentMillis() >= DOUBT_MILLIS) {
+            } else if (connection != null && connection.silentMillis() >= patience.doubtMillis()) {
                 locate(address);
             }
         }

@@ -202,7 +202,10 @@ public final class RegistryLink implements AutoCloseable {
                 members.compare(connection, membersHash);
                 if (reply instanceof RegistryReply.Booted booted) {
                     members.belongTo(booted.view().cluster());
+                    members.heardOfNode(booted.view().nodes().size());
                     self = booted.node();
+                } else if (reply instanceof RegistryReply.Pulse pulse && pulse.view() != null) {
+                    members.heardOfNode(pulse.view().highestNode());
                 }
                 open.remove(question);
                 deliver(question, reply, mark);

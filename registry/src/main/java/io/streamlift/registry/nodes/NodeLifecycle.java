@@ -80,7 +80,8 @@ public final class NodeLifecycle {
             markRetired(predecessor.id());
             slots = SlotTables.succeed(slots, predecessor.id(), id);
         }
-        setSlots(SlotTables.fill(slots, lasting()));
+        // The placement takes a millisecond among thousands of nodes.
+        setSlots(SlotTables.isFilled(slots) ? slots : SlotTables.fill(slots, lasting()));
         tables.globals.slotsOwed = tables.census.total() == 0;
         if (nodes.all().size() <= DEALT_AT_ONCE) {
             dealOwedSlots();

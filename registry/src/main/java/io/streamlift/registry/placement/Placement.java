@@ -11,6 +11,9 @@ public final class Placement {
     /** Enough neighbours in the ring to meet every zone that is not much smaller than the others. */
     private static final int WITNESS_CANDIDATES = 8;
 
+    /** With more targets, a lost node's dozen peers could send no faster, and each would have more to compare with after a crash. */
+    private static final int REPAIR_TARGETS = 12;
+
     private final Ring ring;
     private final int[] accepting;
 
@@ -53,6 +56,28 @@ public final class Placement {
             begun = NodeList.of(home != NodeList.NOBODY ? home : accepting[slot % accepting.length]);
         }
         return grow(begun, factor, usual, scrambled % Ring.WINDOW, ring::isTight);
+    }
+
+    /**
+     * As {@link #extend}, but each further node is any of the dozen nearest to the first that are as good as its usual choice, picked
+     * by the hash. So a lost node's replicas are spread, and however many nodes are lost, peers stay within a stretch of the ring.
+     */
+    public NodeList extendWidely(NodeList kept, int factor, NodeList usual, int slot, int hash) {
+        NodeList quorum = kept;
+        while (!quorum.isEmpty() && quorum.size() < factor) {
+            NodeList longer = extend(quorum, quorum.size() + 1, usual, slot);
+            if (longer.size() == quorum.size()) {
+                break;
+            }
+            int[] chosen = quorum.stream().toArray();
+            int usualCost = cost(longer.get(chosen.length), chosen, chosen.length, ring::isTight);
+            int[] targets = Arrays.stream(ring.around(chosen[0], REPAIR_TARGETS))
+                    .filter(node -> cost(node, chosen, chosen.length, ring::isTight) == usualCost)
+                    .limit(REPAIR_TARGETS)
+                    .toArray();
+            quorum = targets.length == 0 ? longer : quorum.union(NodeList.of(targets[Math.floorMod(hash, targets.length)]));
+        }
+        return extend(quorum, factor, usual, slot);
     }
 
     /**
@@ -119,12 +144,12 @@ public final class Placement {
     }
 
     private int[] candidates(NodeList usual, int owner, int variant) {
-        int[] memberRpc = ring.memberRpc(owner, variant);
-        int[] all = new int[usual.size() + memberRpc.length];
+        int[] successors = ring.successors(owner, variant);
+        int[] all = new int[usual.size() + successors.length];
         for (int i = 0; i < usual.size(); i++) {
             all[i] = usual.get(i);
         }
-        System.arraycopy(memberRpc, 0, all, usual.size(), memberRpc.length);
+        System.arraycopy(successors, 0, all, usual.size(), successors.length);
         return all;
     }
 
@@ -132,14 +157,19 @@ public final class Placement {
         int best = NodeList.NOBODY;
         int least = Integer.MAX_VALUE;
         for (int i = 0; i < candidates.length && least > 0; i++) {
-            int sharing = accepts(candidates[i]) ? sharingZone(candidates[i], chosen, count) : Integer.MAX_VALUE;
-            int cost = sharing == Integer.MAX_VALUE ? sharing : 2 * sharing + (tight.test(candidates[i]) ? 1 : 0);
+            int cost = cost(candidates[i], chosen, count, tight);
             if (cost < least) {
                 least = cost;
                 best = candidates[i];
             }
         }
         return best;
+    }
+
+    /** Zones come first, and then room. It is the largest number if the node cannot be added. */
+    private int cost(int node, int[] chosen, int count, IntPredicate tight) {
+        int sharing = accepts(node) ? sharingZone(node, chosen, count) : Integer.MAX_VALUE;
+        return sharing == Integer.MAX_VALUE ? sharing : 2 * sharing + (tight.test(node) ? 1 : 0);
     }
 
     /** How many of the chosen are in the node's zone, or the largest number if it is one of them. */

@@ -65,12 +65,25 @@ final class Ring {
 
     /** Up to so many of the nodes after this one that pass the test, nearest first. */
     int[] following(int node, IntPredicate test, int limit) {
-        return IntStream.range(1, places.length)
-                .map(step ->
-                        places[(indexById[node] + step) % places.length].site().id())
-                .filter(test)
-                .limit(limit)
-                .toArray();
+        int[] found = new int[limit];
+        int count = 0;
+        for (int step = 1; step < places.length && count < limit; step++) {
+            int id = places[(indexById[node] + step) % places.length].site().id();
+            if (test.test(id)) {
+                found[count++] = id;
+            }
+        }
+        return Arrays.copyOf(found, count);
+    }
+
+    /** The nodes on either side of this one, nearest first, as far as it takes to meet about so many of each zone. */
+    int[] around(int node, int perZone) {
+        int[] found = new int[contains(node) ? Math.min(places.length - 1, perZone * zones) : 0];
+        for (int i = 0; i < found.length; i++) {
+            int step = i % 2 == 0 ? i / 2 + 1 : -(i / 2 + 1);
+            found[i] = places[Math.floorMod(indexById[node] + step, places.length)].site().id();
+        }
+        return found;
     }
 
     /** A number that two nodes share exactly if they share a zone. */
@@ -82,7 +95,7 @@ final class Ring {
      * The accepting nodes after this one, best first: the window of those in other zones, begun at a place that the
      * variant picks, then the reserve.
      */
-    int[] memberRpc(int node, int variant) {
+    int[] successors(int node, int variant) {
         int start = contains(node) ? indexById[node] : node;
         int[] window = new int[WINDOW];
         int[] reserve = new int[RESERVE];

@@ -187,6 +187,10 @@ final class RatisStateMachine extends BaseStateMachine {
 
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        // Ratis names it so that the system's tools, which keep 15 characters, cannot tell it from its other threads.
+        if (!Thread.currentThread().getName().equals(ReplicatedRegistry.APPLY_THREAD)) {
+            Thread.currentThread().setName(ReplicatedRegistry.APPLY_THREAD);
+        }
         LogEntryProto entry = transaction.getLogEntry();
         byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
         Command command;

@@ -129,7 +129,7 @@ final class CallHandler extends FrameHandler {
                     new Answer.Reply(new RegistryReply.Unavailable("the answer is too large to send; ask for less")));
             return;
         }
-        var _ = channel.writeAndFlush(frame);
+        write(channel, frame);
         open--;
         throttle(channel);
     }

@@ -76,7 +76,7 @@ public final class Meta {
     }
 
     public void put(byte[] key, Consumer<WireWriter> writer) {
-        WireWriter out = new WireWriter(64);
+        WireWriter out = new WireWriter(256);
         writer.accept(out);
         writes.batch().put(FAMILY, key, out.toByteArray());
     }

@@ -146,15 +146,15 @@ public final class RecordTable {
      * the first is among {@code behind}.
      */
     public @Nullable StreamName scanNode(int node, IntPredicate behind, NameRange range, Visitor visitor) {
-        if (range.isEmpty()) {
-            return null;
-        }
         int[] nodes = firsts.getOrDefault(node, new BitSet()).stream()
                 .filter(first -> first == node || behind.test(first))
                 .toArray();
-        return scan(
-                new CopyCursor(store, nodes, range),
-                (stream, row) -> !row.record().quorum().contains(node) || visitor.visit(stream, row));
+        return scanCopies(nodes, range, (stream, row) -> !row.record().quorum().contains(node) || visitor.visit(stream, row));
+    }
+
+    /** As {@link #scan}, for the streams whose first node is one of these. */
+    public @Nullable StreamName scanCopies(int[] nodes, NameRange range, Visitor visitor) {
+        return range.isEmpty() ? null : scan(new CopyCursor(store, nodes, range), visitor);
     }
 
     private @Nullable StreamName scan(Cursor cursor, Visitor visitor) {

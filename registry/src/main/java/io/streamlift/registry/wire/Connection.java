@@ -106,7 +106,7 @@ public final class Connection extends FrameHandler {
                 quietSinceNanos = System.nanoTime();
             }
             unanswered.put(lastNumber, callback);
-            var _ = channel.writeAndFlush(frame);
+            write(channel, frame);
         }
     }
 

@@ -32,6 +32,7 @@ public abstract class FrameHandler extends ChannelInboundHandlerAdapter {
 
     private final FrameReader frames = new FrameReader();
     private boolean greeted;
+    private boolean flushDue;
 
     /** Takes the first frame, and returns whether to go on. */
     protected abstract boolean onGreeting(Channel channel, byte[] payload);
@@ -44,6 +45,18 @@ public abstract class FrameHandler extends ChannelInboundHandlerAdapter {
 
     protected final int unfinishedBytes() {
         return frames.heldBytes();
+    }
+
+    /** Frames that are ready together leave in one packet, as a node's heartbeat and its clock do, and the answers to them. */
+    protected final void write(Channel channel, ByteBuf frame) {
+        var _ = channel.write(frame);
+        if (!flushDue) {
+            flushDue = true;
+            channel.eventLoop().execute(() -> {
+                flushDue = false;
+                channel.flush();
+            });
+        }
     }
 
     /** Returns null if what the writer wrote is too large for a frame. */

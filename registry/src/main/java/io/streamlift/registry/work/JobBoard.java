@@ -25,11 +25,16 @@ public final class JobBoard {
 
     private static final int MAX_AGE_TICKS = 5;
 
-    /** {@code streams} has each node's share, if the job has a deadline. */
+    /** {@code streams} has each node's share, if the job is a wave or repair. */
     private record Posting(Job job, BitSet nodes, Map<Integer, Long> streams) {
         Posting(Job job, BitSet nodes) {
-            this(job, nodes, Map.of());
+            this(job, nodes, new HashMap<>());
         }
+
+        void add(int worker, long count) {
+ nodes.set(worker);
+ streams.merge(worker, count, Long::sum);
+}
 
         Job jobOf(int node) {
             return streams.isEmpty()
@@ -87,7 +92,7 @@ public final class JobBoard {
         tables.census.forEach((shape, count) -> {
             if (targets.needsRepair(shape)) {
                 if (shape.isMoving() || targets.canRepair(shape)) {
-                    repair.nodes().set(targets.worker(shape.quorum()));
+                    repair.add(targets.worker(shape.quorum()), count);
                 }
             } else if (shape.isMoving() && count > claimed(running, shape, count)) {
                 finishing
@@ -106,22 +111,16 @@ public final class JobBoard {
             }
         });
         for (Wave wave : running) {
-            BitSet workers = finishing.getOrDefault(wave.id, new BitSet());
             long millisLeft = wave.millisLeft(tables.globals.wallMillis);
-            Map<Integer, Long> streams = new HashMap<>();
-            waves.forEachPending(wave, (shape, count) -> {
+            Posting posting = new Posting(
+                    new Job(wave.id, Job.Kind.WAVE, wave.spec.capBytesPerSecond(), wave.spec.paced(), 0, millisLeft),
+                    finishing.getOrDefault(wave.id, new BitSet()));
+            waves.backlog.forEachPending(wave, (shape, count) -> {
                 if (shape.isMoving() || targets.canAdvance(wave, shape.quorum())) {
-                    int worker = targets.worker(shape.quorum());
-                    workers.set(worker);
-                    if (millisLeft > 0) {
-                        streams.merge(worker, count, Long::sum);
-                    }
+                    posting.add(targets.worker(shape.quorum()), count);
                 }
             });
-            all.add(new Posting(
-                    new Job(wave.id, Job.Kind.WAVE, wave.spec.capBytesPerSecond(), wave.spec.paced(), 0, millisLeft),
-                    workers,
-                    streams));
+            all.add(posting);
         }
         return all;
     }

@@ -68,8 +68,18 @@ final class Targets {
             return regrow(stream, shape);
         }
         return hasOverdue(shape.quorum())
-                ? replace(stream, shape.quorum(), NodeList.NOBODY)
+                ? mend(stream, shape.quorum())
                 : zones.spread(shape, anywhere, nodes.slot(stream.slot()), stream.slot());
+    }
+
+    /** A machine that is back with an empty disk gets its own replicas again. Those of one that is gone are spread. */
+    private NodeList mend(StreamName stream, NodeList quorum) {
+        NodeList target = replace(stream, quorum, NodeList.NOBODY);
+        if (target.isEmpty()) {
+            return target;
+        }
+        NodeList settled = target.filter(id -> quorum.first(member -> nodes.get(member).seat == nodes.get(id).seat) != NodeList.NOBODY);
+        return poolFor(quorum).extendWidely(settled, quorum.size(), nodes.slot(stream.slot()), stream.slot(), stream.hashCode());
     }
 
     private boolean hasOverdue(NodeList quorum) {

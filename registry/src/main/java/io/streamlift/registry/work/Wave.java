@@ -1,5 +1,6 @@
 package io.streamlift.registry.work;
 
+import io.streamlift.registry.table.Shape;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.WaveSpec;
@@ -23,11 +24,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One wave and its counters.
- *
- * <p>A sweep counts the selected streams in name order, a few thousand to a tick. A change to a stream that the sweep
- * has passed corrects the counters itself, and one that it has not is left to the sweep, so they are exact at its end.
- * A drain needs no sweep: the census already says how many records list its node.
+ * One wave and its counters, which {@link WaveCounter} keeps. A drain has none: the census already says how many records list its node.
  */
 public final class Wave {
     final long id;
@@ -59,6 +56,9 @@ public final class Wave {
     State state = State.RUNNING;
     long selected;
     boolean counted;
+
+    /** Whether its sweep visits only the streams that are on the node by which it selects. */
+    boolean sweepsNode;
 
     @Nullable
     StreamName sweptTo;
@@ -136,16 +136,21 @@ public final class Wave {
         if (row.born() > endRank || !range.contains(stream)) {
             return false;
         }
-        String node = spec.selection().node();
-        return node == null
+        return spec.selection().node() == null
                 || row.wave() == id
                 || row.overruled().contains(id)
-                || (row.changed() <= endRank
-                        && row.record()
-                                        .quorum()
-                                        .count(member ->
-                                                nodes.get(member).name().equals(node))
-                                > 0);
+                || (row.changed() <= endRank && listsItsNode(row.record().quorum()));
+    }
+
+    /** Whether the quorum has the node by which the wave selects. */
+    boolean listsItsNode(NodeList quorum) {
+        String node = spec.selection().node();
+        return quorum.first(member -> nodes.get(member).name().equals(node)) != NodeList.NOBODY;
+    }
+
+    /** As {@link #isShort}, for an upgrade, whose goal does not depend on the stream. */
+    boolean isShortOfUpgrade(Shape shape) {
+        return !isUpgraded(shape.quorum()) || (shape.isMoving() && !isUpgraded(shape.next()));
     }
 
     /** A move away from the goal counts too, or the wave could end just before it is undone. */
@@ -181,8 +186,11 @@ public final class Wave {
         return whole == 0 ? 0 : Math.clamp(startedMillis + whole * 4 / 5 - wallMillis, Math.ceilDiv(whole, 20), whole);
     }
 
-    boolean hasSwept(StreamName stream) {
-        return counted || (sweptTo != null && stream.compareTo(sweptTo) <= 0);
+    /** Whether the sweep has yet to come to the stream, and will find it if its row stays as it is. */
+    boolean awaitsSweep(StreamName stream, Row row) {
+        return !counted
+                && (sweptTo == null || stream.compareTo(sweptTo) > 0)
+                && (!sweepsNode || listsItsNode(row.record().quorum()));
     }
 
     List<RecordCounts> tallies() {
@@ -193,9 +201,13 @@ public final class Wave {
         ownSlots = null;
     }
 
+    private boolean isUpgraded(NodeList quorum) {
+ return quorum.size() == spec.factor() && quorum.all(this::allows);
+}
+
     private boolean isGoal(StreamName stream, NodeList quorum) {
         return switch (kind) {
-            case UPGRADE -> quorum.size() == spec.factor() && quorum.all(this::allows);
+            case UPGRADE -> isUpgraded(quorum);
             case DRAIN -> !quorum.contains(drained);
             case REBALANCE -> {
                 NodeList usual = Targets.usualQuorum(nodes.slot(stream.slot()), quorum.size());
@@ -219,6 +231,8 @@ public final class Wave {
         wave.windingDown = in.bool();
         wave.retiredMeanwhile = NodeList.read(in);
         wave.chosen = in.varlong();
+        // A row of the first release ends here.
+        wave.sweepsNode = in.hasMore() && in.bool();
         return wave;
     }
 
@@ -244,5 +258,6 @@ public final class Wave {
         out.bool(windingDown);
         retiredMeanwhile.write(out);
         out.varint(chosen);
+        out.bool(sweepsNode);
     }
 }

@@ -35,8 +35,8 @@ public final class WaveReports {
     }
 
     public WaveStatus status(Wave wave) {
-        long left = wave.isActive() ? waves.shortOfGoal(wave, _ -> true) : wave.shortAtEnd;
-        long lost = wave.isActive() ? waves.shortOfGoal(wave, shape -> nodes.isLost(shape.quorum())) : wave.lostAtEnd;
+        long left = wave.isActive() ? waves.backlog.shortOfGoal(wave, _ -> true) : wave.shortAtEnd;
+        long lost = wave.isActive() ? waves.backlog.shortOfGoal(wave, shape -> nodes.isLost(shape.quorum())) : wave.lostAtEnd;
         long selected = Math.max(wave.selected, left);
         List<String> obstacles = wave.isActive() ? obstacles(wave) : new ArrayList<>();
         long overruled = wave.state == WaveStatus.State.OVERRULED
@@ -112,7 +112,7 @@ public final class WaveReports {
         Targets targets = new Targets(nodes, waves);
         Predicate<Shape> waits =
                 shape -> targets.worker(shape.quorum()) == NodeList.NOBODY && !nodes.needsRecovery(shape.quorum());
-        long unverified = waves.remaining(
+        long unverified = waves.backlog.remaining(
                 wave,
                 shape -> nodes.awaitsTestimony(shape.quorum()) && shape.quorum().all(nodes::isUp));
         if (unverified > 0) {
@@ -120,14 +120,14 @@ public final class WaveReports {
                     + names(nodes, node -> node.isUp() && node.awaitsTestimony())
                     + ", or for `streamlift cluster vouch`");
         }
-        long waiting = waves.remaining(wave, waits) - unverified;
+        long waiting = waves.backlog.remaining(wave, waits) - unverified;
         if (waiting > 0) {
             String cutOff = names(nodes, node -> node.isUp() && !nodes.isUsable(node.id()));
             obstacles.add(waiting + " streams wait for nodes that are down"
                     + (cutOff.isEmpty() ? ": " : " or cut off from their peers: ")
                     + names(nodes, node -> !nodes.isUsable(node.id())));
         }
-        long unplaced = waves.remaining(
+        long unplaced = waves.backlog.remaining(
                 wave,
                 shape -> targets.worker(shape.quorum()) != NodeList.NOBODY
                         && !shape.isMoving()
@@ -138,14 +138,14 @@ public final class WaveReports {
             obstacles.add(unplaced + " streams have too few nodes to go to"
                     + (unable.isEmpty() ? "" : "; down, draining or nearly full: " + unable));
         }
-        long stranded = waves.shortOfGoal(wave, shape -> nodes.needsRetiredDisk(shape.quorum()));
+        long stranded = waves.backlog.shortOfGoal(wave, shape -> nodes.needsRetiredDisk(shape.quorum()));
         if (stranded > 0) {
             obstacles.add(
                     stranded + " streams need the disk of a retired node, and wait for `streamlift stream recover`");
         }
-        long degraded = waves.awaitingRepair(wave);
+        long degraded = waves.backlog.awaitingRepair(wave);
         if (degraded > 0) {
-            long stuck = waves.awaitingRepair(
+            long stuck = waves.backlog.awaitingRepair(
                     wave, shape -> !shape.isMoving() && targets.needsRepair(shape) && !targets.canRepair(shape));
             obstacles.add(degraded + " streams have a retired node or span too few zones, and wait for repair"
                     + (stuck == 0 ? "" : ", which has too few nodes for " + stuck + " of them"));

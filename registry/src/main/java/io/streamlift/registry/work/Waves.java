@@ -54,7 +54,10 @@ public final class Waves {
     /** How long after an upgrade has ended a plan for one that it overruled may still be on its way. */
     private static final long STALE_PLAN_MILLIS = 30_000;
 
+    final WaveBacklog backlog;
+
     private final Tables tables;
+    private final WaveCounter counter;
     private final NavigableMap<Long, Wave> all = new TreeMap<>();
     private final Set<Wave> dirty = new LinkedHashSet<>();
     private List<Wave> active = List.of();
@@ -68,6 +71,8 @@ public final class Waves {
 
     public Waves(Tables tables) {
         this.tables = tables;
+        backlog = new WaveBacklog(tables, this);
+        counter = new WaveCounter(tables, this);
         tables.meta.load(Meta.Kind.WAVE, in -> {
             Wave wave = Wave.read(in, tables);
             all.put(wave.id, wave);
@@ -87,7 +92,7 @@ public final class Waves {
     public List<Timeline.Progress> progress() {
         return active.stream()
                 .filter(wave -> wave.counted && wave.state == State.RUNNING)
-                .map(wave -> new Timeline.Progress(wave.id, Math.max(0, wave.selected - remaining(wave, _ -> true))))
+                .map(wave -> new Timeline.Progress(wave.id, Math.max(0, wave.selected - backlog.remaining(wave, _ -> true))))
                 .toList();
     }
 
@@ -138,9 +143,9 @@ public final class Waves {
                 new Wave(++tables.globals.lastWaveId, token, kind, spec, drained, tables.globals.wallMillis, tables);
         if (kind == Kind.DRAIN) {
             wave.counted = true;
-            wave.selected = remaining(wave, _ -> true);
+            wave.selected = backlog.remaining(wave, _ -> true);
         } else if (kind == Kind.UPGRADE) {
-            recount(other -> other.kind == Kind.UPGRADE
+            counter.recount(other -> other.kind == Kind.UPGRADE
                     && !other.range.intersect(wave.range).isEmpty());
         }
         if (!spec.onto().isEmpty()) {
@@ -153,6 +158,9 @@ public final class Waves {
         all.put(wave.id, wave);
         dirty.add(wave);
         reindex();
+        if (kind == Kind.UPGRADE) {
+ counter.begin(wave);
+}
         return wave;
     }
 
@@ -160,8 +168,8 @@ public final class Waves {
         wave.state = state;
         dirty.add(wave);
         if (!wave.isActive()) {
-            wave.shortAtEnd = shortOfGoal(wave, _ -> true);
-            wave.lostAtEnd = shortOfGoal(wave, shape -> tables.nodes.isLost(shape.quorum()));
+            wave.shortAtEnd = backlog.shortOfGoal(wave, _ -> true);
+            wave.lostAtEnd = backlog.shortOfGoal(wave, shape -> tables.nodes.isLost(shape.quorum()));
             wave.windingDown = state == State.CANCELLED || movers().contains(wave.id);
             wave.tallies().forEach(RecordCounts::clear);
             wave.forgetOwnSlots();
@@ -189,7 +197,7 @@ public final class Waves {
 
     /** A rebalance's goal is the slot table, so its counters mean nothing once that changes. */
     public void slotsChanged() {
-        recount(wave -> wave.kind == Kind.REBALANCE);
+        counter.recount(wave -> wave.kind == Kind.REBALANCE);
     }
 
     public void retired(int node) {
@@ -264,12 +272,13 @@ public final class Waves {
             return row;
         }
         Wave ruler = all.get(ruler(stream, row));
-        Wave chooser = chooser(ruler != null && ruler.isActive() ? ruler.chosen : row.chosen());
-        NodeList quorum = row.record().quorum();
-        return row.withChosen(
-                chooser != null && quorum.all(chooser::allows) && new Zones(tables.nodes, this).sharesAZone(quorum)
-                        ? chooser.chosen
-                        : 0);
+        return row.withChosen(choiceFor(ruler != null && ruler.isActive() ? ruler.chosen : row.chosen(), row.record().quorum()));
+    }
+
+    /** That {@link Wave#chosen} if it is why two of the quorum share a zone, and otherwise 0. */
+    long choiceFor(long chosen, NodeList quorum) {
+        Wave chooser = chooser(chosen);
+        return chooser != null && quorum.all(chooser::allows) && Zones.sharesAZone(tables.nodes, quorum) ? chosen : 0;
     }
 
     /** A wave whose {@code onto} has this number, or null if none is remembered. */
@@ -295,25 +304,23 @@ public final class Waves {
 
     /** Keeps the counters right. {@code before} is {@link Row#NONE} for a new stream. */
     public void changed(StreamName stream, Row before, Row after) {
-        for (Wave wave : active) {
-            if (wave.kind != Kind.DRAIN && wave.hasSwept(stream)) {
-                if (before.record().exists()) {
-                    count(wave, stream, before, -1);
-                }
-                count(wave, stream, after, 1);
-            }
-        }
+        counter.changed(stream, before, after);
+    }
+
+    /** Has the wave stored when the command ends. */
+    void touch(Wave wave) {
+        dirty.add(wave);
     }
 
     /** Sweeps a little further, and ends the waves that have nothing left but lost streams. */
     public void tick() {
-        active.stream().filter(wave -> !wave.counted).findFirst().ifPresent(this::sweep);
+        counter.tick();
         // The latest first, since an earlier one may wait for it.
         for (Wave wave : List.copyOf(active).reversed()) {
-            if (wave.counted && remaining(wave, this::isAlive) == 0 && awaitingRepair(wave) == 0) {
-                if (wave.overruled.sum(this::isAlive) == 0) {
+            if (wave.counted && backlog.remaining(wave, backlog::isAlive) == 0 && backlog.awaitingRepair(wave) == 0) {
+                if (wave.overruled.sum(backlog::isAlive) == 0) {
                     setState(wave, State.DONE);
-                } else if (active.stream().noneMatch(later -> mayFinish(later, wave))) {
+                } else if (active.stream().noneMatch(later -> backlog.mayFinish(later, wave))) {
                     setState(wave, State.OVERRULED);
                 }
             }
@@ -342,119 +349,6 @@ public final class Waves {
             return wave.selects(stream, row) && wave.isShort(stream, row.record()) && ruler(stream, row) == wave.id;
         }
         return wave.isShort(stream, row.record());
-    }
-
-    /** Visits the shapes of an active wave's streams that are short of its goal. */
-    void forEachPending(Wave wave, ObjLongConsumer<Shape> action) {
-        if (wave.kind != Kind.DRAIN) {
-            wave.pending.forEach(action);
-            return;
-        }
-        tables.census.forEach((shape, count) -> {
-            if (shape.lists(wave.drained)) {
-                action.accept(shape, count);
-            }
-        });
-    }
-
-    long remaining(Wave wave, Predicate<Shape> test) {
-        return wave.kind == Kind.DRAIN
-                ? tables.census.sum(shape -> shape.lists(wave.drained) && test.test(shape))
-                : wave.pending.sum(test);
-    }
-
-    /** Besides the streams that the wave has yet to move, counts those that it must leave to a later wave or to repair. */
-    long shortOfGoal(Wave wave, Predicate<Shape> test) {
-        return remaining(wave, test)
-                + wave.overruled.sum(test)
-                + wave.reached.sum(awaitsRepair(wave).and(test));
-    }
-
-    /** A drain cannot tell the streams that it has moved from others on the same nodes, so it waits for those too. */
-    long awaitingRepair(Wave wave) {
-        return awaitingRepair(wave, _ -> true);
-    }
-
-    long awaitingRepair(Wave wave, Predicate<Shape> test) {
-        return wave.retiredMeanwhile.isEmpty()
-                ? wave.reached.sum(awaitsRepair(wave).and(test))
-                : tables.census.sum(shape -> isAlive(shape)
-                        && !shape.lists(wave.drained)
-                        && shape.quorum().count(wave.retiredMeanwhile::contains) > 0
-                        && test.test(shape));
-    }
-
-    /** Repair spreads no stream over the zones during a rebalance, so that cannot wait for it. */
-    private Predicate<Shape> awaitsRepair(Wave wave) {
-        Zones zones = new Zones(tables.nodes, this);
-        return shape -> isAlive(shape)
-                && (shape.quorum().count(id -> tables.nodes.get(id).isRetired()) > 0
-                        || (wave.kind == Kind.UPGRADE && zones.isCrowded(shape)));
-    }
-
-    /** Whether a later upgrade is taking streams that it took over to the factor that the earlier one wanted, and has the nodes for it. */
-    private boolean mayFinish(Wave later, Wave earlier) {
-        Targets targets = new Targets(tables.nodes, this);
-        return later.id > earlier.id
-                && later.kind == Kind.UPGRADE
-                && later.state == State.RUNNING
-                && later.spec.factor() == earlier.spec.factor()
-                && !later.range.intersect(earlier.range).isEmpty()
-                && remaining(
-                                later,
-                                shape -> isAlive(shape)
-                                        && !shape.isMoving()
-                                        && !targets.canAdvance(later, shape.quorum()))
-                        == 0;
-    }
-
-    private boolean isAlive(Shape shape) {
-        return !tables.nodes.isLost(shape.quorum());
-    }
-
-    private void sweep(Wave wave) {
-        wave.sweptTo = tables.records.scan(wave.range.after(wave.sweptTo), (stream, row) -> {
-            count(wave, stream, amend(stream, row), 1);
-            return true;
-        });
-        wave.counted = wave.sweptTo == null;
-        dirty.add(wave);
-    }
-
-    /** A stream that is where a wave wants it has no change of record at which to note that wave's choice of nodes. */
-    private Row amend(StreamName stream, Row before) {
-        Row after = withDecisions(stream, before);
-        if (after.chosen() != before.chosen() || after.owedFactor() != before.owedFactor()) {
-            tables.records.amend(stream, after);
-            tables.census.add(Shape.of(before), -1);
-            tables.census.add(Shape.of(after), 1);
-            changed(stream, before, after);
-        }
-        return after;
-    }
-
-    private void count(Wave wave, StreamName stream, Row row, int sign) {
-        if (wave.selects(stream, row)) {
-            wave.selected += sign;
-            if (isPending(wave, stream, row)) {
-                wave.pending.add(Shape.of(row), sign);
-            } else {
-                (wave.isShort(stream, row.record()) ? wave.overruled : wave.reached).add(Shape.of(row), sign);
-            }
-            dirty.add(wave);
-        }
-    }
-
-    private void recount(Predicate<Wave> affected) {
-        for (Wave wave : active) {
-            if (affected.test(wave)) {
-                wave.tallies().forEach(RecordCounts::clear);
-                wave.selected = 0;
-                wave.counted = false;
-                wave.sweptTo = null;
-                dirty.add(wave);
-            }
-        }
     }
 
     private void reindex() {

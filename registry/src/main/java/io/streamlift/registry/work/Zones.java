@@ -29,18 +29,22 @@ public final class Zones {
         this.waves = waves;
     }
 
-    boolean sharesAZone(NodeList quorum) {
-        return zonesOf(quorum).size() < quorum.size();
+    /** It allocates nothing, since every shape is put to this test each second. */
+    static boolean sharesAZone(NodeTable nodes, NodeList quorum) {
+        for (int i = 1; i < quorum.size(); i++) {
+            String zone = nodes.get(quorum.get(i)).info.zone();
+            for (int j = 0; j < i; j++) {
+                if (zone.equals(nodes.get(quorum.get(j)).info.zone())) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** Whether two members share a zone while another zone that could take a copy has none. */
     public boolean isCrowded(Shape shape) {
-        NodeList quorum = shape.quorum();
-        if (quorum.size() < 2) {
-            return false;
-        }
-        Set<String> spanned = zonesOf(quorum);
-        return spanned.size() < quorum.size() && !spanned.containsAll(usableAmong(shape.chosen()));
+        return sharesAZone(nodes, shape.quorum()) && !zonesOf(shape.quorum()).containsAll(usableAmong(shape.chosen()));
     }
 
     /** Whether a copy may be moved to that node to spread the quorum, now or once whatever holds that up has passed. */

@@ -1,5 +1,6 @@
 package io.streamlift.workload.registry;
 
+import io.streamlift.registry.raft.ReplicatedRegistry;
 import io.streamlift.local.LocalCluster;
 import io.streamlift.local.LocalProcess;
 import io.streamlift.protocol.registry.AdminRequest;
@@ -28,6 +29,7 @@ final class Course {
     private static final long CALM_NANOS = 3 * RunClock.SECOND;
 
     private static final int FAILOVERS = 3;
+    private static final int NODE_RESTARTS = 8;
 
     /** About how many records are read back at the end. The counts by factor cover the rest. */
     private static final int READ_BACK = 1_000_000;
@@ -56,8 +58,10 @@ final class Course {
             note("join_seconds", RunClock.seconds(clock.now() - began));
             display.say("Creating " + trial.records() + " records.");
             measureChanges("creation", crowd::createAll);
+            restartNodes(crowd);
             crowd.serve(trial.lookups());
             timeWave(crowd);
+            countOneNode(crowd);
             harm(crowd);
             display.say("Reading back.");
             crowd.verify(Math.ceilDiv(trial.records(), READ_BACK));
@@ -78,13 +82,50 @@ final class Course {
         }
     }
 
+    /** The registry has nothing to do meanwhile but what every node sends all the time. */
+    private void restartNodes(Crowd crowd) {
+        LocalProcess leader = calmLeader();
+        display.say("Restarting nodes, by turns cleanly and after a crash.");
+        ledger.heartbeatMicros.reset();
+        ledger.countsViews = true;
+        double applyBefore = ThreadCpu.seconds(leader, ReplicatedRegistry.APPLY_THREAD);
+        double cpuBefore = leader.cpuSeconds();
+        List<PretendNode> nodes = crowd.sample(NODE_RESTARTS);
+        double seconds = timed(() -> {
+            for (int i = 0; i < nodes.size(); i++) {
+                nodes.get(i).agent().restart(i % 2 == 0);
+            }
+        });
+        note("restarts_heartbeat_p99_ms", ledger.heartbeatMicros.getIntervalHistogram().getValueAtPercentile(99) / 1e3);
+        note("restarts_view_bytes_per_node_and_change", (double) ledger.viewBytes.sum() / Math.max(1, ledger.viewChanges.sum()));
+        note("restarts_leader_cores", (leader.cpuSeconds() - cpuBefore) / seconds);
+        note("restarts_apply_thread_share", (ThreadCpu.seconds(leader, ReplicatedRegistry.APPLY_THREAD) - applyBefore) / seconds);
+        await(crowd.any().agent()::hasFollowedRightly);
+    }
+
+    private void countOneNode(Crowd crowd) {
+        display.say("Counting the streams of one node.");
+        long began = clock.now();
+        long wave = startWave(crowd, Selection.ofNode(crowd.any().agent().name()));
+        await(() -> statusOf(crowd, wave).counted());
+        note("node_count_seconds", RunClock.seconds(clock.now() - began));
+        ledger.stoppedWaves.add(wave);
+        // It is refused if the wave is done already.
+        crowd.any().insist(new AdminRequest.CancelWave(wave), RegistryReply.class);
+        calmLeader();
+        await(crowd::isIdle);
+    }
+
     private void timeWave(Crowd crowd) {
         display.say("Taking " + trial.wave() + " streams to factor 3.");
         ledger.heartbeatMicros.reset();
         ledger.lookupMicros.reset();
         long looked = ledger.lookups.sum();
         double seconds = measureChanges("wave", () -> {
+            long began = clock.now();
             long wave = startWave(crowd, Selection.ofRange(null, Ledger.name(trial.wave())));
+            await(() -> ledger.promotions.sum() > 0);
+            note("wave_first_move_seconds", RunClock.seconds(clock.now() - began));
             await(() -> statusOf(crowd, wave).hasEnded());
             WaveStatus end = statusOf(crowd, wave);
             if (end.selected() != trial.wave() || end.upgraded() != trial.wave()) {
@@ -132,7 +173,7 @@ final class Course {
             // Not from the end of the process, which takes a while to give back its memory.
             long killed = clock.now();
             ProcessHandle.of(leader.pid().orElseThrow()).ifPresent(ProcessHandle::destroyForcibly);
-            crowd.any().awaitCommit();
+            crowd.any().agent().awaitCommit();
             double seconds = RunClock.seconds(clock.now() - killed);
             display.say("  the next commit came after " + JsonReport.number(seconds) + " s");
             failover = Math.max(failover, seconds);
@@ -160,13 +201,14 @@ final class Course {
         cluster.kill(cluster.registry());
         note("restart_all_seconds", timed(() -> {
             cluster.registry().forEach(LocalProcess::launch);
-            crowd.any().awaitCommit();
+            crowd.any().agent().awaitCommit();
         }));
         serve(cluster.registry());
 
         boolean lasted = !statusOf(crowd, wave).hasEnded();
         figures.put("faults_met_a_running_wave", lasted);
         if (lasted) {
+            ledger.stoppedWaves.add(wave);
             crowd.any().insist(new AdminRequest.PauseWave(wave), RegistryReply.class);
         }
         calmLeader();

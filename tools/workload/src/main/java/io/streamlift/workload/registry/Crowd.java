@@ -45,7 +45,9 @@ final class Crowd implements AutoCloseable {
                         byId.put(node.id(), node);
                     }));
         }
-        view = any().currentView();
+        // The last nodes to join have their slots once any change has been asked for.
+        any().create(List.of());
+        view = any().agent().follow();
     }
 
     PretendNode any() {
@@ -74,6 +76,15 @@ final class Crowd implements AutoCloseable {
 
     void serve(int lookupsPerSecond) {
         byId.values().forEach(node -> node.serve(view, (double) lookupsPerSecond / byId.size()));
+    }
+
+    /** So many of the nodes, evenly spread, but not the one that follows the view. */
+    List<PretendNode> sample(int count) {
+        List<PretendNode> others = byId.values().stream().skip(1).toList();
+        int step = Math.ceilDiv(others.size(), count);
+        return IntStream.iterate(0, index -> index < others.size(), index -> index + step)
+                .mapToObj(others::get)
+                .toList();
     }
 
     boolean isIdle() {

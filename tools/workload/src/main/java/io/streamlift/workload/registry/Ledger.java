@@ -1,5 +1,8 @@
 package io.streamlift.workload.registry;
 
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.StreamName;
 import java.lang.invoke.MethodHandles;
@@ -29,6 +32,20 @@ final class Ledger {
     final LongAdder changes = new LongAdder();
     final LongAdder promotions = new LongAdder();
     final LongAdder lookups = new LongAdder();
+    /** The bytes of views that heartbeats brought, and the changes of state that were in those. */
+    final LongAdder viewBytes = new LongAdder();
+
+    final LongAdder viewChanges = new LongAdder();
+
+    /** Not while the nodes join, since that would take the pretend nodes longer than it takes the registry. */
+    volatile boolean countsViews;
+
+    /** Each node's present boot, by its id. */
+    final Map<Integer, Integer> boots = new ConcurrentHashMap<>();
+
+    /** The waves whose plans may be refused, since they are being paused or cancelled. */
+    final Set<Long> stoppedWaves = ConcurrentHashMap.newKeySet();
+
     final Recorder heartbeatMicros = new Recorder(2);
     final Recorder lookupMicros = new Recorder(2);
 

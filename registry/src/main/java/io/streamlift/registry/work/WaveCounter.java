@@ -1,0 +1,162 @@
+package io.streamlift.registry.work;
+
+import io.streamlift.protocol.registry.Selection;
+import io.streamlift.registry.table.NameRange;
+import io.streamlift.registry.table.RecordTable;
+import java.util.BitSet;
+import java.util.SplittableRandom;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.Timeline;
+import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.protocol.registry.WaveStatus.Kind;
+import io.streamlift.protocol.registry.WaveStatus.State;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.table.Meta;
+import io.streamlift.registry.table.RecordCounts;
+import io.streamlift.registry.table.Row;
+import io.streamlift.registry.table.Shape;
+import io.streamlift.registry.table.Tables;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the streams of upgrades and rebalances, and keeps the counts exact while records change.
+ *
+ * <p>A sweep counts in name order, a few thousand records to a tick. A change to a stream that it has passed corrects the counters
+ * itself, and one that it has not is left to the sweep. An upgrade of one node's streams sweeps only the copies under that node and
+ * its peers. One of all streams needs no sweep, since the census has the same shapes.
+ */
+final class WaveCounter {
+    private final Tables tables;
+    private final Waves waves;
+
+    WaveCounter(Tables tables, Waves waves) {
+        this.tables = tables;
+        this.waves = waves;
+    }
+
+    /** Takes an upgrade that has just become the latest. */
+    void begin(Wave upgrade) {
+        if (tables.globals.isFirstRelease()) {
+            return;
+        }
+        upgrade.sweepsNode = upgrade.spec.selection().node() != null;
+        if (upgrade.spec.selection().equals(Selection.EVERYTHING) && !wouldAmendAny(upgrade)) {
+            tables.census.forEach((shape, count) ->
+                    (upgrade.isShortOfUpgrade(shape) ? upgrade.pending : upgrade.reached).add(shape, count));
+            upgrade.selected = tables.census.total();
+            upgrade.counted = true;
+        }
+    }
+
+    /** Has the active waves that pass the test count afresh. */
+    void recount(Predicate<Wave> affected) {
+        for (Wave wave : waves.active()) {
+            if (affected.test(wave)) {
+                wave.tallies().forEach(RecordCounts::clear);
+                wave.selected = 0;
+                wave.counted = false;
+                wave.sweptTo = null;
+                // By now it may have moved streams off its node.
+                wave.sweepsNode = false;
+                waves.touch(wave);
+            }
+        }
+    }
+
+    /** Sweeps a little further. Waves take turns, so that a new one need not wait for a long count. */
+    void tick() {
+        List<Wave> due = waves.active().stream().filter(wave -> !wave.counted).toList();
+        if (!due.isEmpty()) {
+            sweep(tables.globals.isFirstRelease()
+                    ? due.getFirst()
+                    : due.get(new SplittableRandom(tables.globals.position).nextInt(due.size())));
+        }
+    }
+
+    /** {@code before} is {@link Row#NONE} for a new stream. */
+    void changed(StreamName stream, Row before, Row after) {
+        for (Wave wave : waves.active()) {
+            if (wave.kind != Kind.DRAIN) {
+                if (before.record().exists() && !wave.awaitsSweep(stream, before)) {
+                    count(wave, stream, before, -1);
+                }
+                if (!wave.awaitsSweep(stream, after)) {
+                    count(wave, stream, after, 1);
+                }
+            }
+        }
+    }
+
+    private void sweep(Wave wave) {
+        NameRange rest = wave.range.after(wave.sweptTo);
+        RecordTable.Visitor visitor = (stream, row) -> {
+            if (wave.awaitsSweep(stream, row)) {
+                count(wave, stream, amend(stream, row), 1);
+            }
+            return true;
+        };
+        wave.sweptTo = wave.sweepsNode
+                ? tables.records.scanCopies(firstsBeside(wave), rest, visitor)
+                : tables.records.scan(rest, visitor);
+        wave.counted = wave.sweptTo == null;
+        waves.touch(wave);
+    }
+
+    /** The first nodes of the quorums that list the wave's node. The census gives every member the same, and so the same page. */
+    private int[] firstsBeside(Wave wave) {
+        BitSet firsts = new BitSet();
+        tables.census.forEach((shape, _) -> {
+            if (wave.listsItsNode(shape.quorum())) {
+                firsts.set(shape.quorum().get(0));
+            }
+        });
+        return firsts.stream().toArray();
+    }
+
+    /** Whether {@link #amend} may change a row, if the upgrade has every stream. */
+    private boolean wouldAmendAny(Wave upgrade) {
+        return tables.census.sum(shape ->
+                        shape.owedFactor() != 0 || shape.chosen() != waves.choiceFor(upgrade.chosen, shape.quorum()))
+                > 0;
+    }
+
+    /** A stream that is where a wave wants it has no change of record at which to note that wave's choice of nodes. */
+    private Row amend(StreamName stream, Row before) {
+        Row after = waves.withDecisions(stream, before);
+        if (after.chosen() != before.chosen() || after.owedFactor() != before.owedFactor()) {
+            tables.records.amend(stream, after);
+            tables.census.add(Shape.of(before), -1);
+            tables.census.add(Shape.of(after), 1);
+            changed(stream, before, after);
+        }
+        return after;
+    }
+
+    private void count(Wave wave, StreamName stream, Row row, int sign) {
+        if (wave.selects(stream, row)) {
+            wave.selected += sign;
+            if (waves.isPending(wave, stream, row)) {
+                wave.pending.add(Shape.of(row), sign);
+            } else {
+                (wave.isShort(stream, row.record()) ? wave.overruled : wave.reached).add(Shape.of(row), sign);
+            }
+            waves.touch(wave);
+        }
+    }
+
+}
