@@ -1,7 +1,5 @@
 package io.streamlift.node;
 
-import io.streamlift.protocol.cluster.ViewHistory;
-import io.streamlift.protocol.cluster.ViewChange;
 import io.streamlift.node.call.Caller;
 import io.streamlift.node.host.ClientLink;
 import io.streamlift.node.replica.Prefetcher;
@@ -13,6 +11,8 @@ import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ViewChange;
+import io.streamlift.protocol.cluster.ViewHistory;
 import io.streamlift.protocol.registry.RegistryReply;
 import java.util.ArrayList;
 import java.util.List;
@@ -128,7 +128,9 @@ public final class ClientSession {
 
     private static Response answer(Request.FetchView fetch, ViewHistory views) {
         ViewChange change = fetch.knownVersion() == 0 ? null : views.since(fetch.knownVersion());
-        return change == null ? new Response.View(fetch.id(), views.view()) : new Response.ViewChanged(fetch.id(), change);
+        return change == null
+                ? new Response.View(fetch.id(), views.view())
+                : new Response.ViewChanged(fetch.id(), change);
     }
 
     /**

@@ -1,6 +1,5 @@
 package io.streamlift.client.core;
 
-import io.streamlift.protocol.cluster.ViewChange;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.protocol.client.ErrorCode;
@@ -8,6 +7,7 @@ import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.ViewChange;
 import io.streamlift.protocol.wire.Hello;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

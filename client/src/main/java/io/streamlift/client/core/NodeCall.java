@@ -32,8 +32,8 @@ class NodeCall extends Call {
         if (response instanceof Response.View view) {
             dispatcher.adopt(view.view());
         } else if (response instanceof Response.ViewChanged changed) {
- dispatcher.adopt(changed.change());
-}
+            dispatcher.adopt(changed.change());
+        }
         finish(response);
     }
 }

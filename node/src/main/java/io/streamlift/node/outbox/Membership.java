@@ -1,12 +1,12 @@
 package io.streamlift.node.outbox;
 
-import io.streamlift.protocol.cluster.ViewHistory;
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.cluster.ViewHistory;
 import io.streamlift.protocol.registry.DiskStanding;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.WitnessSet;

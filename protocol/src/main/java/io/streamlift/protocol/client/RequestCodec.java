@@ -161,7 +161,7 @@ final class RequestCodec {
             case SYNC_TOKENS -> new Request.SyncTokens(id, in.varint(), in.varlong(), in.varint());
             case PING -> new Request.Ping(id);
             case DEADLINE -> new Request.Deadline(in.varlong());
-case FETCH_VIEW_SINCE -> new Request.FetchView(id, in.varlong());
+            case FETCH_VIEW_SINCE -> new Request.FetchView(id, in.varlong());
             case FETCH_VIEW -> new Request.FetchView(id);
             case ADMINISTER -> readAdminister(id, in);
             default -> throw new MalformedException("unknown kind of request " + kind);

@@ -1,11 +1,11 @@
 package io.streamlift.protocol.client;
 
-import io.streamlift.protocol.cluster.ViewChange;
 import io.streamlift.protocol.access.LeaseVoters;
 import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.cluster.ViewChange;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.EventBlock;
 import java.util.List;

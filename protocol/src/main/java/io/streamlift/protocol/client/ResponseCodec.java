@@ -1,11 +1,11 @@
 package io.streamlift.protocol.client;
 
-import io.streamlift.protocol.cluster.ViewChange;
 import io.streamlift.protocol.access.LeaseVoters;
 import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.cluster.ViewChange;
 import io.streamlift.protocol.registry.RegistryCodec;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.wire.MalformedException;
@@ -182,7 +182,7 @@ final class ResponseCodec {
                 new Response.TokensSynced(id, in.varlong(), in.list(TokenInfo::read), LeaseVoters.read(in), in.bytes());
             case PONG -> new Response.Pong(id, in.varlong());
             case CLOCK -> new Response.Clock(in.varlong());
-case VIEW_CHANGED -> new Response.ViewChanged(id, ViewChange.read(in));
+            case VIEW_CHANGED -> new Response.ViewChanged(id, ViewChange.read(in));
             case VIEW -> new Response.View(id, ClusterView.read(in));
             case ADMINISTERED -> new Response.Administered(id, RegistryCodec.readReply(in));
             default -> throw new MalformedException("unknown kind of response " + kind);

@@ -9,6 +9,7 @@ import io.streamlift.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class ViewChange {
     private final long since;
     private final long version;
-    private final TreeMap<Integer, NodeInfo> nodes;
-    private final TreeMap<Integer, NodeList> slots;
+    private final NavigableMap<Integer, NodeInfo> nodes;
+    private final NavigableMap<Integer, NodeList> slots;
 
     /** All of it, since it is nearly always empty. */
     private final Map<Integer, NodeList> unvouched;
@@ -30,8 +31,8 @@ public final class ViewChange {
     private ViewChange(
             long since,
             long version,
-            TreeMap<Integer, NodeInfo> nodes,
-            TreeMap<Integer, NodeList> slots,
+            NavigableMap<Integer, NodeInfo> nodes,
+            NavigableMap<Integer, NodeList> slots,
             Map<Integer, NodeList> unvouched) {
         this.since = since;
         this.version = version;
@@ -73,9 +74,9 @@ public final class ViewChange {
     public static ViewChange read(WireReader in) {
         long since = in.varlong();
         long version = in.varlong();
-        TreeMap<Integer, NodeInfo> nodes = new TreeMap<>();
+        NavigableMap<Integer, NodeInfo> nodes = new TreeMap<>();
         in.list(NodeInfo::read).forEach(node -> nodes.put(node.id(), node));
-        TreeMap<Integer, NodeList> slots = new TreeMap<>(ClusterView.readLists(in));
+        NavigableMap<Integer, NodeList> slots = new TreeMap<>(ClusterView.readLists(in));
         if (nodes.containsKey(NodeList.NOBODY) || slots.ceilingKey(StreamName.SLOTS) != null) {
             throw new MalformedException("a change of the view names a node or a slot that cannot exist");
         }
@@ -108,13 +109,13 @@ public final class ViewChange {
 
     /** The nodes that it has, by rising id. */
     public List<NodeInfo> nodes() {
- return List.copyOf(nodes.values());
-}
+        return List.copyOf(nodes.values());
+    }
 
     /** The highest id of a node that it has, or nobody's. */
- public int highestNode() {
- return nodes.isEmpty() ? NodeList.NOBODY : nodes.lastKey();
-}
+    public int highestNode() {
+        return nodes.isEmpty() ? NodeList.NOBODY : nodes.lastKey();
+    }
 
     /** How many nodes and slots it has. */
     public int size() {
@@ -155,8 +156,8 @@ public final class ViewChange {
         return "view " + since + " to " + version + ": " + nodes.size() + " nodes and " + slots.size() + " slots";
     }
 
-    private static <T> TreeMap<Integer, T> differing(List<T> before, List<T> after, int firstKey) {
-        TreeMap<Integer, T> changed = new TreeMap<>();
+    private static <T> NavigableMap<Integer, T> differing(List<T> before, List<T> after, int firstKey) {
+        NavigableMap<Integer, T> changed = new TreeMap<>();
         for (int i = 0; i < after.size(); i++) {
             if (i >= before.size() || !after.get(i).equals(before.get(i))) {
                 changed.put(firstKey + i, after.get(i));
@@ -165,7 +166,7 @@ public final class ViewChange {
         return changed;
     }
 
-    private static <T> List<T> patched(List<T> before, TreeMap<Integer, T> changed, int firstKey) {
+    private static <T> List<T> patched(List<T> before, NavigableMap<Integer, T> changed, int firstKey) {
         if (changed.isEmpty()) {
             return before;
         }

@@ -14,15 +14,15 @@ public final class ViewHistory {
     /** The nodes and slots in the changes that are kept, besides the last. A few hundred kilobytes at most. */
     private static final int MAX_KEPT = 2_048;
 
-    /** Nearly all who ask are a few changes behind. */
-    private static final int MAX_CACHED = 256;
+    /** Whoever lacks more changes than this is sent up to twice as many, so that few differences need be made. */
+    private static final int MAX_EXACT = 8;
 
     private static final int WHOLE = -1;
 
     private final ClusterView view;
     private final List<ViewChange> oldestFirst;
 
-    /** By the index of the first change in it. */
+    /** By the number of changes in it. */
     private final Map<Integer, ViewChange> merged = new ConcurrentHashMap<>();
 
     /** A history that begins with this view. */
@@ -58,10 +58,10 @@ public final class ViewHistory {
         if (first < 0) {
             return null;
         }
-        List<ViewChange> missed = oldestFirst.subList(first, oldestFirst.size());
-        return missed.size() > MAX_CACHED
-                ? ViewChange.merged(missed)
-                : merged.computeIfAbsent(first, key -> ViewChange.merged(missed));
+        int all = oldestFirst.size();
+        int missed = all - first;
+        int sent = missed <= MAX_EXACT ? missed : Math.min(all, Integer.highestOneBit(2 * missed - 1));
+        return merged.computeIfAbsent(sent, key -> ViewChange.merged(oldestFirst.subList(all - sent, all)));
     }
 
     /** As {@link #since}, but falls back on the whole view. */

@@ -16,7 +16,10 @@ import org.junit.jupiter.api.Test;
 
 class ViewHistoryTest {
     private final ClusterView first = new ClusterView(
-            new UUID(1, 1), 1, List.of(node(1, NodeInfo.State.UP)), Collections.nCopies(StreamName.SLOTS, NodeList.of(1)));
+            new UUID(1, 1),
+            1,
+            List.of(node(1, NodeInfo.State.UP)),
+            Collections.nCopies(StreamName.SLOTS, NodeList.of(1)));
 
     /** Nodes skip versions, and clients ask different nodes, so a client may hold a state that this node has never seen. */
     @Test
@@ -32,7 +35,9 @@ class ViewHistoryTest {
             registry = registry.with(views.get(views.size() - 1));
             int index = random.nextInt(nodes.size());
             ViewHistory node = nodes.get(index);
-            nodes.set(index, node.with(overTheWire(registry.sinceOrWhole(node.view().version()))));
+            nodes.set(
+                    index,
+                    node.with(overTheWire(registry.sinceOrWhole(node.view().version()))));
             assertThat(nodes.get(index).view()).isEqualTo(registry.view());
 
             ViewChange change = nodes.get(random.nextInt(nodes.size())).since(client.version());
@@ -54,8 +59,10 @@ class ViewHistoryTest {
         }
 
         assertThat(history.since(first.version())).isNull();
-        assertThat(overTheWire(history.sinceOrWhole(first.version())).applyTo(first)).isEqualTo(history.view());
-        assertThat(requireNonNull(history.since(history.view().version() - 1)).appliesTo(first)).isFalse();
+        assertThat(overTheWire(history.sinceOrWhole(first.version())).applyTo(first))
+                .isEqualTo(history.view());
+        assertThat(requireNonNull(history.since(history.view().version() - 1)).appliesTo(first))
+                .isFalse();
     }
 
     private static ClusterView changed(ClusterView view, SplittableRandom random) {
@@ -68,10 +75,16 @@ class ViewHistoryTest {
             slots = new ArrayList<>(slots);
             slots.set(random.nextInt(3), NodeList.of(id));
         } else {
-            nodes.set(id - 1, node(id, nodes.get(id - 1).state() == NodeInfo.State.UP ? NodeInfo.State.DOWN : NodeInfo.State.UP));
+            nodes.set(
+                    id - 1,
+                    node(id, nodes.get(id - 1).state() == NodeInfo.State.UP ? NodeInfo.State.DOWN : NodeInfo.State.UP));
         }
         return new ClusterView(
-                view.cluster(), view.version() + 1, nodes, slots, random.nextBoolean() ? Map.of() : Map.of(id, NodeList.of(1)));
+                view.cluster(),
+                view.version() + 1,
+                nodes,
+                slots,
+                random.nextBoolean() ? Map.of() : Map.of(id, NodeList.of(1)));
     }
 
     private static NodeInfo node(int id, NodeInfo.State state) {

@@ -1,10 +1,10 @@
 package io.streamlift.registry.activity;
 
-import java.util.HashMap;
 import io.streamlift.protocol.registry.Activity;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.Timeline;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -53,10 +53,10 @@ public final class ActivityLog {
     public void tick(long wallMillis, Supplier<List<Timeline.Progress>> waves) {
         nowMillis = wallMillis;
         for (Series series : finestFirst) {
- series.add(arrived);
- series.tick(wallMillis, waves);
-}
- arrived = new Sum();
+            series.add(arrived);
+            series.tick(wallMillis, waves);
+        }
+        arrived = new Sum();
     }
 
     /** In the finest steps that reach that far back. */

@@ -1,6 +1,5 @@
 package io.streamlift.registry.activity;
 
-import io.streamlift.protocol.registry.Activity;
 import io.streamlift.protocol.registry.Latencies;
 import io.streamlift.protocol.registry.Timeline;
 import java.util.ArrayDeque;

@@ -11,11 +11,11 @@ final class Sum {
     long copiedBytes;
 
     void add(Sum other) {
- appends.add(other.appends);
- millis += other.millis;
- turnedAway += other.turnedAway;
- copiedBytes += other.copiedBytes;
-}
+        appends.add(other.appends);
+        millis += other.millis;
+        turnedAway += other.turnedAway;
+        copiedBytes += other.copiedBytes;
+    }
 
     void add(Activity activity) {
         activity.appends().forEach(bucket -> appends.add(bucket.index(), bucket.count()));

@@ -155,7 +155,8 @@ final class Members {
 
     /** Asks every member whether it leads: often while none does, and otherwise rarely. */
     void search() {
-        if (System.nanoTime() - searchedNanos < (leader() == null ? TimeUnit.MILLISECONDS.toNanos(patience.searchGapMillis()) : REFRESH_GAP_NANOS)) {
+        if (System.nanoTime() - searchedNanos
+                < (leader() == null ? TimeUnit.MILLISECONDS.toNanos(patience.searchGapMillis()) : REFRESH_GAP_NANOS)) {
             return;
         }
         searchedNanos = System.nanoTime();

@@ -68,7 +68,7 @@ final class WitnessAssignment {
         IntPredicate fit = id -> isFit(nodes.get(id), node);
         return tables.globals.isFirstRelease()
                 ? FirstReleaseWitnesses.choose(nodes, node, fit)
-                : nodes.placement().witnessesOf(node.id(), fit, WitnessSet.MAX_MEMBERS);
+                : nodes.ring().witnessesOf(node.id(), fit, WitnessSet.MAX_MEMBERS);
     }
 
     private boolean isFit(NodeEntry peer, NodeEntry node) {

@@ -75,7 +75,9 @@ public final class Placement {
                     .filter(node -> cost(node, chosen, chosen.length, ring::isTight) == usualCost)
                     .limit(REPAIR_TARGETS)
                     .toArray();
-            quorum = targets.length == 0 ? longer : quorum.union(NodeList.of(targets[Math.floorMod(hash, targets.length)]));
+            quorum = targets.length == 0
+                    ? longer
+                    : quorum.union(NodeList.of(targets[Math.floorMod(hash, targets.length)]));
         }
         return extend(quorum, factor, usual, slot);
     }

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /** Nodes in a circle, each zone spread evenly around it. */
 final class Ring {
@@ -81,7 +80,9 @@ final class Ring {
         int[] found = new int[contains(node) ? Math.min(places.length - 1, perZone * zones) : 0];
         for (int i = 0; i < found.length; i++) {
             int step = i % 2 == 0 ? i / 2 + 1 : -(i / 2 + 1);
-            found[i] = places[Math.floorMod(indexById[node] + step, places.length)].site().id();
+            found[i] = places[Math.floorMod(indexById[node] + step, places.length)]
+                    .site()
+                    .id();
         }
         return found;
     }

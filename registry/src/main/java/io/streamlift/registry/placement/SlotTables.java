@@ -81,8 +81,8 @@ public final class SlotTables {
     }
 
     public static boolean isFilled(List<NodeList> table) {
- return table.stream().allMatch(row -> row.size() >= Limits.MAX_FACTOR);
-}
+        return table.stream().allMatch(row -> row.size() >= Limits.MAX_FACTOR);
+    }
 
     /** Lengthens the rows that were short for want of nodes, and changes no home. */
     public static List<NodeList> fill(List<NodeList> old, Placement placement) {

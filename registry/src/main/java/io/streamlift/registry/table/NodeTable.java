@@ -1,10 +1,10 @@
 package io.streamlift.registry.table;
 
-import io.streamlift.protocol.cluster.ViewHistory;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Quorums;
+import io.streamlift.protocol.cluster.ViewHistory;
 import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.protocol.registry.PeerCut;
 import io.streamlift.registry.placement.Placement;
@@ -33,6 +33,7 @@ public final class NodeTable {
     private List<NodeList> slots = SlotTables.EMPTY;
     private ViewHistory views;
     private @Nullable Placement placement;
+    private @Nullable Placement ring;
 
     NodeTable(Meta meta, Globals globals) {
         this.meta = meta;
@@ -148,12 +149,17 @@ public final class NodeTable {
         NodeInfo info = new NodeInfo(id, name, "", "", "", NodeInfo.State.DOWN);
         index(new NodeEntry(token, predecessor == null ? id : predecessor.seat, info));
         viewChanged();
+        ring = null;
         edit(id).joinedViewVersion = globals.isFirstRelease() ? 0 : globals.viewVersion;
         return get(id);
     }
 
     public void setInfo(NodeInfo info) {
         if (!info.equals(get(info.id()).info)) {
+            if (info.state() == NodeInfo.State.RETIRED
+                    || !info.zone().equals(get(info.id()).info.zone())) {
+                ring = null;
+            }
             edit(info.id()).info = info;
             viewChanged();
         }
@@ -242,7 +248,8 @@ public final class NodeTable {
                 slots,
                 entries.stream()
                         .filter(node -> !node.unvouched.isEmpty())
-                        .collect(Collectors.toMap(NodeEntry::id, node -> node.unvouched, (one, _) -> one, TreeMap::new)));
+                        .collect(Collectors.toMap(
+                                NodeEntry::id, node -> node.unvouched, (one, _) -> one, TreeMap::new)));
     }
 
     /** Places streams on the nodes that can take them now. Every command leaves it built, so queries only read. */
@@ -251,6 +258,14 @@ public final class NodeTable {
             placement = placement(NodeTable::takesStreams);
         }
         return placement;
+    }
+
+    /** For commands that need only the order of the nodes. It is not built again each time that one goes down or comes up. */
+    public Placement ring() {
+        if (ring == null) {
+            ring = placement(_ -> true);
+        }
+        return ring;
     }
 
     /** A placement over the nodes that are not retired, of which those that pass the test accept replicas. */

@@ -149,7 +149,8 @@ public final class RecordTable {
         int[] nodes = firsts.getOrDefault(node, new BitSet()).stream()
                 .filter(first -> first == node || behind.test(first))
                 .toArray();
-        return scanCopies(nodes, range, (stream, row) -> !row.record().quorum().contains(node) || visitor.visit(stream, row));
+        return scanCopies(
+                nodes, range, (stream, row) -> !row.record().quorum().contains(node) || visitor.visit(stream, row));
     }
 
     /** As {@link #scan}, for the streams whose first node is one of these. */

@@ -32,9 +32,9 @@ public final class JobBoard {
         }
 
         void add(int worker, long count) {
- nodes.set(worker);
- streams.merge(worker, count, Long::sum);
-}
+            nodes.set(worker);
+            streams.merge(worker, count, Long::sum);
+        }
 
         Job jobOf(int node) {
             return streams.isEmpty()

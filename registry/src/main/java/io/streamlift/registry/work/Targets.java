@@ -78,8 +78,10 @@ final class Targets {
         if (target.isEmpty()) {
             return target;
         }
-        NodeList settled = target.filter(id -> quorum.first(member -> nodes.get(member).seat == nodes.get(id).seat) != NodeList.NOBODY);
-        return poolFor(quorum).extendWidely(settled, quorum.size(), nodes.slot(stream.slot()), stream.slot(), stream.hashCode());
+        NodeList settled = target.filter(
+                id -> quorum.first(member -> nodes.get(member).seat == nodes.get(id).seat) != NodeList.NOBODY);
+        return poolFor(quorum)
+                .extendWidely(settled, quorum.size(), nodes.slot(stream.slot()), stream.slot(), stream.hashCode());
     }
 
     private boolean hasOverdue(NodeList quorum) {

@@ -1,6 +1,5 @@
 package io.streamlift.registry.work;
 
-import io.streamlift.registry.table.Shape;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.WaveSpec;
@@ -16,6 +15,7 @@ import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.RecordCounts;
 import io.streamlift.registry.table.Row;
+import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
 import java.util.HashSet;
 import java.util.List;
@@ -202,8 +202,8 @@ public final class Wave {
     }
 
     private boolean isUpgraded(NodeList quorum) {
- return quorum.size() == spec.factor() && quorum.all(this::allows);
-}
+        return quorum.size() == spec.factor() && quorum.all(this::allows);
+    }
 
     private boolean isGoal(StreamName stream, NodeList quorum) {
         return switch (kind) {

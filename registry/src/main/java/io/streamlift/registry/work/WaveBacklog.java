@@ -1,32 +1,11 @@
 package io.streamlift.registry.work;
 
-import io.streamlift.protocol.cluster.NodeList;
-import io.streamlift.protocol.cluster.StreamRecord;
-import io.streamlift.protocol.registry.Timeline;
-import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus.Kind;
 import io.streamlift.protocol.registry.WaveStatus.State;
-import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.registry.table.Meta;
-import io.streamlift.registry.table.RecordCounts;
-import io.streamlift.registry.table.Row;
 import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.UUID;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** What an active wave has left to do, from its counters and the census. Changes nothing. */
 final class WaveBacklog {
@@ -105,5 +84,4 @@ final class WaveBacklog {
     boolean isAlive(Shape shape) {
         return !tables.nodes.isLost(shape.quorum());
     }
-
 }

@@ -1,37 +1,18 @@
 package io.streamlift.registry.work;
 
 import io.streamlift.protocol.registry.Selection;
-import io.streamlift.registry.table.NameRange;
-import io.streamlift.registry.table.RecordTable;
-import java.util.BitSet;
-import java.util.SplittableRandom;
-import io.streamlift.protocol.cluster.NodeList;
-import io.streamlift.protocol.cluster.StreamRecord;
-import io.streamlift.protocol.registry.Timeline;
-import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus.Kind;
-import io.streamlift.protocol.registry.WaveStatus.State;
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.registry.table.Meta;
+import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.RecordCounts;
+import io.streamlift.registry.table.RecordTable;
 import io.streamlift.registry.table.Row;
 import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.UUID;
-import java.util.function.ObjLongConsumer;
+import java.util.SplittableRandom;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the streams of upgrades and rebalances, and keeps the counts exact while records change.
@@ -82,9 +63,10 @@ final class WaveCounter {
     void tick() {
         List<Wave> due = waves.active().stream().filter(wave -> !wave.counted).toList();
         if (!due.isEmpty()) {
-            sweep(tables.globals.isFirstRelease()
-                    ? due.getFirst()
-                    : due.get(new SplittableRandom(tables.globals.position).nextInt(due.size())));
+            sweep(
+                    tables.globals.isFirstRelease()
+                            ? due.getFirst()
+                            : due.get(new SplittableRandom(tables.globals.position).nextInt(due.size())));
         }
     }
 
@@ -158,5 +140,4 @@ final class WaveCounter {
             waves.touch(wave);
         }
     }
-
 }

@@ -36,7 +36,9 @@ public final class WaveReports {
 
     public WaveStatus status(Wave wave) {
         long left = wave.isActive() ? waves.backlog.shortOfGoal(wave, _ -> true) : wave.shortAtEnd;
-        long lost = wave.isActive() ? waves.backlog.shortOfGoal(wave, shape -> nodes.isLost(shape.quorum())) : wave.lostAtEnd;
+        long lost = wave.isActive()
+                ? waves.backlog.shortOfGoal(wave, shape -> nodes.isLost(shape.quorum()))
+                : wave.lostAtEnd;
         long selected = Math.max(wave.selected, left);
         List<String> obstacles = wave.isActive() ? obstacles(wave) : new ArrayList<>();
         long overruled = wave.state == WaveStatus.State.OVERRULED

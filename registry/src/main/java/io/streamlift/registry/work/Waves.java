@@ -24,7 +24,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -92,7 +91,8 @@ public final class Waves {
     public List<Timeline.Progress> progress() {
         return active.stream()
                 .filter(wave -> wave.counted && wave.state == State.RUNNING)
-                .map(wave -> new Timeline.Progress(wave.id, Math.max(0, wave.selected - backlog.remaining(wave, _ -> true))))
+                .map(wave ->
+                        new Timeline.Progress(wave.id, Math.max(0, wave.selected - backlog.remaining(wave, _ -> true))))
                 .toList();
     }
 
@@ -159,8 +159,8 @@ public final class Waves {
         dirty.add(wave);
         reindex();
         if (kind == Kind.UPGRADE) {
- counter.begin(wave);
-}
+            counter.begin(wave);
+        }
         return wave;
     }
 
@@ -272,7 +272,9 @@ public final class Waves {
             return row;
         }
         Wave ruler = all.get(ruler(stream, row));
-        return row.withChosen(choiceFor(ruler != null && ruler.isActive() ? ruler.chosen : row.chosen(), row.record().quorum()));
+        return row.withChosen(choiceFor(
+                ruler != null && ruler.isActive() ? ruler.chosen : row.chosen(),
+                row.record().quorum()));
     }
 
     /** That {@link Wave#chosen} if it is why two of the quorum share a zone, and otherwise 0. */

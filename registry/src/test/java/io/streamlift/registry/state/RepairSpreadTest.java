@@ -81,13 +81,16 @@ class RepairSpreadTest {
     }
 
     private List<StreamName> on(int node) {
-        return streams.stream().filter(stream -> scene.record(stream).lists(node)).toList();
+        return streams.stream()
+                .filter(stream -> scene.record(stream).lists(node))
+                .toList();
     }
 
     private int mostPeers() {
         Map<Integer, Set<Integer>> peers = new HashMap<>();
         for (NodeList quorum : new HashSet<>(scene.quorums(streams))) {
-            quorum.stream().forEach(id -> quorum.stream().forEach(peers.computeIfAbsent(id, _ -> new HashSet<>())::add));
+            quorum.stream()
+                    .forEach(id -> quorum.stream().forEach(peers.computeIfAbsent(id, _ -> new HashSet<>())::add));
         }
         return peers.values().stream().mapToInt(Set::size).max().orElseThrow() - 1;
     }

@@ -1,6 +1,5 @@
 package io.streamlift.registry.state;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.ClusterVersion;

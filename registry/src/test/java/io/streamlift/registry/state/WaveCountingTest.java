@@ -39,12 +39,16 @@ class WaveCountingTest {
     void aWaveOfOneNodeScansOnlyItsStreams() {
         Scene scene = new Scene(10);
         List<StreamName> streams = scene.createAtHome("s", STREAMS);
-        long onNode = scene.quorums(streams).stream().filter(quorum -> quorum.contains(4)).count();
+        long onNode = scene.quorums(streams).stream()
+                .filter(quorum -> quorum.contains(4))
+                .count();
 
         long wave = scene.startWave(WaveSpec.of(Selection.ofNode("n4"), 3));
         scene.tick();
 
-        assertThat(scene.wave(wave)).extracting(WaveStatus::counted, WaveStatus::selected).containsExactly(true, onNode);
+        assertThat(scene.wave(wave))
+                .extracting(WaveStatus::counted, WaveStatus::selected)
+                .containsExactly(true, onNode);
     }
 
     @Test
@@ -52,8 +56,11 @@ class WaveCountingTest {
         Scene scene = new Scene(6);
         scene.ask(new SetDefaultFactor(2));
         List<StreamName> streams = scene.createAtHome("s", STREAMS);
-        List<StreamName> on = streams.stream().filter(stream -> scene.record(stream).lists(4)).toList();
-        List<StreamName> off = streams.stream().filter(stream -> !scene.record(stream).lists(4)).toList();
+        List<StreamName> on =
+                streams.stream().filter(stream -> scene.record(stream).lists(4)).toList();
+        List<StreamName> off = streams.stream()
+                .filter(stream -> !scene.record(stream).lists(4))
+                .toList();
 
         long wave = scene.startWave(WaveSpec.of(Selection.ofNode("n4"), 3));
         scene.tick();

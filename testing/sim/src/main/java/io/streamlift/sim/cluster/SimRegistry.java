@@ -419,7 +419,9 @@ public final class SimRegistry {
     /** A view is immutable, and encoding its slot table would cost more than the rest of a seed. */
     private static RegistryReply encoded(RegistryReply reply) {
         boolean bulky = reply instanceof RegistryReply.Booted
-                || (reply instanceof RegistryReply.Pulse pulse && pulse.view() != null && pulse.view().size() > 100);
+                || (reply instanceof RegistryReply.Pulse pulse
+                        && pulse.view() != null
+                        && pulse.view().size() > 100);
         return bulky ? reply : overTheWire(reply, RegistryCodec::writeReply, RegistryCodec::readReply);
     }
 

@@ -1,6 +1,5 @@
 package io.streamlift.workload.registry;
 
-import io.streamlift.registry.raft.ReplicatedRegistry;
 import io.streamlift.local.LocalCluster;
 import io.streamlift.local.LocalProcess;
 import io.streamlift.protocol.registry.AdminRequest;
@@ -10,6 +9,7 @@ import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.registry.link.RegistryLink;
+import io.streamlift.registry.raft.ReplicatedRegistry;
 import io.streamlift.workload.display.Display;
 import io.streamlift.workload.report.JsonReport;
 import io.streamlift.workload.traffic.RunClock;
@@ -96,10 +96,16 @@ final class Course {
                 nodes.get(i).agent().restart(i % 2 == 0);
             }
         });
-        note("restarts_heartbeat_p99_ms", ledger.heartbeatMicros.getIntervalHistogram().getValueAtPercentile(99) / 1e3);
-        note("restarts_view_bytes_per_node_and_change", (double) ledger.viewBytes.sum() / Math.max(1, ledger.viewChanges.sum()));
+        note(
+                "restarts_heartbeat_p99_ms",
+                ledger.heartbeatMicros.getIntervalHistogram().getValueAtPercentile(99) / 1e3);
+        note(
+                "restarts_view_bytes_per_node_and_change",
+                (double) ledger.viewBytes.sum() / Math.max(1, ledger.viewChanges.sum()));
         note("restarts_leader_cores", (leader.cpuSeconds() - cpuBefore) / seconds);
-        note("restarts_apply_thread_share", (ThreadCpu.seconds(leader, ReplicatedRegistry.APPLY_THREAD) - applyBefore) / seconds);
+        note(
+                "restarts_apply_thread_share",
+                (ThreadCpu.seconds(leader, ReplicatedRegistry.APPLY_THREAD) - applyBefore) / seconds);
         await(crowd.any().agent()::hasFollowedRightly);
     }
 

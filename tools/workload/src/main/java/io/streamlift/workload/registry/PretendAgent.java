@@ -41,7 +41,12 @@ final class PretendAgent {
 
     /** As many buckets as a busy node reports. */
     private static final Activity ACTIVITY = new Activity(
-            500, IntStream.range(40, 60).mapToObj(index -> new Activity.Bucket(index, 40)).toList(), 0, 0);
+            500,
+            IntStream.range(40, 60)
+                    .mapToObj(index -> new Activity.Bucket(index, 40))
+                    .toList(),
+            0,
+            0);
 
     /** A witness file that has not been lost, and has nothing against anybody. */
     private static final List<DiskWatermark> WITNESSED = List.of(new DiskWatermark(NodeList.NOBODY, 0, 0));
@@ -78,7 +83,9 @@ final class PretendAgent {
         int node = boot();
         id = node;
         traffic = Traffic.of(
-                1_800, IntStream.range(0, 8).mapToObj(rank -> new Traffic.Hot((node * 8 + rank) % StreamName.SLOTS, 20 - rank)));
+                1_800,
+                IntStream.range(0, 8)
+                        .mapToObj(rank -> new Traffic.Hot((node * 8 + rank) % StreamName.SLOTS, 20 - rank)));
         beating = link.start(this::beat);
     }
 
@@ -147,8 +154,21 @@ final class PretendAgent {
         link.insist(new NodeRequest.GetVersion(), RegistryReply.Version.class);
         link.insist(new NodeRequest.GetClock(NodeList.NOBODY, token), RegistryReply.LastClock.class);
         Booted booted = link.insist(
-                new NodeRequest.Boot(token, UUID.randomUUID(), cluster, name, zone, name + ":1", "", boot,
-                        journalPosition.get(), false, registryPosition, false, false, WITNESSED),
+                new NodeRequest.Boot(
+                        token,
+                        UUID.randomUUID(),
+                        cluster,
+                        name,
+                        zone,
+                        name + ":1",
+                        "",
+                        boot,
+                        journalPosition.get(),
+                        false,
+                        registryPosition,
+                        false,
+                        false,
+                        WITNESSED),
                 Booted.class);
         cluster = booted.view().cluster();
         boot = booted.boot();
@@ -162,7 +182,8 @@ final class PretendAgent {
     }
 
     private ClusterView wholeView() {
-        ViewChange whole = requireNonNull(link.insist(heartbeat(0, 0, false), Pulse.class).view());
+        ViewChange whole =
+                requireNonNull(link.insist(heartbeat(0, 0, false), Pulse.class).view());
         return whole.applyTo(new ClusterView(requireNonNull(cluster), 0, List.of(), List.of()));
     }
 
@@ -192,12 +213,15 @@ final class PretendAgent {
 
     private void take(Pulse pulse) {
         if (pulse.registryPosition() < registryPosition) {
-            ledger.complain("the registry's position fell from " + registryPosition + " to " + pulse.registryPosition());
+            ledger.complain(
+                    "the registry's position fell from " + registryPosition + " to " + pulse.registryPosition());
         }
         registryPosition = pulse.registryPosition();
         jobs = pulse.jobs();
         panelVersion = pulse.panel().version();
-        testimonies = pulse.inquiries().stream().map(closing -> closing.testimonyFrom(WITNESSED)).toList();
+        testimonies = pulse.inquiries().stream()
+                .map(closing -> closing.testimonyFrom(WITNESSED))
+                .toList();
         ViewChange change = pulse.view();
         if (change != null) {
             take(change);
@@ -209,11 +233,11 @@ final class PretendAgent {
             ledger.complain("a node with view " + viewVersion + " was sent " + change);
         }
         if (ledger.countsViews) {
-        WireWriter bytes = new WireWriter();
-        change.write(bytes);
-        ledger.viewBytes.add(bytes.size());
-        ledger.viewChanges.add(change.version() - viewVersion);
-}
+            WireWriter bytes = new WireWriter();
+            change.write(bytes);
+            ledger.viewBytes.add(bytes.size());
+            ledger.viewChanges.add(change.version() - viewVersion);
+        }
         viewVersion = change.version();
         noteStates(change.nodes());
         ClusterView view = followed;

@@ -1,38 +1,23 @@
 package io.streamlift.workload.registry;
 
-import java.util.ArrayList;
-import static java.util.Objects.requireNonNull;
-
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
-import io.streamlift.protocol.registry.Activity;
-import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.Job;
-import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RegistryReply;
-import io.streamlift.protocol.registry.RegistryReply.Booted;
-import io.streamlift.protocol.registry.RegistryReply.Pulse;
 import io.streamlift.protocol.registry.RegistryReply.Records;
 import io.streamlift.protocol.registry.RegistryReply.Work;
 import io.streamlift.protocol.registry.RegistryRequest;
-import io.streamlift.protocol.registry.Traffic;
 import io.streamlift.protocol.registry.WorkItem;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.link.RegistryLink;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.UUID;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 
 /** One node as the registry sees it: its {@link PretendAgent}, lookups, and the plans and promotions of its wave jobs. It copies nothing. */
 final class PretendNode implements AutoCloseable {
@@ -115,8 +100,12 @@ final class PretendNode implements AutoCloseable {
                 do {
                     Work page =
                             insist(new NodeRequest.FindWork(id(), job.id(), after, PAGE, NodeList.EMPTY), Work.class);
-                    for (int from = 0; from < page.items().size() && agent.jobs().contains(job); from += BATCH) {
-                        move(job, page.items().subList(from, Math.min(page.items().size(), from + BATCH)));
+                    for (int from = 0;
+                            from < page.items().size() && agent.jobs().contains(job);
+                            from += BATCH) {
+                        move(
+                                job,
+                                page.items().subList(from, Math.min(page.items().size(), from + BATCH)));
                     }
                     after = page.resumeAfter();
                 } while (after != null && agent.jobs().contains(job));
@@ -132,7 +121,8 @@ final class PretendNode implements AutoCloseable {
                     item.stream(), id(), item.record(), ledger.epochOf(Ledger.indexOf(item.stream())), Ledger.CREATED);
         }
         List<StreamRecord> planned = change(items.stream()
-                .<RecordChange>map(item -> new RecordChange.Plan(item.stream(), Ledger.CREATED, item.target(), job.id()))
+                .<RecordChange>map(
+                        item -> new RecordChange.Plan(item.stream(), Ledger.CREATED, item.target(), job.id()))
                 .toList());
         List<RecordChange> promotions = new ArrayList<>();
         for (int i = 0; i < items.size(); i++) {
@@ -140,7 +130,9 @@ final class PretendNode implements AutoCloseable {
             if (planned.get(i).isMoving() || !ledger.stoppedWaves.contains(job.id())) {
                 confirm(item.stream(), planned.get(i), Ledger.PLANNED);
                 promotions.add(new RecordChange.Promote(
-                        item.stream(), Ledger.PLANNED, item.target().stream().mapToObj(agent::diskOf).toList()));
+                        item.stream(),
+                        Ledger.PLANNED,
+                        item.target().stream().mapToObj(agent::diskOf).toList()));
             }
         }
         change(promotions, Ledger.PROMOTED);
@@ -154,7 +146,8 @@ final class PretendNode implements AutoCloseable {
     }
 
     private List<StreamRecord> change(List<RecordChange> changes) {
-        return insist(new NodeRequest.Change(agent.flush(), changes), Records.class).records();
+        return insist(new NodeRequest.Change(agent.flush(), changes), Records.class)
+                .records();
     }
 
     private void confirm(StreamName stream, StreamRecord record, int epoch) {

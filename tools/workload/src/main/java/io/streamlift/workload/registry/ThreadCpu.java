@@ -17,7 +17,9 @@ final class ThreadCpu {
         try (DirectoryStream<Path> all = Files.newDirectoryStream(tasks)) {
             for (Path task : all) {
                 if (isNamed(task, thread)) {
-                    return Long.parseLong(Files.readString(task.resolve("schedstat")).split(" ", 2)[0]) / 1e9;
+                    return Long.parseLong(
+                                    Files.readString(task.resolve("schedstat")).split(" ", 2)[0])
+                            / 1e9;
                 }
             }
             return 0;
