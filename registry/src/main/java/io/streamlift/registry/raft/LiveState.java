@@ -1,5 +1,10 @@
 package io.streamlift.registry.raft;
 
+import io.streamlift.registry.kv.WriteBehindStore;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ArrayBlockingQueue;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.protocol.registry.NodeRequest;
@@ -24,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class LiveState {
     private static final long MEMORY_BYTES = 256 << 20;
 
-    private record Open(RocksStore store, Registry registry) {}
+    private record Open(RocksStore store, WriteBehindStore behind, Registry registry) {}
 
     /** Whatever might fail while it holds the store. */
     interface StoreAction {
@@ -35,6 +40,10 @@ final class LiveState {
     private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
 
     private final ReadWriteLock commands = new ReentrantReadWriteLock();
+    /** Its thread ends when it has been idle for a while, so it needs no closing. There is one write at a time. */
+    private final Executor writer = new ThreadPoolExecutor(0, 1, 10, TimeUnit.SECONDS, new ArrayBlockingQueue<>(1),
+            Thread.ofPlatform().name("registry-write").daemon().factory(), new ThreadPoolExecutor.CallerRunsPolicy());
+
     private @Nullable Open open;
     private volatile @Nullable UUID cluster;
     private volatile @Nullable LeaderEpochs history;
@@ -44,7 +53,8 @@ final class LiveState {
         try {
             RocksStore store = RocksStore.open(directory, Registry.FAMILIES, MEMORY_BYTES);
             try {
-                open = new Open(store, new Registry(store));
+                WriteBehindStore behind = new WriteBehindStore(store, writer);
+                open = new Open(store, behind, new Registry(behind));
                 cluster = open.registry().cluster();
                 history = open.registry().history();
             } catch (RuntimeException e) {
@@ -60,8 +70,9 @@ final class LiveState {
         lifetime.writeLock().lock();
         try {
             if (open != null) {
-                open.store().close();
+                WriteBehindStore closing = open.behind();
                 open = null;
+                closing.close();
             }
         } finally {
             lifetime.writeLock().unlock();
@@ -105,6 +116,7 @@ final class LiveState {
         lifetime.readLock().lock();
         try {
             if (open != null) {
+                open.behind().awaitWritten();
                 action.run(open.store());
             }
         } finally {

@@ -1,5 +1,6 @@
 package io.streamlift.registry.table;
 
+import java.util.concurrent.ConcurrentHashMap;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.kv.Batch;
@@ -44,13 +45,19 @@ public final class RecordTable {
     /** The rows that the command being applied has changed, or has read ahead. */
     private final Map<StreamName, Row> inHand = new HashMap<>();
 
-    private final List<Unwritten> unwritten = new ArrayList<>();
+    private List<Unwritten> unwritten = new ArrayList<>();
+
+    /** Those of the last command, whose write may still be under way. */
+    private List<Unwritten> beingWritten = List.of();
+
+    /** The rows in those two lists. They stand in front of the tables, so that reading a record never waits for a write. */
+    private final Map<StreamName, Unwritten> recent = new ConcurrentHashMap<>();
 
     /** For each node, those that have been first in a quorum with it. One that no longer is costs only a wasted scan. */
     private final Map<Integer, BitSet> firsts = new HashMap<>();
 
     /** A row for the tables, the node that its copy goes under, and the node that it has been under, if any. */
-    private record Unwritten(StreamName stream, byte[] value, int first, int formerFirst) {}
+    private record Unwritten(StreamName stream, Row row, byte[] value, int first, int formerFirst) {}
 
     RecordTable(KeyValueStore store, Writes writes, Meta meta, int movingLimit) {
         this.store = store;
@@ -67,8 +74,17 @@ public final class RecordTable {
 
     /** The row as of the last finished command, or of the one being applied. It may run beside a command. */
     public Row stored(StreamName stream) {
-        Row row = moving.get(stream);
-        return row != null ? row : inTables(stream);
+        Row row = inFront(stream);
+        return row != null ? row : rowOf(store.withoutWaiting().get(RECORDS, stream.utf8()));
+    }
+
+    private @Nullable Row inFront(StreamName stream) {
+        Row planned = moving.get(stream);
+        if (planned != null) {
+ return planned;
+}
+ Unwritten written = recent.get(stream);
+ return written == null ? null : written.row();
     }
 
     /** The row with the changes of the command being applied. */
@@ -86,7 +102,7 @@ public final class RecordTable {
             return;
         }
         List<StreamName> wanted = streams.stream().sorted().toList();
-        try (Cursor cursor = store.forward(
+        try (Cursor cursor = store.withoutWaiting().forward(
                 BY_NODE,
                 Keys.ofNode(node, wanted.getFirst().utf8()),
                 Keys.ofNode(node, Keys.after(wanted.getLast())))) {
@@ -96,7 +112,7 @@ public final class RecordTable {
                 for (int order;
                         next < wanted.size() && (order = Keys.compareName(key, wanted.get(next))) >= 0;
                         next++) {
-                    if (order == 0 && moving.get(wanted.get(next)) == null) {
+                    if (order == 0 && inFront(wanted.get(next)) == null) {
                         inHand.putIfAbsent(wanted.get(next), Row.decode(cursor.value()));
                     }
                 }
@@ -132,8 +148,9 @@ public final class RecordTable {
         moving.replace(stream);
         NodeList quorum = after.record().quorum();
         noteQuorum(quorum);
-        unwritten.add(new Unwritten(
-                stream, after.encode(), quorum.get(0), before.record().quorum().first(_ -> true)));
+        Unwritten row = new Unwritten(stream, after, after.encode(), quorum.get(0), before.record().quorum().first(_ -> true));
+        unwritten.add(row);
+        recent.put(stream, row);
     }
 
     /** Visits stored rows in name order. Returns the last name visited, or null if the range ended. */
@@ -146,11 +163,22 @@ public final class RecordTable {
      * the first is among {@code behind}.
      */
     public @Nullable StreamName scanNode(int node, IntPredicate behind, NameRange range, Visitor visitor) {
+        return scanNode(store, node, behind, range, visitor);
+    }
+
+    /** As {@link #scanNode}, but it may miss a stream that the last command has created or given another first node. */
+    public @Nullable StreamName scanNodeWithoutWaiting(int node, IntPredicate behind, NameRange range, Visitor visitor) {
+        return scanNode(store.withoutWaiting(), node, behind, range, visitor);
+    }
+
+    private @Nullable StreamName scanNode(KeyValueStore from, int node, IntPredicate behind, NameRange range, Visitor visitor) {
+        if (range.isEmpty()) {
+            return null;
+        }
         int[] nodes = firsts.getOrDefault(node, new BitSet()).stream()
                 .filter(first -> first == node || behind.test(first))
                 .toArray();
-        return scanCopies(
-                nodes, range, (stream, row) -> !row.record().quorum().contains(node) || visitor.visit(stream, row));
+        return scan(new CopyCursor(from, nodes, range), (stream, row) -> !row.record().quorum().contains(node) || visitor.visit(stream, row));
     }
 
     /** As {@link #scan}, for the streams whose first node is one of these. */
@@ -162,8 +190,8 @@ public final class RecordTable {
         try (cursor) {
             for (int rows = 1; cursor.next(); rows++) {
                 StreamName stream = StreamName.decode(cursor.key());
-                Row planned = moving.get(stream);
-                if (!visitor.visit(stream, planned != null ? planned : Row.decode(cursor.value()))
+                Row newer = inFront(stream);
+                if (!visitor.visit(stream, newer != null ? newer : Row.decode(cursor.value()))
                         || rows == SCAN_ROWS) {
                     return stream;
                 }
@@ -190,11 +218,14 @@ public final class RecordTable {
             }
             batch.put(BY_NODE, Keys.ofNode(row.first(), row.stream().utf8()), row.value());
         }
-        unwritten.clear();
     }
 
     void committed() {
         moving.committed();
+        // This command's write has waited for the one before.
+        beingWritten.forEach(row -> recent.remove(row.stream(), row));
+        beingWritten = unwritten;
+        unwritten = new ArrayList<>();
         inHand.clear();
     }
 }

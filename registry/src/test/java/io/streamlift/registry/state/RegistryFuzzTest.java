@@ -1,5 +1,6 @@
 package io.streamlift.registry.state;
 
+import io.streamlift.registry.kv.KeyValueStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
@@ -147,7 +148,7 @@ class RegistryFuzzTest {
         return scene;
     }
 
-    private static List<Batch.Put> rowsOf(MemoryStore store) {
+    private static List<Batch.Put> rowsOf(KeyValueStore store) {
         List<Batch.Put> rows = new ArrayList<>();
         for (Family family : Registry.FAMILIES) {
             try (Cursor cursor = store.forward(family, new byte[0], null)) {

@@ -1,5 +1,7 @@
 package io.streamlift.registry.state;
 
+import io.streamlift.registry.kv.WriteBehindStore;
+import io.streamlift.registry.kv.KeyValueStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.ClusterVersion;
@@ -92,7 +94,9 @@ final class Scene {
         }
     }
 
-    final MemoryStore store = new MemoryStore();
+    /** Each write lands as late as it may. */
+    final KeyValueStore store = new WriteBehindStore(new MemoryStore(), _ -> {});
+
     final List<Node> nodes = new ArrayList<>();
     final List<Command> log = new ArrayList<>();
     Registry registry = new Registry(store);

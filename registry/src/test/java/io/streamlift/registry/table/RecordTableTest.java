@@ -1,5 +1,7 @@
 package io.streamlift.registry.table;
 
+import io.streamlift.registry.kv.WriteBehindStore;
+import io.streamlift.registry.kv.KeyValueStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.NodeList;
@@ -19,7 +21,9 @@ class RecordTableTest {
     /** So few that plans are moved to the tables all the time. */
     private static final int MOVING_LIMIT = 12;
 
-    private final MemoryStore store = new MemoryStore();
+    /** Each write lands as late as it may. */
+    private final KeyValueStore store = new WriteBehindStore(new MemoryStore(), _ -> {});
+
     private final Writes writes = new Writes(store);
     private final Map<StreamName, Row> expected = new TreeMap<>();
     private final SplittableRandom random = new SplittableRandom(1);
@@ -33,7 +37,7 @@ class RecordTableTest {
     @Test
     void everyWayOfReadingSeesTheLatestRowWhereverItIsKeptAndAfterAnyRestart() {
         RecordTable table = open();
-        for (int command = 0; command < 2_000; command++) {
+        for (int command = 0; command < 6_000; command++) {
             for (int request = random.nextInt(3); request >= 0; request--) {
                 List<StreamName> streams = random.ints(random.nextInt(12), 0, STREAMS)
                         .mapToObj(number -> StreamName.of("s" + number))
@@ -53,7 +57,16 @@ class RecordTableTest {
             writes.commit();
             table.committed();
             table = random.nextInt(10) == 0 ? open() : table;
-            assertHoldsExpected(table);
+            RecordTable present = table;
+            present.scanNodeWithoutWaiting(anyNode(), _ -> true, NameRange.ALL, (stream, row) -> {
+                assertThat(row).isEqualTo(expected.get(stream));
+                return true;
+            });
+            expected.forEach((stream, row) -> assertThat(present.stored(stream)).isEqualTo(row));
+            // The other scans wait for the write, which the next command should mostly find undone.
+            if (random.nextInt(3) == 0) {
+                assertHoldsExpected(table);
+            }
         }
     }
 
@@ -75,7 +88,6 @@ class RecordTableTest {
     }
 
     private void assertHoldsExpected(RecordTable table) {
-        expected.forEach((stream, row) -> assertThat(table.stored(stream)).isEqualTo(row));
         Map<StreamName, Row> scanned = new TreeMap<>();
         table.scan(NameRange.ALL, (stream, row) -> scanned.put(stream, row) == null);
         assertThat(scanned).isEqualTo(expected);
