@@ -29,8 +29,14 @@ final class BenchRegistryCommand extends MeasuringCommand {
             description = "Streams looked up a second. Default: ${DEFAULT-VALUE}.")
     int lookups = 20_000;
 
+    // Saves two to three minutes. Off, because the failovers are half of what is to be measured. Turn it on to compare
+    // the speed of two
+    // builds. See journal/registry-scale.md.
+    @Option(names = "--no-faults", description = "Leave out the second wave and its faults.")
+    boolean noFaults;
+
     @Override
     Map<String, Object> measure(Display display) throws IOException {
-        return new RegistryTrial(records, nodes, wave, lookups).run(dir, display);
+        return new RegistryTrial(records, nodes, wave, lookups, !noFaults).run(dir, display);
     }
 }

@@ -23,8 +23,8 @@ public interface KeyValueStore extends AutoCloseable {
     /** Releases the store without flushing it. No call may be under way and no cursor open. */
     /** The same store, for reads that may lack the last write, though never part of it, nor any earlier one. */
     default KeyValueStore withoutWaiting() {
- return this;
-}
+        return this;
+    }
 
     @Override
     void close();

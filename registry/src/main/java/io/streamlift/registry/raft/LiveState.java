@@ -1,10 +1,5 @@
 package io.streamlift.registry.raft;
 
-import io.streamlift.registry.kv.WriteBehindStore;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ArrayBlockingQueue;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.protocol.registry.NodeRequest;
@@ -12,6 +7,7 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.registry.command.Command;
 import io.streamlift.registry.kv.RocksStore;
+import io.streamlift.registry.kv.WriteBehindStore;
 import io.streamlift.registry.state.Registry;
 import io.streamlift.registry.table.LeaderEpochs;
 import java.io.IOException;
@@ -19,6 +15,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -41,8 +41,14 @@ final class LiveState {
 
     private final ReadWriteLock commands = new ReentrantReadWriteLock();
     /** Its thread ends when it has been idle for a while, so it needs no closing. There is one write at a time. */
-    private final Executor writer = new ThreadPoolExecutor(0, 1, 10, TimeUnit.SECONDS, new ArrayBlockingQueue<>(1),
-            Thread.ofPlatform().name("registry-write").daemon().factory(), new ThreadPoolExecutor.CallerRunsPolicy());
+    private final Executor writer = new ThreadPoolExecutor(
+            0,
+            1,
+            10,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(1),
+            Thread.ofPlatform().name("registry-write").daemon().factory(),
+            new ThreadPoolExecutor.CallerRunsPolicy());
 
     private @Nullable Open open;
     private volatile @Nullable UUID cluster;

@@ -1,6 +1,5 @@
 package io.streamlift.registry.table;
 
-import java.util.concurrent.ConcurrentHashMap;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.kv.Batch;
@@ -13,6 +12,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -81,10 +81,10 @@ public final class RecordTable {
     private @Nullable Row inFront(StreamName stream) {
         Row planned = moving.get(stream);
         if (planned != null) {
- return planned;
-}
- Unwritten written = recent.get(stream);
- return written == null ? null : written.row();
+            return planned;
+        }
+        Unwritten written = recent.get(stream);
+        return written == null ? null : written.row();
     }
 
     /** The row with the changes of the command being applied. */
@@ -102,10 +102,11 @@ public final class RecordTable {
             return;
         }
         List<StreamName> wanted = streams.stream().sorted().toList();
-        try (Cursor cursor = store.withoutWaiting().forward(
-                BY_NODE,
-                Keys.ofNode(node, wanted.getFirst().utf8()),
-                Keys.ofNode(node, Keys.after(wanted.getLast())))) {
+        try (Cursor cursor = store.withoutWaiting()
+                .forward(
+                        BY_NODE,
+                        Keys.ofNode(node, wanted.getFirst().utf8()),
+                        Keys.ofNode(node, Keys.after(wanted.getLast())))) {
             int next = 0;
             for (int rows = 0; next < wanted.size() && rows < ROWS_A_READ * (next + 2) && cursor.next(); rows++) {
                 byte[] key = cursor.key();
@@ -148,7 +149,12 @@ public final class RecordTable {
         moving.replace(stream);
         NodeList quorum = after.record().quorum();
         noteQuorum(quorum);
-        Unwritten row = new Unwritten(stream, after, after.encode(), quorum.get(0), before.record().quorum().first(_ -> true));
+        Unwritten row = new Unwritten(
+                stream,
+                after,
+                after.encode(),
+                quorum.get(0),
+                before.record().quorum().first(_ -> true));
         unwritten.add(row);
         recent.put(stream, row);
     }
@@ -167,18 +173,22 @@ public final class RecordTable {
     }
 
     /** As {@link #scanNode}, but it may miss a stream that the last command has created or given another first node. */
-    public @Nullable StreamName scanNodeWithoutWaiting(int node, IntPredicate behind, NameRange range, Visitor visitor) {
+    public @Nullable StreamName scanNodeWithoutWaiting(
+            int node, IntPredicate behind, NameRange range, Visitor visitor) {
         return scanNode(store.withoutWaiting(), node, behind, range, visitor);
     }
 
-    private @Nullable StreamName scanNode(KeyValueStore from, int node, IntPredicate behind, NameRange range, Visitor visitor) {
+    private @Nullable StreamName scanNode(
+            KeyValueStore from, int node, IntPredicate behind, NameRange range, Visitor visitor) {
         if (range.isEmpty()) {
             return null;
         }
         int[] nodes = firsts.getOrDefault(node, new BitSet()).stream()
                 .filter(first -> first == node || behind.test(first))
                 .toArray();
-        return scan(new CopyCursor(from, nodes, range), (stream, row) -> !row.record().quorum().contains(node) || visitor.visit(stream, row));
+        return scan(
+                new CopyCursor(from, nodes, range),
+                (stream, row) -> !row.record().quorum().contains(node) || visitor.visit(stream, row));
     }
 
     /** As {@link #scan}, for the streams whose first node is one of these. */
@@ -191,8 +201,7 @@ public final class RecordTable {
             for (int rows = 1; cursor.next(); rows++) {
                 StreamName stream = StreamName.decode(cursor.key());
                 Row newer = inFront(stream);
-                if (!visitor.visit(stream, newer != null ? newer : Row.decode(cursor.value()))
-                        || rows == SCAN_ROWS) {
+                if (!visitor.visit(stream, newer != null ? newer : Row.decode(cursor.value())) || rows == SCAN_ROWS) {
                     return stream;
                 }
             }

@@ -80,7 +80,9 @@ public final class WorkFinder {
         if (request.only().isEmpty()) {
             // A query holds up the next command, and what one pass misses the next finds.
             return new Work(
-                    items, tables.records.scanNodeWithoutWaiting(request.node(), isAway, range.after(request.after()), visitor));
+                    items,
+                    tables.records.scanNodeWithoutWaiting(
+                            request.node(), isAway, range.after(request.after()), visitor));
         }
         for (StreamName stream :
                 request.only().subList(0, Math.min(MAX_READS, request.only().size()))) {

@@ -1,6 +1,5 @@
 package io.streamlift.registry.state;
 
-import io.streamlift.registry.kv.KeyValueStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
@@ -17,6 +16,7 @@ import io.streamlift.registry.command.Command;
 import io.streamlift.registry.kv.Batch;
 import io.streamlift.registry.kv.Cursor;
 import io.streamlift.registry.kv.Family;
+import io.streamlift.registry.kv.KeyValueStore;
 import io.streamlift.registry.kv.MemoryStore;
 import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;

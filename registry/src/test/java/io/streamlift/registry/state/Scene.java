@@ -1,7 +1,5 @@
 package io.streamlift.registry.state;
 
-import io.streamlift.registry.kv.WriteBehindStore;
-import io.streamlift.registry.kv.KeyValueStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.ClusterVersion;
@@ -48,7 +46,9 @@ import io.streamlift.protocol.registry.WitnessSet;
 import io.streamlift.protocol.registry.WorkItem;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.command.Command;
+import io.streamlift.registry.kv.KeyValueStore;
 import io.streamlift.registry.kv.MemoryStore;
+import io.streamlift.registry.kv.WriteBehindStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;

@@ -1,13 +1,13 @@
 package io.streamlift.registry.table;
 
-import io.streamlift.registry.kv.WriteBehindStore;
-import io.streamlift.registry.kv.KeyValueStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.kv.KeyValueStore;
 import io.streamlift.registry.kv.MemoryStore;
+import io.streamlift.registry.kv.WriteBehindStore;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;

@@ -62,7 +62,9 @@ final class Course {
             crowd.serve(trial.lookups());
             timeWave(crowd);
             countOneNode(crowd);
-            harm(crowd);
+            if (trial.faults()) {
+                harm(crowd);
+            }
             display.say("Reading back.");
             crowd.verify(Math.ceilDiv(trial.records(), READ_BACK));
             verifyCounts(crowd.any());

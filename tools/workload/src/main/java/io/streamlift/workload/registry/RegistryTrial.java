@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param wave how many streams the timed wave takes from factor 1 to 3; the second takes the rest, as far as it gets
  * @param lookups streams looked up each second, by all nodes together
+ * @param faults whether there is a second wave at all
  */
-public record RegistryTrial(int records, int nodes, int wave, int lookups) {
+public record RegistryTrial(int records, int nodes, int wave, int lookups, boolean faults) {
     public RegistryTrial {
         if (nodes < Ledger.FACTOR || wave < 1 || wave >= records || lookups < 1) {
             throw new IllegalArgumentException(
