@@ -170,7 +170,8 @@ public final class ClientCore {
 
     /** Answers some node's {@code View}, or {@code Failure}. */
     public void fetchView(long timeoutMillis, Consumer<Response> to) {
-        dispatcher.dispatch(new NodeCall(NodeList.NOBODY, Request.FetchView::new, deadline(timeoutMillis), to));
+        dispatcher.dispatch(
+                new NodeCall(NodeList.NOBODY, id -> new Request.FetchView(id), deadline(timeoutMillis), to));
     }
 
     /**

@@ -492,7 +492,9 @@ final class Dispatcher {
             nextViewMillis = Long.MAX_VALUE;
             dispatch(new NodeCall(
                     node,
-                    id -> new Request.FetchView(id, requireNonNull(links.view()).version()),
+                    (link, id) -> new Request.FetchView(
+                            id,
+                            link.sendsViewChanges ? requireNonNull(links.view()).version() : 0),
                     now + VIEW_TIMEOUT_MILLIS,
                     answer -> nextViewMillis = transport.nowMillis() + MILLIS_BETWEEN_VIEWS));
         }

@@ -1,5 +1,6 @@
 package io.streamlift.protocol.wire;
 
+import io.streamlift.protocol.cluster.ClusterVersion;
 import java.util.UUID;
 
 /**
@@ -45,8 +46,14 @@ public record Hello(int version, Role role, UUID cluster, int from, int to, Stri
      *
      * @param refusal why the connection is about to be closed, or empty if it is accepted
      * @param denied whether the refusal is of the caller's credentials, so that trying again will not help
+     * @param release the newest {@link ClusterVersion} that the server knows, by which a caller tells what it may ask; 0 in the first release
      */
-    public record Reply(int version, UUID cluster, int node, String refusal, boolean denied) {
+    public record Reply(int version, UUID cluster, int node, String refusal, boolean denied, int release) {
+        /** Of this build. */
+        public Reply(int version, UUID cluster, int node, String refusal, boolean denied) {
+            this(version, cluster, node, refusal, denied, ClusterVersion.CURRENT);
+        }
+
         public static Reply refuse(String reason) {
             return new Reply(CLIENT_VERSION, ANY_CLUSTER, 0, reason, false);
         }
@@ -57,7 +64,13 @@ public record Hello(int version, Role role, UUID cluster, int from, int to, Stri
 
         public static Reply decode(byte[] payload) {
             WireReader in = afterMagic(payload);
-            return new Reply(in.varint(), in.uuid(), in.varint(), in.string(), in.hasMore() && in.bool());
+            return new Reply(
+                    in.varint(),
+                    in.uuid(),
+                    in.varint(),
+                    in.string(),
+                    in.hasMore() && in.bool(),
+                    in.hasMore() ? in.varint() : 0);
         }
 
         public boolean accepted() {
@@ -71,6 +84,9 @@ public record Hello(int version, Role role, UUID cluster, int from, int to, Stri
             out.varint(node);
             out.string(refusal);
             out.bool(denied);
+            if (release != 0) {
+                out.varint(release);
+            }
             return out.toByteArray();
         }
     }
