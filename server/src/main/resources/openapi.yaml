@@ -509,11 +509,12 @@ components:
 
     Cluster:
       type: object
-      required: [cluster, healthy, default_factor, grace_seconds, streams, nodes, registry]
+      required: [cluster, healthy, cluster_version, default_factor, grace_seconds, streams, nodes, registry]
       properties:
         cluster: { $ref: "#/components/schemas/Id" }
         healthy: { type: boolean, description: "Every process is up and ready, and no stream is degraded, waiting or lost." }
         vouch_advice: { type: string, description: "Present while streams wait for a proof of restarted nodes' disks, which `streamlift cluster vouch` can stand in for." }
+        cluster_version: { type: integer, description: The version of its rules and formats. Only `streamlift cluster finalize` raises it. }
         default_factor: { $ref: "#/components/schemas/Factor" }
         grace_seconds: { type: integer, description: How long a node may be down before repair starts. }
         streams:
@@ -550,6 +551,7 @@ components:
               leads: { $ref: "#/components/schemas/Count" }
               used_bytes: { $ref: "#/components/schemas/Count" }
               free_bytes: { $ref: "#/components/schemas/Count" }
+              versions: { type: array, items: { type: integer }, description: "The cluster versions that it serves, as of its last start. Empty once it is retired." }
         registry:
           type: array
           items:
@@ -560,6 +562,7 @@ components:
               address: { type: string }
               leader: { type: boolean }
               up: { type: boolean }
+              versions: { type: array, items: { type: integer }, description: The cluster versions that it serves. Empty if it does not answer. }
 
     Activity:
       type: object

@@ -69,7 +69,7 @@ export function nodesPage(filter) {
           zone,
           h("span.note", summary(all)),
           table(
-            ["Node", "State", "Address", ">Appends/s", ">p99", ">Copying", ">Copies", ">Leads", ">Disk"],
+            ["Node", "State", "Address", ">Appends/s", ">p99", ">Copying", ">Copies", ">Leads", ">Disk", ">Versions"],
             shown.map(row),
           ),
           shown.length < nodes.length &&
@@ -103,13 +103,15 @@ export function nodesPage(filter) {
       h("div.stack", cards.length > 0 ? cards : h("p.empty", "No node matches.")),
       card(
         "Registry",
+        h("span.note", `Cluster version ${known.cluster.cluster_version}`),
         retired > 0 && h("span.note", `${plural(retired, "retired node is", "retired nodes are")} not shown`),
         table(
-          ["Member", "State", "Address"],
+          ["Member", "State", "Address", ">Versions"],
           known.cluster.registry.map((member) => [
             h("strong", member.name),
             badge(member.up ? "good" : "bad", member.leader ? "leader" : member.up ? "up" : "down"),
             member.address,
+            versionsOf(member),
           ]),
         ),
       ),
@@ -129,7 +131,12 @@ function row(node) {
     count(node.replicas),
     count(node.leads),
     [bytes(node.used_bytes), h("span.note.share", percent(diskShare(node)))],
+    versionsOf(node),
   ];
+}
+
+function versionsOf({ versions = [] }) {
+  return versions.join(", ") || "–";
 }
 
 function summary(nodes) {

@@ -11,7 +11,7 @@ final class VersionText implements IVersionProvider {
     public String[] getVersion() {
         return new String[] {
             "streamlift " + ResourceBundle.getBundle("io.streamlift.cli.build").getString("version"),
-            "cluster version " + ClusterVersion.CURRENT + ", which opens the data of version " + ClusterVersion.FIRST
+            "cluster version " + ClusterVersion.SERVED + ", which opens the data of version " + ClusterVersion.FIRST
                     + " and later",
             "client protocol " + Hello.CLIENT_VERSION + ", server protocol " + Hello.SERVER_VERSION
         };

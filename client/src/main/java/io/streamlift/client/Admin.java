@@ -1,5 +1,6 @@
 package io.streamlift.client;
 
+import io.streamlift.protocol.registry.ClusterVersions;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Secret;
 import io.streamlift.protocol.access.Token;
@@ -57,6 +58,11 @@ public final class Admin {
                             .thenApply(count -> new ClusterReport(
                                     status, Math.min(most, Math.max(status.unknown(), count.streams()))));
         });
+    }
+
+    /** The cluster's version, and those that its servers serve. */
+    public CompletableFuture<ClusterVersions> versions() {
+        return send(new AdminRequest.GetVersions(), RegistryReply.Versions.class).thenApply(RegistryReply.Versions::versions);
     }
 
     /** Append latency and the progress of waves over that time, at most a day, and each node's load. */

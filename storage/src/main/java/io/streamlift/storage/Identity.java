@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param clockMillis a reading of the node's age clock in that boot, or 0
  * @param node the node's id, for a salvage with no registry. It is {@link NodeList#NOBODY} until the first boot under this release
  * @param vacated for the same: of the nodes that this one has been a witness of, those that were retired with no stream lost
+ * @param clusterVersion the highest that the node has heard of, or 0. Nothing of a later version is in the directory
  */
 public record Identity(
         UUID token,
@@ -24,14 +25,14 @@ public record Identity(
         boolean nothingToTrim,
         long clockMillis,
         int node,
-        NodeList vacated) {
+        NodeList vacated, int clusterVersion) {
     /** Before a boot has been granted. */
     public Identity(UUID token, @Nullable UUID cluster, int boot, long registryPosition, boolean nothingToTrim) {
-        this(token, cluster, boot, registryPosition, nothingToTrim, 0, NodeList.NOBODY, NodeList.EMPTY);
+        this(token, cluster, boot, registryPosition, nothingToTrim, 0, NodeList.NOBODY, NodeList.EMPTY, 0);
     }
 
     /** What the directory holds from the start of a boot, until the node first saves it. */
-    public Identity booted(UUID cluster, int node, int boot) {
-        return new Identity(token, cluster, boot, registryPosition, false, 0, node, vacated);
+    public Identity booted(UUID cluster, int node, int boot, int clusterVersion) {
+        return new Identity(token, cluster, boot, registryPosition, false, 0, node, vacated, clusterVersion);
     }
 }

@@ -37,7 +37,7 @@ final class DirectoryUpgrade {
     private void ask(Runnable upgraded, Consumer<String> refused) {
         host.ask(new NodeRequest.GetVersion(), reply -> {
             if (!(reply instanceof RegistryReply.Version(var cluster, var version))
-                    || version < ClusterVersion.CURRENT) {
+                    || version == ClusterVersion.FIRST) {
                 host.schedule(RETRY_MILLIS, () -> ask(upgraded, refused));
             } else if (!cluster.equals(identity.cluster())) {
                 refused.accept("the data directory belongs to cluster " + identity.cluster()

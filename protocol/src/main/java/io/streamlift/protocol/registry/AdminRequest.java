@@ -83,6 +83,12 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** The operator's word that the process of a retired node has ended, so that no revocation need wait for it. Answered {@code Done}. */
     record ConfirmStopped(int node) implements AdminRequest {}
 
+    /** Answered {@code Versions}. */
+    record GetVersions() implements AdminRequest {}
+
+    /** Raises the cluster version to the next, if every server has reported that it serves that. Answered {@code Done}. */
+    record FinalizeVersion(int version) implements Sequenced {}
+
     /** Spreads the slots over all nodes, and starts a wave that moves streams to their slots. Answered {@code Wave}. */
     record Rebalance(UUID token, long capBytesPerSecond) implements Sequenced {}
 

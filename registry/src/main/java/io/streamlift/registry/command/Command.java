@@ -1,5 +1,6 @@
 package io.streamlift.registry.command;
 
+import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.registry.RegistryCodec;
 import io.streamlift.protocol.registry.RegistryRequest;
@@ -14,12 +15,12 @@ import java.util.UUID;
  * @param cluster made up by the leader; the one in the very first command names the cluster, and each tells its {@link #author}
  * @param wallMillis the leader's time of day
  * @param timerMillis its time of day when it started, carried forward by its monotonic clock
- * @param version the {@link ClusterVersion} of the leader's build, whose rules apply to this command and to all after it
+ * @param versions those that the leader's build serves
  */
-public record Command(UUID cluster, long wallMillis, long timerMillis, List<RegistryRequest> requests, int version) {
+public record Command(UUID cluster, long wallMillis, long timerMillis, List<RegistryRequest> requests, VersionRange versions) {
     /** A command of this build. */
     public Command(UUID cluster, long wallMillis, long timerMillis, List<RegistryRequest> requests) {
-        this(cluster, wallMillis, timerMillis, requests, ClusterVersion.CURRENT);
+        this(cluster, wallMillis, timerMillis, requests, ClusterVersion.SERVED);
     }
 
     /** For a leader whose time of day has kept step with its timer. */
@@ -42,8 +43,8 @@ public record Command(UUID cluster, long wallMillis, long timerMillis, List<Regi
         List<RegistryRequest> requests = in.list(RegistryCodec::readRequest);
         long timerMillis = in.fixed64();
         // The first release wrote no version.
-        int version = in.hasMore() ? in.varint() : ClusterVersion.FIRST;
-        return new Command(cluster, wallMillis, timerMillis, requests, version);
+        VersionRange versions = in.hasMore() ? VersionRange.read(in) : VersionRange.FIRST_RELEASE;
+        return new Command(cluster, wallMillis, timerMillis, requests, versions);
     }
 
     public void write(WireWriter out) {
@@ -51,6 +52,6 @@ public record Command(UUID cluster, long wallMillis, long timerMillis, List<Regi
         out.fixed64(wallMillis);
         out.list(requests, RegistryCodec::writeRequest);
         out.fixed64(timerMillis);
-        out.varint(version);
+        versions.write(out);
     }
 }

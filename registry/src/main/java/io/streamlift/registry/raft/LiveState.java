@@ -52,6 +52,7 @@ final class LiveState {
 
     private @Nullable Open open;
     private volatile @Nullable UUID cluster;
+    private volatile int clusterVersion;
     private volatile @Nullable LeaderEpochs history;
 
     void open(Path directory) {
@@ -62,6 +63,7 @@ final class LiveState {
                 WriteBehindStore behind = new WriteBehindStore(store, writer);
                 open = new Open(store, behind, new Registry(behind));
                 cluster = open.registry().cluster();
+ clusterVersion = open.registry().clusterVersion();
                 history = open.registry().history();
             } catch (RuntimeException e) {
                 store.close();
@@ -91,6 +93,11 @@ final class LiveState {
         return cluster;
     }
 
+    /** Never waits. */
+ int clusterVersion() {
+ return clusterVersion;
+}
+
     /** Never waits. The state must have been opened once. */
     LeaderEpochs history() {
         return requireNonNull(history);
@@ -102,6 +109,7 @@ final class LiveState {
                     List<RegistryReply> replies =
                             position > registry.position() ? registry.apply(position, command) : List.of();
                     cluster = registry.cluster();
+ clusterVersion = registry.clusterVersion();
                     return replies;
                 })
                 .orElse(List.of());

@@ -1,5 +1,6 @@
 package io.streamlift.registry.raft;
 
+import io.streamlift.protocol.cluster.VersionRange;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.protocol.cluster.ClusterVersion;
@@ -209,7 +210,7 @@ final class RatisStateMachine extends BaseStateMachine {
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         // Until this release has logged a command, the one before may be started again, and could not read a new
         // snapshot.
-        if (command.version() == ClusterVersion.CURRENT) {
+        if (!command.versions().equals(VersionRange.FIRST_RELEASE)) {
             considerCheckpoint(bytes.length, System.nanoTime() - began);
         }
         return CompletableFuture.completedFuture(new Replies(replies));

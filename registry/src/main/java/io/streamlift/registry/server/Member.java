@@ -1,5 +1,6 @@
 package io.streamlift.registry.server;
 
+import io.streamlift.protocol.wire.UnsupportedFormatException;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.registry.raft.RaftDivision;
@@ -136,7 +137,7 @@ final class Member implements AutoCloseable {
         MemberState.Phase phase = !current.admitted()
                 ? MemberState.Phase.WAITING
                 : current.raft().isLeader() ? MemberState.Phase.LEADING : MemberState.Phase.RUNNING;
-        return current.raft().standing(new Peer(membership.id(), settings.advertised()), process, phase);
+        return current.raft().standing(new Peer(membership.id(), settings.advertised()), process, phase).withClusterVersion(current.registry().clusterVersion());
     }
 
     /** The most that it can have promised before this start, if the machine remembers that and the log is not behind it. */
@@ -261,6 +262,11 @@ final class Member implements AutoCloseable {
             run = new Run(
                     registry, new MembershipChanges(registry, peer, raftConnections, namesToInvite), peer, admitted);
         } catch (IOException | RuntimeException e) {
+            for (Throwable cause = e; cause != null; cause = cause.getCause()) {
+                if (cause instanceof UnsupportedFormatException) {
+                    throw new IOException(cause.getMessage(), e);
+                }
+            }
             throw new IOException(
                     "cannot load " + directory.path() + ": " + e
                             + ". If it is damaged, start the member on an empty directory, and it will rejoin",

@@ -1,5 +1,7 @@
 package io.streamlift.registry.server;
 
+import io.streamlift.protocol.cluster.ClusterVersion;
+import java.io.IOException;
 import io.streamlift.registry.wire.MemberState;
 import java.util.Collection;
 import java.util.Comparator;
@@ -33,5 +35,13 @@ final class MemberStates {
                 .anyMatch(other -> !other.isSameProcessAs(own)
                         && other.peer().name().equals(own.peer().name())
                         && other.peer().address().equals(own.peer().address()));
+    }
+
+    /** Stops this member before it takes part, if the cluster has left the versions of its build. Any member's word will do, since none falls. */
+    static void requireServedVersion(Collection<MemberState> answers) throws IOException {
+        int version = answers.stream().mapToInt(MemberState::clusterVersion).max().orElse(0);
+        if (version > ClusterVersion.SERVED.newest()) {
+            throw new IOException(ClusterVersion.SERVED.refusalOf(version));
+        }
     }
 }

@@ -1,5 +1,8 @@
 package io.streamlift.registry.server;
 
+import io.streamlift.protocol.cluster.VersionRange;
+import io.streamlift.protocol.cluster.ClusterVersion;
+import io.streamlift.protocol.registry.ClusterVersions;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.protocol.registry.AdminRequest;
@@ -68,6 +71,35 @@ final class MembershipChanges {
         return CompletableFuture.allOf(byName.values().toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ ->
                         byName.values().stream().map(CompletableFuture::join).toList());
+    }
+
+    /** Adds the members, as they answer now. One that has no vote, or is silent, may have any build. */
+    CompletableFuture<ClusterVersions> withMembers(ClusterVersions versions) {
+        Map<String, CompletableFuture<VersionRange>> byName = new TreeMap<>();
+        registry.invitedMembers().forEach(name -> byName.put(name, CompletableFuture.completedFuture(VersionRange.UNKNOWN)));
+        for (Peer peer : raft.voters()) {
+            byName.put(peer.name(), peer.id().equals(self.id())
+                    ? CompletableFuture.completedFuture(ClusterVersion.SERVED)
+                    : raftConnections.versionsOf(peer));
+        }
+        return CompletableFuture.allOf(byName.values().toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> versions.withMembers(byName.entrySet().stream()
+                        .map(member -> new ClusterVersions.Server(member.getKey(), member.getValue().join()))
+                        .toList()));
+    }
+
+    /**
+     * Logs the request only if every member serves the version. A member that goes back just after its answer stops at that command.
+     * {@code asSent} serves the request with its ticket, if it has one.
+     */
+    CompletableFuture<RegistryReply> finalizeVersion(AdminRequest.FinalizeVersion request, Supplier<CompletableFuture<RegistryReply>> asSent) {
+        if (request.version() <= registry.clusterVersion()) {
+            return asSent.get();
+        }
+        return withMembers(new ClusterVersions(0, List.of(), List.of())).thenCompose(members -> {
+            String obstacle = members.obstacleTo(request.version());
+            return obstacle == null ? asSent.get() : reply(new Rejected(obstacle));
+        });
     }
 
     CompletableFuture<RegistryReply> join(Call.Join request) {

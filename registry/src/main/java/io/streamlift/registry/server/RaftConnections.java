@@ -1,5 +1,8 @@
 package io.streamlift.registry.server;
 
+import io.streamlift.protocol.cluster.VersionRange;
+import io.streamlift.registry.wire.MemberState;
+import io.streamlift.registry.wire.Peer;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.streamlift.protocol.registry.RequestLimits;
@@ -67,6 +70,15 @@ final class RaftConnections implements RaftSender {
                 .thenApply(answer -> answer.orElse(null) instanceof Answer.Directions directions
                         && !directions.members().isEmpty())
                 .completeOnTimeout(false, SERVES_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** The cluster versions that the member at that address says it serves, if it is the one with that id. */
+    CompletableFuture<VersionRange> versionsOf(Peer peer) {
+        return call(peer.address(), new Call.Probe())
+                .thenApply(answer -> answer.orElse(null) instanceof MemberState state && state.peer().equals(peer)
+                        ? state.serves()
+                        : VersionRange.UNKNOWN)
+                .completeOnTimeout(VersionRange.UNKNOWN, SERVES_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** Asks the leader on a node's behalf. Gives nothing if too many such questions are open already. */

@@ -133,14 +133,16 @@ final class Service {
             }
             return run.changes().remove(remove, admin);
         }
+        if (request instanceof AdminRequest admin && admin.unwrapped() instanceof AdminRequest.FinalizeVersion raise) {
+            return run.changes().finalizeVersion(raise, () -> run.registry().serve(request, seen));
+        }
         long askedAt = run.raft().nextIndex();
-        return run.registry()
-                .serve(request, seen)
-                .thenCompose(reply -> reply instanceof RegistryReply.Cluster(ClusterStatus status)
-                        ? run.changes()
-                                .statuses(askedAt)
-                                .thenApply(members -> new RegistryReply.Cluster(status.withMembers(members)))
-                        : CompletableFuture.completedFuture(reply));
+        return run.registry().serve(request, seen).thenCompose(reply -> switch (reply) {
+            case RegistryReply.Cluster(ClusterStatus status) ->
+                run.changes().statuses(askedAt).<RegistryReply>thenApply(members -> new RegistryReply.Cluster(status.withMembers(members)));
+            case RegistryReply.Versions(var versions) -> run.changes().withMembers(versions).<RegistryReply>thenApply(RegistryReply.Versions::new);
+            default -> CompletableFuture.completedFuture(reply);
+        });
     }
 
     private static List<String> addresses(Member.Run run) {

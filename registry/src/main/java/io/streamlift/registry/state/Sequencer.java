@@ -1,5 +1,6 @@
 package io.streamlift.registry.state;
 
+import io.streamlift.protocol.registry.AdminRequest.FinalizeVersion;
 import static io.streamlift.registry.command.Rejection.require;
 
 import io.streamlift.protocol.registry.AdminRequest.AddMember;
@@ -123,7 +124,7 @@ final class Sequencer {
             case Drain drain -> "node '" + drain.node() + "'";
             case Undrain undrain -> "node '" + undrain.node() + "'";
 
-            case StartWave _, Rebalance _, CancelWave _, Retire _, VouchForNodes _ -> "";
+            case StartWave _, Rebalance _, CancelWave _, Retire _, VouchForNodes _, FinalizeVersion _ -> "";
         };
     }
 

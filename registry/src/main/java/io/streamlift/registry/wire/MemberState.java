@@ -1,5 +1,7 @@
 package io.streamlift.registry.wire;
 
+import io.streamlift.protocol.cluster.VersionRange;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.List;
@@ -15,6 +17,8 @@ import java.util.stream.Stream;
  * @param voters the members by the latest configuration in its log
  * @param formerVoters the members before that, if the log ends in the middle of a change
  * @param settledVoters the members by the latest configuration that it knows to be committed
+ * @param clusterVersion as of the last command that it has applied, or 0
+ * @param serves the cluster versions that its build serves
  */
 public record MemberState(
         Peer peer,
@@ -25,7 +29,7 @@ public record MemberState(
         LogEnd log,
         List<Peer> voters,
         List<Peer> formerVoters,
-        List<Peer> settledVoters)
+        List<Peer> settledVoters, int clusterVersion, VersionRange serves)
         implements Answer {
     /** How far a member has come. */
     public enum Phase {
@@ -38,6 +42,15 @@ public record MemberState(
         /** It takes part in Raft. */
         RUNNING,
         LEADING
+    }
+
+    /** Of this build, and with no word on the cluster's version. */
+    public MemberState(Peer peer, long process, Phase phase, UUID group, long term, LogEnd log, List<Peer> voters, List<Peer> formerVoters, List<Peer> settledVoters) {
+        this(peer, process, phase, group, term, log, voters, formerVoters, settledVoters, 0, ClusterVersion.SERVED);
+    }
+
+    public MemberState withClusterVersion(int version) {
+        return new MemberState(peer, process, phase, group, term, log, voters, formerVoters, settledVoters, version, serves);
     }
 
     public static MemberState withoutData(Peer peer, Phase phase) {
@@ -70,7 +83,7 @@ public record MemberState(
                 new LogEnd(in.varlong(), in.varlong()),
                 in.list(Peer::read),
                 in.list(Peer::read),
-                in.list(Peer::read));
+                in.list(Peer::read), in.varint(), VersionRange.read(in));
     }
 
     void writeFields(WireWriter out) {
@@ -84,5 +97,7 @@ public record MemberState(
         out.list(voters, Peer::write);
         out.list(formerVoters, Peer::write);
         out.list(settledVoters, Peer::write);
+out.varint(clusterVersion);
+serves.write(out);
     }
 }

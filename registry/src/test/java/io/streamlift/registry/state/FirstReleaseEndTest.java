@@ -1,5 +1,6 @@
 package io.streamlift.registry.state;
 
+import io.streamlift.protocol.cluster.VersionRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.ClusterVersion;
@@ -55,7 +56,7 @@ class FirstReleaseEndTest {
     }
 
     private void runFirstRelease() {
-        scene.version = ClusterVersion.FIRST;
+        scene.versions = VersionRange.FIRST_RELEASE;
         scene.add();
         scene.add();
         scene.add();
@@ -70,7 +71,7 @@ class FirstReleaseEndTest {
     private FirstReleaseEnd upgradeAfter(long outageMillis) {
         scene.nodes.forEach(node -> node.running = false);
         scene.wallMillis += outageMillis;
-        scene.version = ClusterVersion.CURRENT;
+        scene.versions = ClusterVersion.SERVED;
         return scene.start(scene.node(1)).firstRelease();
     }
 }

@@ -1,5 +1,6 @@
 package io.streamlift.registry.state;
 
+import io.streamlift.protocol.cluster.VersionRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.ClusterVersion;
@@ -59,7 +60,7 @@ class RecoveryCommandsTest {
                             each.wallMillis(),
                             each.timerMillis(),
                             each.requests(),
-                            ClusterVersion.FIRST));
+                            VersionRange.FIRST_RELEASE));
         }
 
         assertThat(((Records) replayed.query(new AdminRequest.Describe(STREAM))).records())

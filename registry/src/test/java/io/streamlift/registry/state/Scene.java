@@ -1,5 +1,6 @@
 package io.streamlift.registry.state;
 
+import io.streamlift.protocol.cluster.VersionRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.ClusterVersion;
@@ -82,6 +83,7 @@ final class Scene {
         List<WitnessSet.Closing> inquiries = List.of();
         List<DiskWatermark> witnessed = List.of(new DiskWatermark(NodeList.NOBODY, 0, 0));
         boolean whole;
+ VersionRange versions = ClusterVersion.SERVED;
 
         Node(UUID token, String name, String zone) {
             this.token = token;
@@ -101,7 +103,7 @@ final class Scene {
     final List<Command> log = new ArrayList<>();
     Registry registry = new Registry(store);
     long wallMillis = 1_000_000;
-    int version = ClusterVersion.CURRENT;
+    VersionRange versions = ClusterVersion.SERVED;
     private long tokens;
 
     /** Nodes n1, n2... with ids 1, 2..., in three zones. */
@@ -151,7 +153,7 @@ final class Scene {
                 0,
                 node.replacesLostDisk,
                 node.whole,
-                node.witnessed);
+                node.witnessed, node.versions);
     }
 
     Booted start(Node node) {
@@ -423,7 +425,7 @@ final class Scene {
     }
 
     List<RegistryReply> apply(List<RegistryRequest> requests) {
-        log.add(new Command(CLUSTER, wallMillis, wallMillis, requests, version));
+        log.add(new Command(CLUSTER, wallMillis, wallMillis, requests, versions));
         return registry.apply(log.size(), log.getLast());
     }
 }

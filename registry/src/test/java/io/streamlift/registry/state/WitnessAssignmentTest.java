@@ -1,5 +1,6 @@
 package io.streamlift.registry.state;
 
+import io.streamlift.protocol.cluster.VersionRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.ClusterVersion;
@@ -178,7 +179,7 @@ class WitnessAssignmentTest {
         scene.create(1, "s");
         scene.pass(2_000);
         owner.running = false;
-        scene.version = ClusterVersion.CURRENT;
+        scene.versions = ClusterVersion.SERVED;
 
         witness.witnessed = List.of();
         scene.start(witness);

@@ -1,5 +1,11 @@
 package io.streamlift.server.http;
 
+import io.streamlift.protocol.cluster.VersionRange;
+import io.streamlift.protocol.registry.ClusterVersions;
+import io.streamlift.protocol.cluster.NodeInfo;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import io.netty.handler.codec.http.HttpMethod;
 import io.streamlift.client.Admin;
 import io.streamlift.client.ClusterReport;
@@ -59,7 +65,7 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
 
     CompletableFuture<Reply> status() {
         return admin().report()
-                .thenApplyAsync(report -> Reply.json(out -> writeCluster(report, out)), request.thread());
+                .thenCombineAsync(admin().versions(), (report, versions) -> Reply.json(out -> writeCluster(report, versions, out)), request.thread());
     }
 
     CompletableFuture<Reply> activity() {
@@ -138,7 +144,7 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         }
     }
 
-    private static void writeCluster(ClusterReport report, JsonGenerator out) {
+    private static void writeCluster(ClusterReport report, ClusterVersions versions, JsonGenerator out) {
         ClusterStatus status = report.status();
         out.writeStringProperty("cluster", status.cluster().toString());
         out.writeBooleanProperty("healthy", status.isHealthy());
@@ -146,6 +152,7 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         if (vouchAdvice != null) {
             out.writeStringProperty("vouch_advice", vouchAdvice);
         }
+        out.writeNumberProperty("cluster_version", versions.cluster());
         out.writeNumberProperty("default_factor", status.defaultFactor());
         out.writeNumberProperty("grace_seconds", status.graceMillis() / 1000);
         out.writeObjectPropertyStart("streams");
@@ -163,8 +170,28 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         out.writeNumberProperty("unreachable", report.unreachable());
         out.writeNumberProperty("lost", status.lost());
         out.writeEndObject();
-        Json.objects(out, "nodes", status.nodes(), ClusterRoutes::writeNode);
-        Json.objects(out, "registry", status.members(), ClusterRoutes::writeMember);
+        Map<String, VersionRange> ofNodes = byName(versions.nodes());
+        Map<String, VersionRange> ofMembers = byName(versions.members());
+        Json.objects(out, "nodes", status.nodes(), (node, to) -> {
+            writeNode(node, to);
+            writeVersions(node.info().state() == NodeInfo.State.RETIRED ? null : ofNodes.get(node.info().name()), to);
+        });
+        Json.objects(out, "registry", status.members(), (member, to) -> {
+            writeMember(member, to);
+            writeVersions(ofMembers.get(member.name()), to);
+        });
+    }
+
+    private static Map<String, VersionRange> byName(List<ClusterVersions.Server> servers) {
+        return servers.stream().collect(Collectors.toMap(ClusterVersions.Server::name, ClusterVersions.Server::serves, (_, later) -> later));
+    }
+
+    private static void writeVersions(@Nullable VersionRange range, JsonGenerator out) {
+        out.writeArrayPropertyStart("versions");
+        if (range != null && !range.equals(VersionRange.UNKNOWN)) {
+            IntStream.of(range.oldest(), range.newest()).distinct().forEach(out::writeNumber);
+        }
+        out.writeEndArray();
     }
 
     private static void writeNode(ClusterStatus.NodeStatus node, JsonGenerator out) {

@@ -78,6 +78,7 @@ public final class IdentityFile {
         out.varint(identity.clockMillis());
         out.varint(identity.node());
         identity.vacated().write(out);
+out.varint(identity.clusterVersion());
         out.fixed32(Checksums.of(out.array(), 0, out.size()));
         return out.toByteArray();
     }
@@ -93,7 +94,7 @@ public final class IdentityFile {
             throw new UnsupportedFormatException("the data directory has format " + format);
         }
         try {
-            // The first release wrote none of the last three fields.
+            // The first release wrote none of the last four fields.
             return new Identity(
                     in.uuid(),
                     in.bool() ? in.uuid() : null,
@@ -102,7 +103,7 @@ public final class IdentityFile {
                     in.bool(),
                     in.hasMore() ? in.varlong() : 0,
                     in.hasMore() ? in.varint() : NodeList.NOBODY,
-                    in.hasMore() ? NodeList.read(in) : NodeList.EMPTY);
+                    in.hasMore() ? NodeList.read(in) : NodeList.EMPTY, in.hasMore() ? in.varint() : 0);
         } catch (MalformedException e) {
             throw new DamagedException("the identity file is malformed", e);
         }

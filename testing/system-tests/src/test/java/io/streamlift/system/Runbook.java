@@ -9,13 +9,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 
-/** Runs the commands in the manual's page on backups. */
+/** Runs the commands in a page of the manual. */
 final class Runbook {
     private Runbook() {}
 
-    /** Each chosen command must succeed, once the keys in it have been replaced by their values. */
     static void run(Predicate<String> chosen, Map<String, String> replacements) throws IOException {
-        List<String> commands = Files.readAllLines(Path.of("../../docs/backup.md")).stream()
+ run("backup.md", chosen, replacements);
+}
+
+    /** Each chosen command must succeed, once the keys in it have been replaced by their values. */
+    static void run(String page, Predicate<String> chosen, Map<String, String> replacements) throws IOException {
+        List<String> commands = Files.readAllLines(Path.of("../../docs", page)).stream()
                 .filter(line -> line.startsWith("bin/streamlift "))
                 .filter(chosen)
                 .toList();

@@ -58,7 +58,7 @@ final class Launcher {
         return builder.start();
     }
 
-    Process launch(Layout.Entry entry, Path home, Start start, List<String> moreFlags) throws IOException {
+    Process launch(Layout.Entry entry, Path home, Start start, List<String> moreFlags, Build build) throws IOException {
         // Native libraries that are not installed, as in tests, are unpacked here, and a killed process leaves them
         // behind.
         FileTrees.delete(home.resolve("tmp"));
@@ -73,6 +73,7 @@ final class Launcher {
         command.add(JAVA);
         command.add(marker(home));
         command.addAll(moreFlags);
+ command.addAll(build.javaFlags());
         command.addAll(javaFlags(entry, home));
         command.add(MAIN);
         command.addAll(entry.registry() ? registryArguments(start == Start.FIRST) : nodeArguments(entry, start));
@@ -88,7 +89,7 @@ final class Launcher {
                 .redirectErrorStream(true)
                 .redirectOutput(
                         ProcessBuilder.Redirect.appendTo(home.resolve("log").toFile()));
-        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        builder.environment().put("CLASSPATH", build.classpath());
         Process process = builder.start();
         process.getOutputStream().close();
         return process;

@@ -251,10 +251,10 @@ public final class LocalCluster implements AutoCloseable {
         FileTrees.delete(dir);
     }
 
-    Process launch(Layout.Entry entry, Path home, Launcher.Start start) {
+    Process launch(Layout.Entry entry, Path home, Launcher.Start start, Build build) {
         try {
             Files.createDirectories(home);
-            Process process = new Launcher(layout, keyring).launch(entry, home, start, javaFlags);
+            Process process = new Launcher(layout, keyring).launch(entry, home, start, javaFlags, build);
             if (reaper != null) {
                 reaper.watch(process);
             }

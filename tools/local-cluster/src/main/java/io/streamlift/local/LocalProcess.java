@@ -24,6 +24,7 @@ public final class LocalProcess {
     private final Path home;
     private final SharedMemory sharedMemory;
     private volatile @Nullable ProcessHandle handle;
+    private volatile Build build = Build.own();
     private double earlierCpuSeconds;
     private double currentCpuSeconds;
 
@@ -99,6 +100,11 @@ public final class LocalProcess {
     public void start() {
         cluster.start(List.of(this));
     }
+
+    /** Has this object start the process with other code from now on. It is not saved with the cluster. */
+ public void use(Build other) {
+ build = other;
+}
 
     /** As {@link #start}, without waiting. */
     public void launch() {
@@ -188,7 +194,7 @@ public final class LocalProcess {
         requireStopped();
         earlierCpuSeconds += currentCpuSeconds;
         currentCpuSeconds = 0;
-        Process process = cluster.launch(entry, home, start);
+        Process process = cluster.launch(entry, home, start, build);
         handle = process.toHandle();
         FileTrees.replace(home.resolve("pid"), process.pid() + "\n");
     }
