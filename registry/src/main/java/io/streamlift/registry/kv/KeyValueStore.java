@@ -20,12 +20,12 @@ public interface KeyValueStore extends AutoCloseable {
     /** Applies the changes in order, all or none. */
     void write(Batch batch);
 
-    /** Releases the store without flushing it. No call may be under way and no cursor open. */
     /** The same store, for reads that may lack the last write, though never part of it, nor any earlier one. */
     default KeyValueStore withoutWaiting() {
         return this;
     }
 
+    /** Releases the store without flushing it. No call may be under way and no cursor open. */
     @Override
     void close();
 }
