@@ -1,6 +1,5 @@
 package io.streamlift.client;
 
-import io.streamlift.protocol.registry.ClusterVersions;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Secret;
 import io.streamlift.protocol.access.Token;
@@ -8,6 +7,7 @@ import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.ClusterVersions;
 import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.RestartSafety;
@@ -62,7 +62,8 @@ public final class Admin {
 
     /** The cluster's version, and those that its servers serve. */
     public CompletableFuture<ClusterVersions> versions() {
-        return send(new AdminRequest.GetVersions(), RegistryReply.Versions.class).thenApply(RegistryReply.Versions::versions);
+        return send(new AdminRequest.GetVersions(), RegistryReply.Versions.class)
+                .thenApply(RegistryReply.Versions::versions);
     }
 
     /** Append latency and the progress of waves over that time, at most a day, and each node's load. */

@@ -25,7 +25,8 @@ public record Identity(
         boolean nothingToTrim,
         long clockMillis,
         int node,
-        NodeList vacated, int clusterVersion) {
+        NodeList vacated,
+        int clusterVersion) {
     /** Before a boot has been granted. */
     public Identity(UUID token, @Nullable UUID cluster, int boot, long registryPosition, boolean nothingToTrim) {
         this(token, cluster, boot, registryPosition, nothingToTrim, 0, NodeList.NOBODY, NodeList.EMPTY, 0);

@@ -1,6 +1,5 @@
 package io.streamlift.cli.cluster;
 
-import io.streamlift.protocol.registry.ClusterVersions;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.streamlift.cli.serve.RunNodeCommand;
 import io.streamlift.cli.session.Output;
@@ -15,6 +14,7 @@ import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.ClusterVersions;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.VouchAdvice;
 import java.io.Console;
@@ -40,7 +40,7 @@ public final class NodeCommand {
 
     record Listing(
             boolean healthy,
- int clusterVersion,
+            int clusterVersion,
             List<Entry> nodes,
             List<Long> streamsByFactor,
             long syncing,
@@ -114,10 +114,10 @@ public final class NodeCommand {
                             + " ready, and no stream is degraded, waiting, unreachable or lost. Retired nodes are shown while any stream lists them.")
     void list(@Mixin Target target, @Mixin Output output) {
         ClusterReport report;
- ClusterVersions versions;
+        ClusterVersions versions;
         try (Session session = target.connect()) {
             report = BlockingClient.await(session.client().admin().report());
- versions = BlockingClient.await(session.client().admin().versions());
+            versions = BlockingClient.await(session.client().admin().versions());
         }
         ClusterStatus status = report.status();
         List<Entry> nodes = status.nodes().stream()
@@ -139,7 +139,7 @@ public final class NodeCommand {
         output.print(
                 new Listing(
                         status.isHealthy(),
- versions.cluster(),
+                        versions.cluster(),
                         nodes,
                         byFactor,
                         status.syncing(),
@@ -154,7 +154,7 @@ public final class NodeCommand {
                         "%s%n%nThe cluster is %s.%n%s%n%,d streams%s; %,d moving, %,d degraded, %,d waiting, %,d lost%s%s",
                         Output.table("ID,NAME,ZONE,STATE,ADDRESS,REPLICAS,LEADS,USED,FREE", nodes, Entry::cells),
                         status.isHealthy() ? "healthy" : "not healthy",
- VersionsCommand.summary(versions),
+                        VersionsCommand.summary(versions),
                         status.streams(),
                         factors,
                         status.syncing(),

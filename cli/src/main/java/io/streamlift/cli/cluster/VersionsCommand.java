@@ -22,20 +22,27 @@ final class VersionsCommand implements Runnable {
 
     @Override
     public void run() {
-        ClusterVersions versions =
-                target.ask(new AdminRequest.GetVersions(), RegistryReply.Versions.class).versions();
+        ClusterVersions versions = target.ask(new AdminRequest.GetVersions(), RegistryReply.Versions.class)
+                .versions();
         output.print(
                 versions,
-                Output.table("NAME,SERVES", versions.servers().toList(), server -> List.of(server.name(), server.serves()))
+                Output.table(
+                                "NAME,SERVES",
+                                versions.servers().toList(),
+                                server -> List.of(server.name(), server.serves()))
                         + "\n\n" + summary(versions));
     }
 
     static String summary(ClusterVersions versions) {
         int next = versions.cluster() + 1;
-        long ready = versions.servers().filter(server -> server.serves().contains(next)).count();
+        long ready = versions.servers()
+                .filter(server -> server.serves().contains(next))
+                .count();
         long all = versions.servers().count();
         return "The cluster is at version " + versions.cluster() + "."
-                + (ready == 0 ? "" : " " + ready + " of " + all + " servers also serve version " + next
-                        + (ready < all ? "." : ", so 'cluster finalize' can raise it."));
+                + (ready == 0
+                        ? ""
+                        : " " + ready + " of " + all + " servers also serve version " + next
+                                + (ready < all ? "." : ", so 'cluster finalize' can raise it."));
     }
 }

@@ -24,7 +24,8 @@ public final class ClusterVersion {
      */
     public static final String PRETEND_NEXT = "streamlift.test.pretendNextRelease";
 
-    public static final VersionRange SERVED = VersionRange.ofBuild(CURRENT + (Boolean.getBoolean(PRETEND_NEXT) ? 1 : 0));
+    public static final VersionRange SERVED =
+            VersionRange.ofBuild(CURRENT + (Boolean.getBoolean(PRETEND_NEXT) ? 1 : 0));
 
     private ClusterVersion() {}
 }

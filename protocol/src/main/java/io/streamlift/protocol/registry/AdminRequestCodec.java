@@ -160,7 +160,11 @@ final class AdminRequestCodec {
                 in -> new AdminRequest.ConfirmStopped(in.varint()),
                 (confirm, out) -> out.varint(confirm.node()));
         codec.add(203, AdminRequest.GetVersions.class, in -> new AdminRequest.GetVersions(), (get, out) -> {});
-        codec.add(204, AdminRequest.FinalizeVersion.class, in -> new AdminRequest.FinalizeVersion(in.varint()), (raise, out) -> out.varint(raise.version()));
+        codec.add(
+                204,
+                AdminRequest.FinalizeVersion.class,
+                in -> new AdminRequest.FinalizeVersion(in.varint()),
+                (raise, out) -> out.varint(raise.version()));
         codec.add(170, Undrain.class, in -> new Undrain(in.string()), (undrain, out) -> out.string(undrain.node()));
         codec.add(57, Rebalance.class, in -> new Rebalance(in.uuid(), in.fixed64()), (rebalance, out) -> {
             out.uuid(rebalance.token());

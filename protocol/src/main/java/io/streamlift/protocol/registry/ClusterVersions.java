@@ -34,7 +34,9 @@ public record ClusterVersions(int cluster, List<Server> nodes, List<Server> memb
 
     /** The highest version that any server serves, and at least the cluster's. */
     public int newest() {
-        return Math.max(cluster, servers().mapToInt(server -> server.serves.newest()).max().orElse(0));
+        return Math.max(
+                cluster,
+                servers().mapToInt(server -> server.serves.newest()).max().orElse(0));
     }
 
     /** Names the servers that keep the cluster from that version, or is null if none does. */

@@ -1,7 +1,7 @@
 package io.streamlift.registry.command;
 
-import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.cluster.ClusterVersion;
+import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.registry.RegistryCodec;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.wire.WireReader;
@@ -17,7 +17,8 @@ import java.util.UUID;
  * @param timerMillis its time of day when it started, carried forward by its monotonic clock
  * @param versions those that the leader's build serves
  */
-public record Command(UUID cluster, long wallMillis, long timerMillis, List<RegistryRequest> requests, VersionRange versions) {
+public record Command(
+        UUID cluster, long wallMillis, long timerMillis, List<RegistryRequest> requests, VersionRange versions) {
     /** A command of this build. */
     public Command(UUID cluster, long wallMillis, long timerMillis, List<RegistryRequest> requests) {
         this(cluster, wallMillis, timerMillis, requests, ClusterVersion.SERVED);

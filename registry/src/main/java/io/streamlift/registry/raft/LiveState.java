@@ -63,7 +63,7 @@ final class LiveState {
                 WriteBehindStore behind = new WriteBehindStore(store, writer);
                 open = new Open(store, behind, new Registry(behind));
                 cluster = open.registry().cluster();
- clusterVersion = open.registry().clusterVersion();
+                clusterVersion = open.registry().clusterVersion();
                 history = open.registry().history();
             } catch (RuntimeException e) {
                 store.close();
@@ -94,9 +94,9 @@ final class LiveState {
     }
 
     /** Never waits. */
- int clusterVersion() {
- return clusterVersion;
-}
+    int clusterVersion() {
+        return clusterVersion;
+    }
 
     /** Never waits. The state must have been opened once. */
     LeaderEpochs history() {
@@ -109,7 +109,7 @@ final class LiveState {
                     List<RegistryReply> replies =
                             position > registry.position() ? registry.apply(position, command) : List.of();
                     cluster = registry.cluster();
- clusterVersion = registry.clusterVersion();
+                    clusterVersion = registry.clusterVersion();
                     return replies;
                 })
                 .orElse(List.of());

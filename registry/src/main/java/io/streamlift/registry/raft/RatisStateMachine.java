@@ -1,9 +1,8 @@
 package io.streamlift.registry.raft;
 
-import io.streamlift.protocol.cluster.VersionRange;
 import static java.util.Objects.requireNonNull;
 
-import io.streamlift.protocol.cluster.ClusterVersion;
+import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.registry.command.Command;

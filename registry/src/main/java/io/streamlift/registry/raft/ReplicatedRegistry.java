@@ -104,9 +104,9 @@ public final class ReplicatedRegistry implements AutoCloseable {
     }
 
     /** As of the last command that this member has applied, or 0 before the first. */
- public int clusterVersion() {
- return state.clusterVersion();
-}
+    public int clusterVersion() {
+        return state.clusterVersion();
+    }
 
     public List<String> invitedMembers() {
         return state.read(Registry::invitedMembers).orElse(List.of());

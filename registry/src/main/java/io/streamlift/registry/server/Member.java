@@ -1,8 +1,8 @@
 package io.streamlift.registry.server;
 
-import io.streamlift.protocol.wire.UnsupportedFormatException;
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.protocol.wire.UnsupportedFormatException;
 import io.streamlift.registry.raft.RaftDivision;
 import io.streamlift.registry.raft.RaftSetup;
 import io.streamlift.registry.raft.ReplicatedRegistry;
@@ -137,7 +137,9 @@ final class Member implements AutoCloseable {
         MemberState.Phase phase = !current.admitted()
                 ? MemberState.Phase.WAITING
                 : current.raft().isLeader() ? MemberState.Phase.LEADING : MemberState.Phase.RUNNING;
-        return current.raft().standing(new Peer(membership.id(), settings.advertised()), process, phase).withClusterVersion(current.registry().clusterVersion());
+        return current.raft()
+                .standing(new Peer(membership.id(), settings.advertised()), process, phase)
+                .withClusterVersion(current.registry().clusterVersion());
     }
 
     /** The most that it can have promised before this start, if the machine remembers that and the log is not behind it. */

@@ -277,7 +277,7 @@ final class MemberRejoin implements Runnable {
 
     private void stepWithoutData(MemberState own) throws IOException {
         Collection<MemberState> answers = memberRpc.probe(own);
- MemberStates.requireServedVersion(answers);
+        MemberStates.requireServedVersion(answers);
         Optional<MemberState> foundedWithUs = answers.stream()
                 .filter(other -> other.voters().contains(own.peer()))
                 .findAny();
@@ -314,7 +314,7 @@ final class MemberRejoin implements Runnable {
     private void stepWaiting(MemberState own, Member.Run run) throws IOException {
         Collection<MemberState> everyone = memberRpc.probe(own);
         List<MemberState> answers = MemberStates.ofSameRegistry(own, everyone);
- MemberStates.requireServedVersion(answers);
+        MemberStates.requireServedVersion(answers);
         Optional<MemberState> leader = MemberStates.leaderAmong(answers);
         if (MemberStates.isDisplaced(own, answers)) {
             waitFor(DISPLACED);

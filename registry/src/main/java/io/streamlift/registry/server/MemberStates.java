@@ -1,8 +1,8 @@
 package io.streamlift.registry.server;
 
 import io.streamlift.protocol.cluster.ClusterVersion;
-import java.io.IOException;
 import io.streamlift.registry.wire.MemberState;
+import java.io.IOException;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -39,7 +39,8 @@ final class MemberStates {
 
     /** Stops this member before it takes part, if the cluster has left the versions of its build. Any member's word will do, since none falls. */
     static void requireServedVersion(Collection<MemberState> answers) throws IOException {
-        int version = answers.stream().mapToInt(MemberState::clusterVersion).max().orElse(0);
+        int version =
+                answers.stream().mapToInt(MemberState::clusterVersion).max().orElse(0);
         if (version > ClusterVersion.SERVED.newest()) {
             throw new IOException(ClusterVersion.SERVED.refusalOf(version));
         }

@@ -1,12 +1,12 @@
 package io.streamlift.registry.server;
 
-import io.streamlift.protocol.cluster.VersionRange;
-import io.streamlift.protocol.cluster.ClusterVersion;
-import io.streamlift.protocol.registry.ClusterVersions;
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.protocol.cluster.ClusterVersion;
+import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus.MemberStatus;
+import io.streamlift.protocol.registry.ClusterVersions;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Done;
 import io.streamlift.protocol.registry.RegistryReply.Rejected;
@@ -76,15 +76,19 @@ final class MembershipChanges {
     /** Adds the members, as they answer now. One that has no vote, or is silent, may have any build. */
     CompletableFuture<ClusterVersions> withMembers(ClusterVersions versions) {
         Map<String, CompletableFuture<VersionRange>> byName = new TreeMap<>();
-        registry.invitedMembers().forEach(name -> byName.put(name, CompletableFuture.completedFuture(VersionRange.UNKNOWN)));
+        registry.invitedMembers()
+                .forEach(name -> byName.put(name, CompletableFuture.completedFuture(VersionRange.UNKNOWN)));
         for (Peer peer : raft.voters()) {
-            byName.put(peer.name(), peer.id().equals(self.id())
-                    ? CompletableFuture.completedFuture(ClusterVersion.SERVED)
-                    : raftConnections.versionsOf(peer));
+            byName.put(
+                    peer.name(),
+                    peer.id().equals(self.id())
+                            ? CompletableFuture.completedFuture(ClusterVersion.SERVED)
+                            : raftConnections.versionsOf(peer));
         }
         return CompletableFuture.allOf(byName.values().toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> versions.withMembers(byName.entrySet().stream()
-                        .map(member -> new ClusterVersions.Server(member.getKey(), member.getValue().join()))
+                        .map(member -> new ClusterVersions.Server(
+                                member.getKey(), member.getValue().join()))
                         .toList()));
     }
 
@@ -92,7 +96,8 @@ final class MembershipChanges {
      * Logs the request only if every member serves the version. A member that goes back just after its answer stops at that command.
      * {@code asSent} serves the request with its ticket, if it has one.
      */
-    CompletableFuture<RegistryReply> finalizeVersion(AdminRequest.FinalizeVersion request, Supplier<CompletableFuture<RegistryReply>> asSent) {
+    CompletableFuture<RegistryReply> finalizeVersion(
+            AdminRequest.FinalizeVersion request, Supplier<CompletableFuture<RegistryReply>> asSent) {
         if (request.version() <= registry.clusterVersion()) {
             return asSent.get();
         }

@@ -1,15 +1,15 @@
 package io.streamlift.registry.server;
 
-import io.streamlift.protocol.cluster.VersionRange;
-import io.streamlift.registry.wire.MemberState;
-import io.streamlift.registry.wire.Peer;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
+import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.registry.RequestLimits;
 import io.streamlift.registry.raft.RaftSender;
 import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.Connection;
+import io.streamlift.registry.wire.MemberState;
+import io.streamlift.registry.wire.Peer;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -75,7 +75,8 @@ final class RaftConnections implements RaftSender {
     /** The cluster versions that the member at that address says it serves, if it is the one with that id. */
     CompletableFuture<VersionRange> versionsOf(Peer peer) {
         return call(peer.address(), new Call.Probe())
-                .thenApply(answer -> answer.orElse(null) instanceof MemberState state && state.peer().equals(peer)
+                .thenApply(answer -> answer.orElse(null) instanceof MemberState state
+                                && state.peer().equals(peer)
                         ? state.serves()
                         : VersionRange.UNKNOWN)
                 .completeOnTimeout(VersionRange.UNKNOWN, SERVES_MILLIS, TimeUnit.MILLISECONDS);

@@ -139,8 +139,11 @@ final class Service {
         long askedAt = run.raft().nextIndex();
         return run.registry().serve(request, seen).thenCompose(reply -> switch (reply) {
             case RegistryReply.Cluster(ClusterStatus status) ->
-                run.changes().statuses(askedAt).<RegistryReply>thenApply(members -> new RegistryReply.Cluster(status.withMembers(members)));
-            case RegistryReply.Versions(var versions) -> run.changes().withMembers(versions).<RegistryReply>thenApply(RegistryReply.Versions::new);
+                run.changes()
+                        .statuses(askedAt)
+                        .<RegistryReply>thenApply(members -> new RegistryReply.Cluster(status.withMembers(members)));
+            case RegistryReply.Versions(var versions) ->
+                run.changes().withMembers(versions).<RegistryReply>thenApply(RegistryReply.Versions::new);
             default -> CompletableFuture.completedFuture(reply);
         });
     }

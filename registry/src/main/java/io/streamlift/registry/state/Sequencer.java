@@ -1,11 +1,11 @@
 package io.streamlift.registry.state;
 
-import io.streamlift.protocol.registry.AdminRequest.FinalizeVersion;
 import static io.streamlift.registry.command.Rejection.require;
 
 import io.streamlift.protocol.registry.AdminRequest.AddMember;
 import io.streamlift.protocol.registry.AdminRequest.CancelWave;
 import io.streamlift.protocol.registry.AdminRequest.Drain;
+import io.streamlift.protocol.registry.AdminRequest.FinalizeVersion;
 import io.streamlift.protocol.registry.AdminRequest.Ordered;
 import io.streamlift.protocol.registry.AdminRequest.PauseWave;
 import io.streamlift.protocol.registry.AdminRequest.Rebalance;

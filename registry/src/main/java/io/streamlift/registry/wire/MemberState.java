@@ -1,7 +1,7 @@
 package io.streamlift.registry.wire;
 
-import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.cluster.ClusterVersion;
+import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.List;
@@ -29,7 +29,9 @@ public record MemberState(
         LogEnd log,
         List<Peer> voters,
         List<Peer> formerVoters,
-        List<Peer> settledVoters, int clusterVersion, VersionRange serves)
+        List<Peer> settledVoters,
+        int clusterVersion,
+        VersionRange serves)
         implements Answer {
     /** How far a member has come. */
     public enum Phase {
@@ -45,12 +47,22 @@ public record MemberState(
     }
 
     /** Of this build, and with no word on the cluster's version. */
-    public MemberState(Peer peer, long process, Phase phase, UUID group, long term, LogEnd log, List<Peer> voters, List<Peer> formerVoters, List<Peer> settledVoters) {
+    public MemberState(
+            Peer peer,
+            long process,
+            Phase phase,
+            UUID group,
+            long term,
+            LogEnd log,
+            List<Peer> voters,
+            List<Peer> formerVoters,
+            List<Peer> settledVoters) {
         this(peer, process, phase, group, term, log, voters, formerVoters, settledVoters, 0, ClusterVersion.SERVED);
     }
 
     public MemberState withClusterVersion(int version) {
-        return new MemberState(peer, process, phase, group, term, log, voters, formerVoters, settledVoters, version, serves);
+        return new MemberState(
+                peer, process, phase, group, term, log, voters, formerVoters, settledVoters, version, serves);
     }
 
     public static MemberState withoutData(Peer peer, Phase phase) {
@@ -83,7 +95,9 @@ public record MemberState(
                 new LogEnd(in.varlong(), in.varlong()),
                 in.list(Peer::read),
                 in.list(Peer::read),
-                in.list(Peer::read), in.varint(), VersionRange.read(in));
+                in.list(Peer::read),
+                in.varint(),
+                VersionRange.read(in));
     }
 
     void writeFields(WireWriter out) {
@@ -97,7 +111,7 @@ public record MemberState(
         out.list(voters, Peer::write);
         out.list(formerVoters, Peer::write);
         out.list(settledVoters, Peer::write);
-out.varint(clusterVersion);
-serves.write(out);
+        out.varint(clusterVersion);
+        serves.write(out);
     }
 }

@@ -1,10 +1,10 @@
 package io.streamlift.registry.state;
 
-import io.streamlift.protocol.cluster.VersionRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.registry.FirstReleaseEnd;
 import org.junit.jupiter.api.Test;
 

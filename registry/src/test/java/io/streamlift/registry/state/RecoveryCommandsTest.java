@@ -1,14 +1,13 @@
 package io.streamlift.registry.state;
 
-import io.streamlift.protocol.cluster.VersionRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.ConfirmReset;
 import io.streamlift.protocol.registry.AdminRequest.Recover;

@@ -1,6 +1,5 @@
 package io.streamlift.registry.state;
 
-import io.streamlift.protocol.cluster.VersionRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.ClusterVersion;
@@ -8,6 +7,7 @@ import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.registry.Activity;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.Describe;
@@ -83,7 +83,7 @@ final class Scene {
         List<WitnessSet.Closing> inquiries = List.of();
         List<DiskWatermark> witnessed = List.of(new DiskWatermark(NodeList.NOBODY, 0, 0));
         boolean whole;
- VersionRange versions = ClusterVersion.SERVED;
+        VersionRange versions = ClusterVersion.SERVED;
 
         Node(UUID token, String name, String zone) {
             this.token = token;
@@ -153,7 +153,8 @@ final class Scene {
                 0,
                 node.replacesLostDisk,
                 node.whole,
-                node.witnessed, node.versions);
+                node.witnessed,
+                node.versions);
     }
 
     Booted start(Node node) {

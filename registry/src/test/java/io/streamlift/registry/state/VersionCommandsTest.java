@@ -1,9 +1,9 @@
 package io.streamlift.registry.state;
 
-import io.streamlift.protocol.cluster.ClusterVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.registry.AdminRequest.FinalizeVersion;
 import io.streamlift.protocol.registry.AdminRequest.GetVersions;
@@ -88,7 +88,10 @@ class VersionCommandsTest {
 
         registry.apply(1, new Command(Scene.CLUSTER, 1, 1, List.of(), NEWER));
 
-        assertThat(((RegistryReply.Versions) registry.query(new GetVersions())).versions().cluster()).isEqualTo(NEXT);
+        assertThat(((RegistryReply.Versions) registry.query(new GetVersions()))
+                        .versions()
+                        .cluster())
+                .isEqualTo(NEXT);
     }
 
     private void finalizeVersion() {

@@ -1,10 +1,10 @@
 package io.streamlift.registry.state;
 
-import io.streamlift.protocol.cluster.VersionRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.registry.AdminRequest.Retire;
 import io.streamlift.protocol.registry.DiskStanding;
 import io.streamlift.protocol.registry.DiskWatermark;
@@ -173,7 +173,7 @@ class WitnessAssignmentTest {
     @CsvSource({"1, ADMITTED", "2, AWAITS_WITNESSES"})
     void aWitnessWithoutAFileHasLostItUnlessItLastRanTheFirstRelease(int version, DiskStanding expected) {
         scene = new Scene(0);
-        scene.version = version;
+        scene.versions = new VersionRange(version, version);
         owner = scene.add();
         Scene.Node witness = scene.add();
         scene.create(1, "s");

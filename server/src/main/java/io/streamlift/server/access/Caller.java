@@ -115,7 +115,10 @@ public final class Caller {
      */
     public void require(AdminRequest request) {
         switch (request.unwrapped()) {
-            case AdminRequest.Status _, AdminRequest.CountUnreachable _, AdminRequest.ListCertificates _, AdminRequest.GetVersions _
+            case AdminRequest.Status _,
+                    AdminRequest.CountUnreachable _,
+                    AdminRequest.ListCertificates _,
+                    AdminRequest.GetVersions _
             when !revoked -> {}
             case AdminRequest.Describe(StreamName stream) -> {
                 if (!may(Right.APPEND, stream)) {

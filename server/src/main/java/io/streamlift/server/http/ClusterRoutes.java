@@ -1,18 +1,15 @@
 package io.streamlift.server.http;
 
-import io.streamlift.protocol.cluster.VersionRange;
-import io.streamlift.protocol.registry.ClusterVersions;
-import io.streamlift.protocol.cluster.NodeInfo;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import io.netty.handler.codec.http.HttpMethod;
 import io.streamlift.client.Admin;
 import io.streamlift.client.ClusterReport;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.access.Right;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.ClusterVersions;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.Timeline;
 import io.streamlift.protocol.registry.VouchAdvice;
@@ -27,6 +24,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** Waves, and the state of the cluster. */
@@ -65,7 +65,10 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
 
     CompletableFuture<Reply> status() {
         return admin().report()
-                .thenCombineAsync(admin().versions(), (report, versions) -> Reply.json(out -> writeCluster(report, versions, out)), request.thread());
+                .thenCombineAsync(
+                        admin().versions(),
+                        (report, versions) -> Reply.json(out -> writeCluster(report, versions, out)),
+                        request.thread());
     }
 
     CompletableFuture<Reply> activity() {
@@ -174,7 +177,11 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         Map<String, VersionRange> ofMembers = byName(versions.members());
         Json.objects(out, "nodes", status.nodes(), (node, to) -> {
             writeNode(node, to);
-            writeVersions(node.info().state() == NodeInfo.State.RETIRED ? null : ofNodes.get(node.info().name()), to);
+            writeVersions(
+                    node.info().state() == NodeInfo.State.RETIRED
+                            ? null
+                            : ofNodes.get(node.info().name()),
+                    to);
         });
         Json.objects(out, "registry", status.members(), (member, to) -> {
             writeMember(member, to);
@@ -183,7 +190,9 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
     }
 
     private static Map<String, VersionRange> byName(List<ClusterVersions.Server> servers) {
-        return servers.stream().collect(Collectors.toMap(ClusterVersions.Server::name, ClusterVersions.Server::serves, (_, later) -> later));
+        return servers.stream()
+                .collect(Collectors.toMap(
+                        ClusterVersions.Server::name, ClusterVersions.Server::serves, (_, later) -> later));
     }
 
     private static void writeVersions(@Nullable VersionRange range, JsonGenerator out) {

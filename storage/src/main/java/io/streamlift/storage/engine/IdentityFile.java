@@ -78,7 +78,7 @@ public final class IdentityFile {
         out.varint(identity.clockMillis());
         out.varint(identity.node());
         identity.vacated().write(out);
-out.varint(identity.clusterVersion());
+        out.varint(identity.clusterVersion());
         out.fixed32(Checksums.of(out.array(), 0, out.size()));
         return out.toByteArray();
     }
@@ -103,7 +103,8 @@ out.varint(identity.clusterVersion());
                     in.bool(),
                     in.hasMore() ? in.varlong() : 0,
                     in.hasMore() ? in.varint() : NodeList.NOBODY,
-                    in.hasMore() ? NodeList.read(in) : NodeList.EMPTY, in.hasMore() ? in.varint() : 0);
+                    in.hasMore() ? NodeList.read(in) : NodeList.EMPTY,
+                    in.hasMore() ? in.varint() : 0);
         } catch (MalformedException e) {
             throw new DamagedException("the identity file is malformed", e);
         }

@@ -1,6 +1,5 @@
 package io.streamlift.system;
 
-import java.util.concurrent.locks.LockSupport;
 import static io.streamlift.system.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -29,8 +29,9 @@ import org.junit.jupiter.api.Test;
 class RollingUpgradeTest {
     private static final Build OLDER = Build.own();
     private static final String NEWER_JARS = System.getProperty("streamlift.test.newerBuild", "");
-    private static final Build NEWER =
-            NEWER_JARS.isEmpty() ? Build.own("-D" + ClusterVersion.PRETEND_NEXT + "=true") : Build.in(Path.of(NEWER_JARS));
+    private static final Build NEWER = NEWER_JARS.isEmpty()
+            ? Build.own("-D" + ClusterVersion.PRETEND_NEXT + "=true")
+            : Build.in(Path.of(NEWER_JARS));
     private static final int FROM = ClusterVersion.CURRENT;
     private static final List<String> STREAMS = TestCluster.names("chat/", 30);
 
@@ -56,7 +57,8 @@ class RollingUpgradeTest {
                 restart(cluster, member, NEWER);
                 restart(cluster, node, OLDER);
                 cluster.cli("cluster finalize").failedSaying("not been reported by " + node.name() + ".");
-                assertThat(cluster.cli("node list").succeeded().out()).contains("at version " + FROM + ". 5 of 6 servers");
+                assertThat(cluster.cli("node list").succeeded().out())
+                        .contains("at version " + FROM + ". 5 of 6 servers");
                 restart(cluster, node, NEWER);
 
                 follow(cluster, "cluster versions", node);
@@ -89,9 +91,13 @@ class RollingUpgradeTest {
     }
 
     private static void restart(TestCluster cluster, LocalProcess process, Build build) throws Exception {
-        eventually("every member is up", () -> cluster.status().members().stream().allMatch(ClusterStatus.MemberStatus::up));
+        eventually(
+                "every member is up",
+                () -> cluster.status().members().stream().allMatch(ClusterStatus.MemberStatus::up));
         if (cluster.local.nodes().contains(process)) {
-            eventually("it is safe to restart", () -> cluster.cli("node safe-to-restart " + process.name()).exitCode() == 0);
+            eventually(
+                    "it is safe to restart",
+                    () -> cluster.cli("node safe-to-restart " + process.name()).exitCode() == 0);
         }
         process.stop();
         process.use(build);
@@ -122,7 +128,8 @@ class RollingUpgradeTest {
     private static String statusByHttp(LocalProcess node) throws IOException, InterruptedException {
         try (HttpClient http = HttpClient.newHttpClient()) {
             return http.send(
-                            HttpRequest.newBuilder(URI.create(node.http() + "/v1/cluster")).build(),
+                            HttpRequest.newBuilder(URI.create(node.http() + "/v1/cluster"))
+                                    .build(),
                             HttpResponse.BodyHandlers.ofString())
                     .body();
         }

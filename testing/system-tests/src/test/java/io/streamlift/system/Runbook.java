@@ -14,8 +14,8 @@ final class Runbook {
     private Runbook() {}
 
     static void run(Predicate<String> chosen, Map<String, String> replacements) throws IOException {
- run("backup.md", chosen, replacements);
-}
+        run("backup.md", chosen, replacements);
+    }
 
     /** Each chosen command must succeed, once the keys in it have been replaced by their values. */
     static void run(String page, Predicate<String> chosen, Map<String, String> replacements) throws IOException {

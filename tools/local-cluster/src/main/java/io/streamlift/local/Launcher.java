@@ -73,7 +73,7 @@ final class Launcher {
         command.add(JAVA);
         command.add(marker(home));
         command.addAll(moreFlags);
- command.addAll(build.javaFlags());
+        command.addAll(build.javaFlags());
         command.addAll(javaFlags(entry, home));
         command.add(MAIN);
         command.addAll(entry.registry() ? registryArguments(start == Start.FIRST) : nodeArguments(entry, start));

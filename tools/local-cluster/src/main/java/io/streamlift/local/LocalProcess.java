@@ -102,9 +102,9 @@ public final class LocalProcess {
     }
 
     /** Has this object start the process with other code from now on. It is not saved with the cluster. */
- public void use(Build other) {
- build = other;
-}
+    public void use(Build other) {
+        build = other;
+    }
 
     /** As {@link #start}, without waiting. */
     public void launch() {
