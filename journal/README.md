@@ -23,6 +23,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 ## Upgrades and backups
 
 - [The first upgrade](first-upgrade.md)
+- [Rolling upgrades](rolling-upgrades.md)
 - [Backup and restore](backup.md)
 
 ## Speed
@@ -48,6 +49,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 ## The registry
 
 - [What the registry stores, and how fast](registry-state.md)
+- [A registry for 5,000 nodes](registry-scale.md)
 - [Few peers and even load](registry-placement.md)
 - [How a registry member restarts](registry-restarts.md)
 - [Spreading the witnesses](spreading-witnesses.md)

@@ -62,3 +62,15 @@ The figures are the busiest node's replicas over the mean:
 `onto` used each variant equally often, which is the first row of the first table again. It now deals a slot table for its own nodes, so the last column is the second by
 construction; `WavesTest` checks the row for 20. A wave also filled a disk to 95% while a neighbour had room, and now spares one that is over 80%.
 It still knows nothing of a stream's bytes or traffic: two hot streams that land together are parted only by a rebalance.
+
+## Repair
+
+A stream that lost a node was given its slot's next usual node in that zone, and the slots of one node share few of those. So among 140 nodes one target received 47% of a lost node's replicas (38 to 55%).
+
+| option | verdict |
+|---|---|
+| Twelve targets, chosen by slot | A node is in about 350 slots, so by arithmetic chance alone puts the busiest target near 12%, and far over it at 1,000 nodes. |
+| The twelve nearest to the lost node | With each further loss, peers would wander further round the ring. |
+| The twelve nearest to the stream's first node, chosen by the stream's hash | Chosen. `RepairSpreadTest` holds the busiest to 12%, and a node's peers to 28 after one loss and 48 after twelve neighbours in a row. |
+
+The price is that repaired streams no longer match their slot's row, so the next rebalance moves them once more. A machine that returns with an empty disk still gets everything back, since it would otherwise stay empty.

@@ -79,7 +79,7 @@ final class VersionCommands {
 
     private void requireKnown(int version) {
         if (version > served.newest()) {
-            throw new UnsupportedFormatException(served.refusalOf(version));
+            throw new UnsupportedFormatException("the cluster is at version " + version);
         }
     }
 }

@@ -79,7 +79,8 @@ class VersionCommandsTest {
         assertThatThrownBy(() -> older.apply(older.position() + 1, scene.log.getLast()))
                 .isInstanceOf(UnsupportedFormatException.class);
         assertThat(new Tables(store).globals.position).isEqualTo(before.size());
-        assertThatThrownBy(() -> new Registry(scene.store, OLDER)).hasMessageContaining("no way back");
+        assertThatThrownBy(() -> new Registry(scene.store, OLDER))
+                .hasMessageContaining("the cluster is at version " + NEXT);
     }
 
     @Test

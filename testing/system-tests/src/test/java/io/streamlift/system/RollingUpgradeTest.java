@@ -33,6 +33,7 @@ class RollingUpgradeTest {
             ? Build.own("-D" + ClusterVersion.PRETEND_NEXT + "=true")
             : Build.in(Path.of(NEWER_JARS));
     private static final int FROM = ClusterVersion.CURRENT;
+    private static final String REFUSAL = "the cluster is at version " + (FROM + 1) + ", ";
     private static final List<String> STREAMS = TestCluster.names("chat/", 30);
 
     @Test
@@ -79,10 +80,11 @@ class RollingUpgradeTest {
     }
 
     private static void refusesToGoBack(TestCluster cluster, LocalProcess process) throws Exception {
+        cluster.expectHalt(process, REFUSAL);
         process.stop();
         process.use(OLDER);
         assertThatThrownBy(process::start).isInstanceOf(IllegalStateException.class);
-        assertThat(Files.readString(process.log())).contains("no way back").doesNotContain("damaged");
+        assertThat(Files.readString(process.log())).contains(REFUSAL).doesNotContain("damaged");
 
         process.use(NEWER);
         process.start();

@@ -22,7 +22,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -36,6 +38,7 @@ final class TestCluster implements AutoCloseable {
     /** Long enough for a small, busy machine. Nothing here measures speed. */
     static final Duration PATIENCE = Duration.ofSeconds(90);
 
+    private final Map<LocalProcess, String> expectedHalts = new HashMap<>();
     final LocalCluster local;
     final StreamliftClient client;
     final BlockingClient blocking;
@@ -123,6 +126,11 @@ final class TestCluster implements AutoCloseable {
         return cli(line + " --json").json();
     }
 
+    /** Lets that process stop itself with those words, which otherwise fails the test. */
+    void expectHalt(LocalProcess process, String words) {
+        expectedHalts.put(process, words);
+    }
+
     ClusterStatus status() {
         return client.admin().status().join();
     }
@@ -152,6 +160,8 @@ final class TestCluster implements AutoCloseable {
                 Files.writeString(kept.resolve(process.name() + ".log"), log);
                 log.lines()
                         .filter(line -> line.contains("Stopping: ") || line.contains("OutOfMemoryError"))
+                        .filter(line ->
+                                !expectedHalts.containsKey(process) || !line.contains(expectedHalts.get(process)))
                         .forEach(line -> halts.add(process + ": " + line));
             }
             assertThat(halts)
