@@ -1,6 +1,5 @@
 package io.streamlift.storage;
 
-import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,6 +27,9 @@ public interface ShardStorage {
     /** The same for events that a leader has already taken, which are let in for a little longer. */
     boolean hasRoomForReplication(long backlogBytes);
 
+    /** Whether spills or merges are falling behind, and will soon write in bursts that appends notice. Background work should slow down. */
+    boolean isBehind();
+
     /**
      * Applies the seals, each atomically and in order, but not before every batch journalled so far is durable.
      * Reads begun after the callback see them.
@@ -42,8 +44,18 @@ public interface ShardStorage {
      */
     void afterSealsDurable(Runnable durable);
 
-    /** Stores how far another node's journal has come. It may never call back, if the disk is full or far behind. */
-    void witness(DiskWatermark disk, Runnable durable);
+    /** The same, but without bringing the next spill forward. That may take a quarter of a minute. */
+    void afterNextSpill(Runnable durable);
+
+    /**
+     * Stores another node's statement, and calls back once it or a later one is durable, with the highest serial that its loop has stated.
+     * The write may wait for the next {@link #journal} or {@link #submitWitnessed}, so that one flush serves all.
+     * It may never call back, if the disk is full or far behind.
+     */
+    void witness(WitnessStatement statement, LongConsumer durable);
+
+    /** Begins to write what {@link #witness} was given. */
+    void submitWitnessed();
 
     /**
      * Fetches sealed states, in order. Null stands for a stream that has none, and an empty array for a state of more

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.streamlift.node.call.Call;
 import io.streamlift.node.log.Group;
+import io.streamlift.node.log.Run;
+import io.streamlift.node.log.StreamRun;
 import io.streamlift.node.outbox.Receipt;
 import io.streamlift.node.peer.Entry;
 import io.streamlift.node.replica.ShardContext;
@@ -95,6 +97,9 @@ final class OpenRow {
     /** What the members hold beyond the last commit point that they were sent. */
     private int unnoticedBytes;
 
+    /** At factor 1, the last batch of the journal with an append that the witnesses were not given. */
+    private long uncarriedBatch = -1;
+
     private boolean closed;
     private @Nullable LeaderTerm successor;
 
@@ -132,8 +137,15 @@ final class OpenRow {
         shard.rows.write(row, stream, events, committed);
         sent[voters.indexOf(shard.self())] = end;
         send(entry, append);
-        shard.journal.afterDurable(
-                shard.rows.lastBatch(row), quorum.size() == 1 ? shard.witnessClient.onceWitnessed(append) : append);
+        long batch = shard.rows.lastBatch(row);
+        if (quorum.size() > 1) {
+            shard.journal.afterDurable(batch, append);
+            return;
+        }
+        if (!shard.witnessClient.carry(new StreamRun(stream, new Run(group.ballot(), append.position, events)))) {
+            uncarriedBatch = batch;
+        }
+        shard.witnessClient.afterWitnessed(uncarriedBatch, batch, append);
     }
 
     /** Whether it takes a leader to get any further: an entry or its answer seems lost, or the majority is. */

@@ -2,6 +2,7 @@ package io.streamlift.registry.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest.CheckRestart;
@@ -12,6 +13,7 @@ import io.streamlift.protocol.registry.AdminRequest.Retire;
 import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.protocol.registry.NodeRequest.Change;
+import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RecordChange.Abort;
 import io.streamlift.protocol.registry.RecordChange.Dropped;
 import io.streamlift.protocol.registry.RecordChange.Plan;
@@ -334,6 +336,25 @@ class RetirementTest {
         assertThat(scene.ask(new Recover(second, scene.record(second).epoch(), "n1", 0, 0)))
                 .isInstanceOf(Records.class);
         assertThat(scene.rejection(new Retire("n3", false))).contains("the last copy of 1 lost streams");
+    }
+
+    /** The plan may have freed the copy, and the node's report of that may have been lost. */
+    @Test
+    void aNodeIsStillAskedAboutItsCopyOfAStreamThatWasLostWhileMovingBackToIt() {
+        StreamName back = StreamName.of("back");
+        scene.create(3, "back");
+        int epoch = scene.move(back, 4).epoch();
+        scene.change(3, new RecordChange.Left(back, epoch));
+        scene.change(4, new RecordChange.Plan(back, epoch, NodeList.of(3)));
+        scene.retire(4);
+        scene.pass(Limits.LEFT_COPY_MILLIS + 1_000);
+
+        Scene.Node three = scene.node(3);
+        var items = scene.work(three, scene.beat(three).jobs().getLast());
+
+        assertThat(items)
+                .singleElement()
+                .satisfies(item -> assertThat(item.target()).isEqualTo(NodeList.EMPTY));
     }
 
     @Test

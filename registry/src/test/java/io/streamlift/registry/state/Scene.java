@@ -154,6 +154,7 @@ final class Scene {
                 node.replacesLostDisk,
                 node.whole,
                 node.witnessed,
+                NodeList.EMPTY,
                 node.versions);
     }
 
@@ -210,7 +211,7 @@ final class Scene {
                 Activity.NONE,
                 node.panel.version(),
                 node.inquiries.stream()
-                        .map(closing -> closing.testimonyFrom(node.witnessed))
+                        .map(closing -> closing.testimonyFrom(node.witnessed, NodeList.EMPTY))
                         .toList());
     }
 

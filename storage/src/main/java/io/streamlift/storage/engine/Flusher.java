@@ -5,6 +5,7 @@ import io.streamlift.storage.sealed.MemtableFlush;
 import io.streamlift.storage.sealed.Progress;
 import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.task.Lane;
+import io.streamlift.storage.task.WritePacer;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,20 +16,17 @@ import org.jspecify.annotations.Nullable;
  * as long as it will still finish well before the next buffer is full. An idle node has no timer running.
  */
 final class Flusher {
-    private static final long REST_MILLIS = 8;
-    private static final long AWAITED_REST_MILLIS = 3;
+    private static final long REST_MILLIS = 2;
 
-    /**
-     * How long those who want their seals durable are left to gather, since every spill makes a run. With much longer, the
-     * copy of a hot stream does not converge: see journal/catch-up-path.md.
-     */
+    /** How long those who want their seals durable are left to gather, since every spill makes a run. */
     private static final long GATHER_MILLIS = 400;
 
     /** A spill should end before the next buffer is this full. */
     private static final double FINISH_BY_FULLNESS = 0.6;
 
-    /** Hurrying costs the journal 10 ms at a time, so it is only for when seals are about to wait for the spill. */
-    private static final double HURRY_FULLNESS = 0.5;
+    // How full the next buffer may be as a spill begins, for no hurry and for the most. Both rise as the spill goes on.
+    private static final double CALM_FULLNESS = 0.25;
+    private static final double URGENT_FULLNESS = 0.6;
 
     interface Listener {
         void bufferEmptied();
@@ -42,11 +40,13 @@ final class Flusher {
 
     private final SealedStore store;
     private final Journal journal;
+    private final WitnessStore witnesses;
     private final EngineSettings settings;
     private final Workers workers;
     private final Lane lane;
     private final InstantSource clock;
     private final Listener listener;
+    private volatile double urgency;
 
     // Guarded by this, which is never held during I/O.
     private @Nullable Progress flushed;
@@ -54,18 +54,21 @@ final class Flusher {
     private boolean timerSet;
     private boolean shrinkTimerSet;
     private boolean overdue;
+    private boolean wantedSoon;
     private final List<Runnable> awaitingThis = new ArrayList<>();
     private final List<Runnable> awaitingNext = new ArrayList<>();
 
     Flusher(
             SealedStore store,
             Journal journal,
+            WitnessStore witnesses,
             EngineSettings settings,
             Workers workers,
             InstantSource clock,
             Listener listener) {
         this.store = store;
         this.journal = journal;
+        this.witnesses = witnesses;
         this.settings = settings;
         this.workers = workers;
         this.clock = clock;
@@ -82,8 +85,13 @@ final class Flusher {
             overdue = false;
             awaitingThis.addAll(awaitingNext);
             awaitingNext.clear();
+            wantedSoon = false;
             MemtableFlush spill = store.beginSpill(clock.millis());
-            lane.execute(() -> step(spill));
+            lane.execute(() -> {
+                // The spill will let go of the journal, and so of the statements in it.
+                witnesses.checkpoint();
+                step(spill);
+            });
             listener.bufferEmptied();
         } else if (!timerSet && !overdue) {
             timerSet = true;
@@ -91,11 +99,12 @@ final class Flusher {
         }
     }
 
-    /** Runs the task, which must not block, once every seal applied so far is durable. */
-    synchronized void afterFlush(Runnable task) {
+    /** Runs the task, which must not block, once every seal applied so far is durable. If {@code soon}, a spill is begun for it. */
+    synchronized void afterFlush(boolean soon, Runnable task) {
         if (store.fullness() > 0) {
             awaitingNext.add(task);
-            if (awaitingNext.size() == 1) {
+            if (soon && !wantedSoon) {
+                wantedSoon = true;
                 workers.scheduler().schedule(GATHER_MILLIS, this::gathered);
             }
         } else if (spilling) {
@@ -110,6 +119,11 @@ final class Flusher {
         if (!spilling && !listener.isMakingRoom()) {
             task.run();
         }
+    }
+
+    /** Callable from any thread. */
+    boolean isBehind() {
+        return urgency >= WritePacer.BEHIND;
     }
 
     private boolean hasWork() {
@@ -129,12 +143,15 @@ final class Flusher {
     }
 
     private synchronized void gathered() {
-        overdue |= !awaitingNext.isEmpty();
+        overdue |= wantedSoon;
         consider();
     }
 
     private void step(MemtableFlush spill) {
-        if (spill.step(store.fullness() > Math.max(HURRY_FULLNESS, spill.done()))) {
+        urgency = WritePacer.urgency(
+                store.fullness() - (1 - URGENT_FULLNESS) * spill.done(), CALM_FULLNESS, URGENT_FULLNESS);
+        if (spill.step(urgency)) {
+            urgency = 0;
             journal.release(spill.covers().replayFrom());
             finished(spill.covers());
         } else {
@@ -146,7 +163,7 @@ final class Flusher {
         if (spill.done() * FINISH_BY_FULLNESS < store.fullness()) {
             return 0;
         }
-        return awaitingThis.isEmpty() && awaitingNext.isEmpty() ? REST_MILLIS : AWAITED_REST_MILLIS;
+        return awaitingThis.isEmpty() && awaitingNext.isEmpty() ? REST_MILLIS : 0;
     }
 
     private synchronized void finished(Progress covered) {

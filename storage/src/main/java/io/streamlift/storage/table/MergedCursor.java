@@ -16,6 +16,7 @@ public final class MergedCursor {
         Entry firstRead;
 
         int bytesRead;
+        final BlockCache blocks = new BlockCache();
 
         Input(int index, RunCursor cursor, Entry entry) {
             this.index = index;
@@ -64,7 +65,28 @@ public final class MergedCursor {
     }
 
     public @Nullable Entry next() {
-        Entry next = inputs[0].cursor.next();
+        return moveTo(inputs[0].cursor.next());
+    }
+
+    /** Whether the entry is the first of its table, and all of that comes before the next entry of any other run. */
+    public boolean isBeforeWholeTable() {
+        TableInfo table = inputs[0].entry.table.info();
+        for (int other = 1; other < Math.min(size, 3); other++) {
+            Entry next = inputs[other].entry;
+            if (!table.endsBefore(next.name(), next.kind, next.end)) {
+                return false;
+            }
+        }
+        return inputs[0].cursor.isAtStartOfTable();
+    }
+
+    /** Hands the writer the whole of such a table, and moves past it. */
+    public void passTableTo(RunWriter out) {
+        out.adopt(inputs[0].entry.table);
+        moveTo(inputs[0].cursor.nextTable());
+    }
+
+    private @Nullable Entry moveTo(@Nullable Entry next) {
         if (next == null) {
             inputs[0] = inputs[--size];
         } else {
@@ -75,7 +97,7 @@ public final class MergedCursor {
     }
 
     /**
-     * Fetches the entry's value, and returns where it lies in {@link #buffer}. If that fails it is read again, alone, and
+     * Fetches the entry's extent, and returns where it lies in {@link #buffer}. If that fails it is read again, alone, and
      * {@link #isIntact} and {@link #readFailure} say how that ended.
      */
     public int fetch() {
@@ -90,7 +112,7 @@ public final class MergedCursor {
             intact = false;
         }
         try {
-            byte[] again = intact ? null : input.entry.value();
+            byte[] again = intact ? null : input.entry.extent();
             if (again != null) {
                 System.arraycopy(again, 0, input.buffer, at, again.length);
                 intact = true;
@@ -117,10 +139,11 @@ public final class MergedCursor {
         Entry first = input.firstRead;
         if (first != null
                 && first.table == entry.table
-                && entry.offset() + entry.length() <= first.offset() + input.bytesRead) {
+                && entry.offset() + entry.extentBytes() <= first.offset() + input.bytesRead) {
             return entry.offset() - first.offset();
         }
-        input.bytesRead = Math.max(entry.length(), Math.min(readAheadBytes, entry.table.valueBytes() - entry.offset()));
+        input.bytesRead =
+                Math.max(entry.extentBytes(), Math.min(readAheadBytes, entry.table.valueBytes() - entry.offset()));
         if (input.buffer.length < input.bytesRead
                 || input.buffer.length > Math.max(input.bytesRead, 4 * readAheadBytes)) {
             input.buffer = new byte[input.bytesRead];
@@ -128,6 +151,11 @@ public final class MergedCursor {
         entry.table.read(entry.offset(), input.buffer, input.bytesRead);
         input.firstRead = entry;
         return 0;
+    }
+
+    /** Writes the entry, whose extent was fetched to that place. Returns false, having written nothing, if that is a malformed block. */
+    public boolean copyTo(RunWriter out, byte[] name, int at) {
+        return out.copy(name, inputs[0].entry, inputs[0].buffer, at, inputs[0].blocks);
     }
 
     public byte[] buffer() {

@@ -3,6 +3,7 @@ package io.streamlift.storage.upkeep;
 import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.sealed.Tree;
 import io.streamlift.storage.table.Entry;
+import io.streamlift.storage.table.Kind;
 import io.streamlift.storage.table.MergedCursor;
 import io.streamlift.storage.table.RunWriter;
 import io.streamlift.storage.table.SortedRun;
@@ -27,12 +28,24 @@ import org.jspecify.annotations.Nullable;
  * <p>Inside a long stream the inputs give up only the tables that have been copied whole, so some chunks are stored twice
  * for a while, which is always allowed. The inputs keep their cuts until the stream ends. The output's own cut would hide
  * the part that is still in the inputs, so it gets a table to itself, which the manifest lists only then.
+ *
+ * <p>A large table of one stream's chunks is <i>adopted</i>, if it overlaps nothing and none of it is deleted: the output takes it as it is.
  */
 final class Compaction {
     /** How many inputs can each read ahead by a whole piece. More share as much. */
     private static final int READ_AHEAD_PIECES = 4;
 
+    /** Looking at an entry takes about as long as copying this much. */
+    static final int SKIPPED_ENTRY_BYTES = 32;
+
+    /** Smaller tables than this share of the output are copied after all, so that a long run does not have too many files. */
+    private static final int MAX_ADOPTED_TABLES = 512;
+
+    /** A stream's own table may be this much smaller than its events, for compression. */
+    private static final int COMPRESSION = 4;
+
     private final SealedStore store;
+    private final long leastAdoptedBytes;
     private final Tree tree;
     private final List<SortedRun> inputs;
     private final @Nullable Table onlyTable;
@@ -49,6 +62,7 @@ final class Compaction {
     private @Nullable NewerTombstones newerCuts;
     private byte[] name = {};
     private long passedBytes;
+    private long passedStoredBytes;
     private @Nullable Entry obstacle;
 
     /** If {@code onlyTable} is given, it is the one table of the one input that is to be rewritten. */
@@ -69,7 +83,11 @@ final class Compaction {
         StoreSizes sizes = store.sizes();
         int readAhead = sizes.pieceBytes() * READ_AHEAD_PIECES / Math.max(READ_AHEAD_PIECES, inputs.size());
         cursor = new MergedCursor(this.inputs, name, false, readAhead);
-        writer = new RunWriter(store.files(tree), sizes, CompactionPolicy.bytesOf(inputs));
+        writer = store.newRun(tree, CompactionPolicy.bytesOf(inputs));
+        long total = CompactionPolicy.bytesOf(inputs);
+        leastAdoptedBytes = Math.max(
+                sizes.ownTableBytes() / COMPRESSION,
+                Math.min(total / MAX_ADOPTED_TABLES, RunWriter.tableBytes(sizes, total) / 2));
         sieve = tree == Tree.STATES
                 ? new StateFilter(store)
                 : new HistoryFilter(store, inputs, this::newerCuts, nowMillis, findings, leftOut);
@@ -93,6 +111,11 @@ final class Compaction {
         return writer.unfinishedBytes();
     }
 
+    /** What the next step may add to the disk, if it ends a table. The second piece is for its last entry and the manifest. */
+    long unwrittenBytes() {
+        return 2L * store.sizes().pieceBytes() + writer.unwrittenBytes();
+    }
+
     /** Ends the merge as a restart would: what it has committed stays. */
     void abandon() {
         writer.abandon();
@@ -110,13 +133,13 @@ final class Compaction {
         return onlyTable != null;
     }
 
-    /** How much of the inputs it has been through. */
+    /** How much of the inputs it has been through, before compression. */
     long passedBytes() {
         return passedBytes;
     }
 
     long remainingBytes() {
-        return Math.max(0, CompactionPolicy.bytesOf(inputs) - passedBytes);
+        return Math.max(0, CompactionPolicy.bytesOf(inputs) - passedStoredBytes);
     }
 
     long writtenBytes() {
@@ -130,8 +153,8 @@ final class Compaction {
     }
 
     /** Does about a piece's worth of work, and returns true if that was the last. */
-    boolean step(boolean hurried) {
-        writer.setHurried(hurried);
+    boolean step(double urgency) {
+        writer.setUrgency(urgency);
         newerCuts = null;
         long work = 0;
         for (Entry entry; (entry = cursor.entry()) != null; ) {
@@ -153,14 +176,21 @@ final class Compaction {
                 commitChunksBefore(entry);
                 work = store.sizes().pieceBytes();
             }
+            if (mayAdopt(entry)) {
+                passedBytes += entry.table().info().storedBytes();
+                passedStoredBytes += entry.table().info().storedBytes();
+                cursor.passTableTo(writer);
+                return false;
+            }
             long before = writer.storedBytes();
             if (!sift(entry)) {
                 obstacle = entry;
                 return false;
             }
-            passedBytes += entry.storedBytes();
+            passedBytes += entry.length() + entry.indexBytes();
+            passedStoredBytes += entry.storedBytes();
             // What is left out costs only the reading of its entry.
-            work += Math.max(writer.storedBytes() - before, entry.storedBytes() - entry.length());
+            work += Math.max(writer.storedBytes() - before, entry.indexBytes() + SKIPPED_ENTRY_BYTES);
         }
         if (onlyTable == null) {
             commitStreamsBefore(null);
@@ -168,6 +198,18 @@ final class Compaction {
             commitRewrite();
         }
         return true;
+    }
+
+    private boolean mayAdopt(Entry entry) {
+        TableInfo table = entry.table().info();
+        return onlyTable == null
+                && entry.offset() == 0
+                && table.storedBytes() >= leastAdoptedBytes
+                && table.flagged() == 0
+                && table.lastKind() == Kind.CHUNK
+                && table.holdsOneStream()
+                && cursor.isBeforeWholeTable()
+                && sieve.keepsAll(entry, cursor.run());
     }
 
     private boolean sift(Entry entry) {
@@ -208,7 +250,10 @@ final class Compaction {
                     placed = true;
                 }
                 if (!run.isVersionOf(output)) {
-                    changed.add(restOf.apply(run));
+                    SortedRun rest = restOf.apply(run);
+                    changed.add(rest.with(rest.tables().stream()
+                            .filter(table -> !writer.hasAdopted(table))
+                            .toList()));
                 }
             }
             return changed;

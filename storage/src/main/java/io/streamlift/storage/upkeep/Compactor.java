@@ -8,6 +8,7 @@ import io.streamlift.storage.table.Entry;
 import io.streamlift.storage.table.SortedRun;
 import io.streamlift.storage.table.Table;
 import io.streamlift.storage.task.Lane;
+import io.streamlift.storage.task.WritePacer;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -36,15 +37,20 @@ final class Compactor {
     /** How long a crowded tree waits before it looks for room again. */
     private static final long PAUSE_MILLIS = 1_000;
 
-    private static final long REST_MILLIS = 16;
+    private static final long REST_MILLIS = 8;
+
+    /** A merge that lags behind its pace by this many buffers goes flat out. */
+    private static final int URGENT_LAG_BUFFERS = 8;
+
     private static final double LEAD = 1.25;
     private static final int MAX_MERGES = 4;
 
     /** How many pieces are freed for each that is written. */
     private static final int DELETED_PIECES = 16;
 
-    // Multiples of growth. At that many runs: merges that are behind flush less often; they are no longer held back;
-    // nothing rests; no more are let in.
+    // Multiples of growth. At that many runs: those behind an obstacle are merged; merges are no longer held back, and
+    // grow
+    // urgent; they go flat out; no more are let in.
     private static final int BEHIND = 4;
     private static final int OVERDUE = 8;
     private static final int HURRY = 12;
@@ -68,9 +74,18 @@ final class Compactor {
         }
 
         boolean isBehind() {
-            return merge.passedBytes() < LEAD * (store.bytesSealed(tree) - sealedAtStart)
-                    || hasRuns(HURRY)
-                    || isUrgent();
+            return lagBytes() > 0 || urgency() >= 1;
+        }
+
+        double urgency() {
+            double byLag = WritePacer.urgency(
+                    lagBytes(), 0, URGENT_LAG_BUFFERS * (double) store.sizes().bufferBytes());
+            double byRuns = WritePacer.urgency(runsPerGrowth(), OVERDUE, HURRY);
+            return isUrgent() ? 1 : Math.max(byLag, byRuns);
+        }
+
+        private double lagBytes() {
+            return LEAD * (store.bytesSealed(tree) - sealedAtStart) - merge.passedBytes();
         }
 
         /** So that it does not make up in one burst for the time that it was held back. */
@@ -92,8 +107,15 @@ final class Compactor {
 
     /** Is told, on the lane, whenever a merge ends, and whenever spills need wait no longer. */
     interface Listener {
-        /** If {@code missedCuts}, it may have left deleted history behind: that was deleted while it ran, or it was abandoned. */
-        void merged(boolean missedCuts);
+        long NONE = -1;
+
+        /**
+         * A merge has ended, or spills may go on.
+         *
+         * @param missedFrom {@link #NONE}, or the {@link SealedStore#spillsWithCuts} at the start of a merge that may have left deleted history
+         *     behind: that was deleted while it ran, or it was abandoned
+         */
+        void merged(long missedFrom);
     }
 
     private final SealedStore store;
@@ -111,6 +133,7 @@ final class Compactor {
     private boolean running;
     private boolean awaitingRoom;
     private int holds;
+    private volatile boolean behind;
     private volatile long backlogBytes;
     private final AtomicLong writtenBytes = new AtomicLong();
 
@@ -147,6 +170,11 @@ final class Compactor {
     /** Callable from any thread. A crowded tree always has a merge running, or about to, unless it is starved. */
     boolean isCrowded() {
         return hasRuns(CROWDED);
+    }
+
+    /** Callable from any thread. */
+    boolean isBehind() {
+        return behind;
     }
 
     /** What the merges that are under way or due have yet to read. Callable from any thread. */
@@ -220,6 +248,7 @@ final class Compactor {
         backlogBytes = waitingBytes
                 + jobs.stream().mapToLong(job -> job.merge.remainingBytes()).sum();
         List<Job> ready = jobs.stream().filter(Job::mayStep).toList();
+        behind = ready.stream().anyMatch(job -> job.urgency() >= WritePacer.BEHIND);
         Urgent awaited = urgent;
         if (ready.isEmpty() && !deleted) {
             running = false;
@@ -236,18 +265,19 @@ final class Compactor {
             Job job = ready.stream().filter(Job::isBehind).findFirst().orElse(ready.getFirst());
             jobs.remove(job);
             long before = job.merge.writtenBytes();
-            boolean finished = job.merge.step(job.isBehind() && hasRuns(BEHIND));
+            boolean finished = job.merge.step(job.urgency());
             writtenBytes.addAndGet(job.merge.writtenBytes() - before);
             if (finished) {
                 plan();
-                listener.merged(store.spillsWithCuts() != job.cutsAtStart);
+                listener.merged(store.spillsWithCuts() == job.cutsAtStart ? Listener.NONE : job.cutsAtStart);
             } else if (job.merge.obstacle() != null) {
                 goRound(job.merge, requireNonNull(job.merge.obstacle()));
             } else if (job.merge.uncommittedBytes() > store.sizes().pieceBytes()
-                    && roomBytes.getAsLong() < (job.merge.isRewrite() ? 0 : keptBytes.getAsLong())) {
+                    && roomBytes.getAsLong() - job.merge.unwrittenBytes()
+                            < (job.merge.isRewrite() ? 0 : keptBytes.getAsLong())) {
                 job.merge.abandon();
                 plan();
-                listener.merged(true);
+                listener.merged(job.cutsAtStart);
             } else {
                 jobs.add(job);
             }
@@ -261,7 +291,7 @@ final class Compactor {
             start(store.runs(tree), null);
         } else {
             urgent = null;
-            listener.merged(false);
+            listener.merged(Listener.NONE);
         }
         consider();
     }
@@ -270,7 +300,7 @@ final class Compactor {
         stopped.abandon();
         obstacles.add(unreadable);
         plan();
-        listener.merged(false);
+        listener.merged(Listener.NONE);
     }
 
     /** There may be no more spills, and then nothing else would have it planned again. */
@@ -278,7 +308,7 @@ final class Compactor {
         if (isCrowded() && jobs.isEmpty() && !awaitingRoom) {
             awaitingRoom = true;
             starved = true;
-            listener.merged(false);
+            listener.merged(Listener.NONE);
             lane.after(PAUSE_MILLIS, () -> {
                 awaitingRoom = false;
                 consider();
@@ -297,9 +327,13 @@ final class Compactor {
     }
 
     /** An obstacle's run, and one beside it, cannot be merged away. They do not count, or damage would stop the spills. */
+    private double runsPerGrowth() {
+        return (store.runs(tree).size() - 2.0 * obstacles.count())
+                / store.sizes().growth();
+    }
+
     private boolean hasRuns(int timesGrowth) {
-        return store.runs(tree).size() - 2 * obstacles.count()
-                >= timesGrowth * store.sizes().growth();
+        return runsPerGrowth() >= timesGrowth;
     }
 
     private void plan() {

@@ -168,7 +168,8 @@ final class PretendAgent {
                         registryPosition,
                         false,
                         false,
-                        WITNESSED),
+                        WITNESSED,
+                        NodeList.EMPTY),
                 Booted.class);
         cluster = booted.view().cluster();
         boot = booted.boot();
@@ -220,7 +221,7 @@ final class PretendAgent {
         jobs = pulse.jobs();
         panelVersion = pulse.panel().version();
         testimonies = pulse.inquiries().stream()
-                .map(closing -> closing.testimonyFrom(WITNESSED))
+                .map(closing -> closing.testimonyFrom(WITNESSED, NodeList.EMPTY))
                 .toList();
         ViewChange change = pulse.view();
         if (change != null) {
