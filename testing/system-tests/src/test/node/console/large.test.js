@@ -31,6 +31,7 @@ function world() {
     cluster: {
       cluster: crypto.randomUUID(),
       healthy: true,
+      cluster_version: 2,
       default_factor: 1,
       grace_seconds: 60,
       nodes,
