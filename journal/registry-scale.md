@@ -10,7 +10,7 @@ All figures here are from four cores of a **busy** machine, where the same code 
 |---|---|
 | Encode the whole view once | Saves the encoding, but still sends 0.5 MB to each node. Not built. |
 | Pass views from peer to peer | Needs a tree, and its repair. Differences make it pointless. |
-| Differences in the answers to heartbeats | Chosen. A restart is under 1 KB for each node (`ViewChangesTest`). |
+| Differences in the answers to heartbeats | Chosen. A change was 41 bytes for each node, in `bench registry` with 140 nodes. |
 
 A node skips versions, and a client asks different nodes. So a node that compared two of its own views would leave out an entry that changed and changed back, while a client held the state between. Nodes therefore pass on the registry's differences, and never make their own.
 

@@ -30,7 +30,7 @@ public final class Ports {
     public static synchronized int nextPair() {
         while (true) {
             next += 2;
-            if (CLAIMS.isEmpty() || next % BLOCK == 0) {
+            if (next < LOWEST || next % BLOCK == 0) {
                 next = claimBlock();
             } else if (isPairFree(next)) {
                 return next;
