@@ -52,6 +52,18 @@ public final class ProgressTracker {
         return logSenders.stream().anyMatch(LogSender::isUnreadable);
     }
 
+    /** The position up to which the member has been sent the log. Its window keeps that close to what it has taken in. */
+    public long sentTo(int node) {
+        LogSender logSender = shipperTo(node);
+        return logSender == null ? 0 : logSender.sentPosition();
+    }
+
+    /** For how long nothing that the member lacks has had to wait for the pacer. */
+    public long unpacedMillis(int node) {
+        LogSender logSender = shipperTo(node);
+        return logSender == null ? 0 : logSender.unpacedMillis();
+    }
+
     public long stalledMillis(int node) {
         LogSender logSender = shipperTo(node);
         return logSender == null ? 0 : logSender.stalledMillis();
@@ -59,7 +71,8 @@ public final class ProgressTracker {
 
     /** Whether the member has, in its present boot, held the mark and all that was committed at that moment. */
     public boolean isCaughtUp(int node) {
-        return all.stream().anyMatch(member -> member.node == node && member.caughtUp);
+        LogSender logSender = shipperTo(node);
+        return logSender == null ? node == own.node && own.caughtUp : logSender.member.caughtUp;
     }
 
     /** Whether the member's latest answer was that of a proven replica. */
