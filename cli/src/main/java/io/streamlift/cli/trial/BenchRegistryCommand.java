@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
         name = "registry",
         header = "Measure a registry alone, under heartbeats, lookups and a wave from pretend nodes.",
         description =
-                "Fills three members, times a wave, and then, during a second, kills leaders, replaces a member and"
+                "Fills three members, restarts some nodes, times a wave, and then, during a second, kills leaders, replaces a member and"
                         + " restarts all three. Checks every answer. The defaults take about 11 minutes, and 10 GB of disk.")
 final class BenchRegistryCommand extends MeasuringCommand {
     @Option(names = "--records", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
@@ -29,8 +29,14 @@ final class BenchRegistryCommand extends MeasuringCommand {
             description = "Streams looked up a second. Default: ${DEFAULT-VALUE}.")
     int lookups = 20_000;
 
+    // Saves two to three minutes. Off, because the failovers are half of what is to be measured. Turn it on to compare
+    // the speed of two
+    // builds. See journal/registry-scale.md.
+    @Option(names = "--no-faults", description = "Leave out the second wave and its faults.")
+    boolean noFaults;
+
     @Override
     Map<String, Object> measure(Display display) throws IOException {
-        return new RegistryTrial(records, nodes, wave, lookups).run(dir, display);
+        return new RegistryTrial(records, nodes, wave, lookups, !noFaults).run(dir, display);
     }
 }

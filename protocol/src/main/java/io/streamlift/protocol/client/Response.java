@@ -5,6 +5,7 @@ import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.cluster.ViewChange;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.EventBlock;
 import java.util.List;
@@ -186,6 +187,8 @@ public sealed interface Response {
     record Pong(long id, long viewVersion) implements Response {}
 
     record View(long id, ClusterView view) implements Response {}
+
+    record ViewChanged(long id, ViewChange change) implements Response {}
 
     record Administered(long id, RegistryReply reply) implements Response {}
 }
