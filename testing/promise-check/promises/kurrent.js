@@ -73,7 +73,7 @@ for await (const line of createInterface({ input: process.stdin })) {
   const name = `${address} ${process}`;
   if (!clients.has(name)) clients.set(name, KurrentDBClient.connectionString(`kurrentdb://${address}?tls=false&defaultDeadline=${DEADLINE_MILLIS}`));
   const client = clients.get(name);
-  const plain = op === "append" && number % 2 === 0;
+  const plain = op === "append" && number % 2 === 0 && !rest[0].startsWith("joined/");
   const overdue = new Promise((done) => op !== "tail" && setTimeout(done, DEADLINE_MILLIS + 5000, "unknown the driver gave up"));
   Promise.race([call(client, number, plain, op, ...rest).catch((error) => failure(error, plain)), overdue]).then((text) => {
     // The client would otherwise back off, and go on failing after the node is back.

@@ -1,7 +1,8 @@
 """The faults that an operator meets in an ordinary year: zones and sites without power, cold starts, rolling updates and new addresses."""
-from asyncio import gather, sleep
+from asyncio import ensure_future, gather, sleep
 from cluster import sh
 from episodes import episode
+from load import path
 
 VOUCH_TAKES_EFFECT_SECONDS = 5
 
@@ -126,3 +127,34 @@ async def node_returns_at_another_address(o):
             await sleep(8)
     await o.settle()
     await restart_at(o, node, home)
+
+
+@episode
+async def cold_start_of_one_node_first(o):
+    """It starts before the registry, whose members follow one by one. Streams that were created in the last moment, on any node, must never be denied."""
+    async with o.aside(members=3) as o:
+        c, streams = o.c, []
+
+        async def ask(node):
+            while True:
+                stream = o.random.choice(streams[-12:])
+                for method, url, body in (("GET", path(stream), None), ("GET", path(stream, "/events"), None), ("POST", "/v1/heads", {"streams": [stream]})):
+                    status, reply = await node.http(method, url, body)
+                    if status != "unsent":
+                        o.finding((16, 25), status != 404 and reply.get("heads", [{}])[0].get("next_position") != 0, f"in a cold start, {url} said of {stream}: {reply}")
+                await sleep(0.01)
+        for signal in ("TERM", "KILL", "KILL"):
+            streams += (new := [f"late/{len(streams) + i}" for i in range(12)])
+            await gather(*(o.post(stream, "base") for stream in new))
+            await gather(*(server.stop(signal) for server in c.servers))
+            first, c.rebooting = o.node(), len(streams) > 24
+            askers = [ensure_future(ask(first)) for _ in range(4)]
+            for server in (first, *o.random.sample(c.members, 3)):
+                server.start()
+                await sleep(o.random.uniform(1, 3))
+            await first.serving()
+            await sleep(3)
+            await o.restart(*o.others(first))
+            for asker in askers:
+                asker.cancel()
+            o.finding(31, await gather(*(o.get(stream, 60) for stream in streams)) == [["base"]] * len(streams), "a stream did not come back after a cold start")
