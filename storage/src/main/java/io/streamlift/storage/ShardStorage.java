@@ -27,6 +27,9 @@ public interface ShardStorage {
     /** The same for events that a leader has already taken, which are let in for a little longer. */
     boolean hasRoomForReplication(long backlogBytes);
 
+    /** Whether spills or merges are falling behind, and will soon write in bursts that appends notice. Background work should slow down. */
+    boolean isBehind();
+
     /**
      * Applies the seals, each atomically and in order, but not before every batch journalled so far is durable.
      * Reads begun after the callback see them.
@@ -50,6 +53,9 @@ public interface ShardStorage {
 
     /** Begins to write what {@link #witness} was given. */
     void submitWitnessed();
+
+    /** The same, but without bringing the next spill forward. That may take a quarter of a minute. */
+    void afterNextSpill(Runnable durable);
 
     /**
      * Fetches sealed states, in order. Null stands for a stream that has none, and an empty array for a state of more

@@ -1,8 +1,12 @@
 package io.streamlift.storage.table;
 
+import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.storage.task.WritePacer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
-import java.util.zip.CRC32C;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Writes entries, in order, to as many tables as they need. A table ends between two streams unless one is very long. */
@@ -17,21 +21,27 @@ public final class RunWriter {
 
     private final TableFiles files;
     private final StoreSizes sizes;
+    private final WritePacer pacer;
     private final long tableBytes;
     private final byte[] piece;
-    private final CRC32C crc = new CRC32C();
+    private final BlockBuilder block;
     private final List<Table> finished = new ArrayList<>();
+    private final Set<Table> adopted = new HashSet<>();
     private long finishedBytes;
     private int returnedTables;
     private long returnedBytes;
-    private boolean hurried;
+    private long addedBytes;
+    private byte[] lastName = {};
+    private double urgency;
     private @Nullable TableWriter table;
 
-    public RunWriter(TableFiles files, StoreSizes sizes, long expectedBytes) {
+    public RunWriter(TableFiles files, StoreSizes sizes, WritePacer pacer, long expectedBytes) {
+        this.pacer = pacer;
         this.files = files;
         this.sizes = sizes;
         tableBytes = tableBytes(sizes, expectedBytes);
         piece = new byte[sizes.pieceBytes()];
+        block = new BlockBuilder(sizes.blockBytes());
     }
 
     /** The size at which the tables of such a run end, or at twice that within one stream. */
@@ -41,30 +51,84 @@ public final class RunWriter {
 
     /** Adds an entry whose value is the parts together. */
     public void add(byte[] name, Kind kind, boolean flagged, long end, int count, byte[]... parts) {
-        TableWriter writer = tableFor(name);
-        crc.reset();
+        Key key = new Key(name, kind, flagged, end, count);
+        int length = 0;
         for (byte[] part : parts) {
-            crc.update(part, 0, part.length);
-            writer.append(part, 0, part.length);
+            length += part.length;
         }
-        writer.add(name, kind, flagged, end, count, (int) crc.getValue());
+        TableWriter writer = tableFor(key, length);
+        if (block.wants(key, length)) {
+            WireWriter values = block.begin(key, length, writer);
+            for (byte[] part : parts) {
+                values.raw(part, 0, part.length);
+            }
+            block.end(false, writer);
+        } else {
+            block.flush(writer);
+            writer.add(key, parts);
+        }
     }
 
-    /** Adds an entry as it is, with its old checksum: a damaged value stays damaged, and says what is missing. */
-    public void copy(byte[] name, Entry entry, byte[] buffer, int valueAt) {
-        TableWriter writer = tableFor(name);
-        writer.append(buffer, valueAt, entry.length());
-        writer.add(name, entry.kind(), entry.isFlagged(), entry.end(), entry.count(), entry.crc());
+    /**
+     * Adds an entry whose extent lies at that place. A state keeps its checksum, so a damaged one stays damaged. Any other extent must be intact.
+     *
+     * @return false if nothing was added, because the extent is a malformed block
+     */
+    boolean copy(byte[] name, Entry entry, byte[] buffer, int at, BlockCache blocks) {
+        Key key = Key.of(name, entry);
+        if (entry.blockBytes == entry.length && entry.length >= sizes.blockBytes()) {
+            TableWriter writer = tableFor(key, entry.length);
+            block.flush(writer);
+            writer.addBlock(
+                    List.of(new CompactSectionBuilder.Part(key, entry.length)),
+                    buffer,
+                    at,
+                    entry.extentBytes,
+                    entry.crc);
+            return true;
+        }
+        BlockCache.Value value = blocks.valueOf(entry, buffer, at);
+        if (value == null) {
+            return false;
+        }
+        TableWriter writer = tableFor(key, entry.length);
+        if (entry.isCompressed() || block.wants(key, entry.length)) {
+            block.begin(key, entry.length, writer).raw(value.bytes(), value.at(), entry.length);
+            block.end(entry.isCompressed(), writer);
+        } else {
+            block.flush(writer);
+            writer.add(key, buffer, at, entry.length, entry.crc);
+        }
+        return true;
     }
 
-    /** A writer that has fallen behind flushes less often, at some cost to the journal's latency. */
-    public void setHurried(boolean hurried) {
-        this.hurried = hurried;
+    /** The size of the values so far, before compression, and of their index. */
+    public long addedBytes() {
+        return addedBytes + (table == null ? 0 : 2L * table.indexBytes());
     }
 
-    /** Whether the next stream will begin a new table. */
+    /** See {@link WritePacer}. At 1 the writer also flushes less often, at some cost to the journal's latency. */
+    public void setUrgency(double urgency) {
+        this.urgency = urgency;
+        if (table != null) {
+            table.setUrgency(urgency);
+        }
+    }
+
+    /** Makes a table of another run, whose keys follow all so far, part of this one. It is not copied, and counts for no bytes here. */
+    void adopt(Table other) {
+        endTable();
+        finished.add(other);
+        adopted.add(other);
+    }
+
+    public boolean hasAdopted(Table other) {
+        return adopted.contains(other);
+    }
+
+    /** Whether the next stream will begin a new table, or as much has gone to tables that ended early. */
     public boolean isTableFull() {
-        return exceeds(1);
+        return exceeds(1) || (!adopted.isEmpty() && unfinishedBytes() >= tableBytes);
     }
 
     public long storedBytes() {
@@ -84,22 +148,31 @@ public final class RunWriter {
         return storedBytes() - returnedBytes;
     }
 
+    /** What ending the present table would add to the disk. */
+    public long unwrittenBytes() {
+        return table == null ? 0 : table.unwrittenBytes();
+    }
+
     /** Gives up all that has been added since the last {@link #finish}. Nothing may be added afterwards. */
     public void abandon() {
         if (table != null) {
             table.discard();
         }
-        files.retire(finished.subList(returnedTables, finished.size()));
+        files.retire(finished.subList(returnedTables, finished.size()).stream()
+                .filter(own -> !hasAdopted(own))
+                .toList());
     }
 
-    private TableWriter tableFor(byte[] name) {
-        if (table != null && exceeds(1) && (!table.endsWith(name) || exceeds(2))) {
+    private TableWriter tableFor(Key key, int length) {
+        if (exceeds(1) && (!Arrays.equals(key.name(), lastName) || exceeds(2))) {
             endTable();
         }
         if (table == null) {
-            table = new TableWriter(files, sizes.sectionBytes(), piece, name);
+            table = new TableWriter(files, pacer, sizes.sectionBytes(), piece, key);
+            table.setUrgency(urgency);
         }
-        table.setHurried(hurried);
+        lastName = key.name();
+        addedBytes += length;
         return table;
     }
 
@@ -109,9 +182,12 @@ public final class RunWriter {
                         || table.indexBytes() >= times * (sizes.tableBytes() / INDEX_SHARE));
     }
 
-    private void endTable() {
+    /** The next entry will begin a new table. */
+    public void endTable() {
         if (table != null) {
+            block.flush(table);
             finishedBytes += table.storedBytes();
+            addedBytes += 2L * table.indexBytes();
             finished.add(table.finish());
             table = null;
         }

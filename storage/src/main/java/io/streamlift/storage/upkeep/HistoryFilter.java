@@ -57,6 +57,13 @@ final class HistoryFilter implements CompactionFilter {
     }
 
     @Override
+    public boolean keepsAll(Entry first, int run) {
+        return !cuts[run].deletes(first.end())
+                && !cuts[run].deletes(first.table().info().lastEnd())
+                && !repeatsLast(first);
+    }
+
+    @Override
     public boolean sift(byte[] name, Entry entry, MergedCursor cursor, RunWriter out) {
         if (entry.isCutOf(name)) {
             siftCuts(name, cursor, out);
@@ -66,8 +73,8 @@ final class HistoryFilter implements CompactionFilter {
             int at = cursor.fetch();
             byte[] buffer = cursor.buffer();
             if (cursor.isIntact()
-                    && (entry.kind() != Kind.IDS || ChunkIds.isWorthKeeping(entry, buffer, at, nowMillis))) {
-                out.copy(name, entry, buffer, at);
+                    && (entry.kind() != Kind.IDS || ChunkIds.isWorthKeeping(entry, buffer, at, nowMillis))
+                    && cursor.copyTo(out, name, at)) {
                 lastIntact = entry;
             } else if (entry.kind() == Kind.CHUNK && !leavesOutAsMended(entry)) {
                 findings.add(entry);
