@@ -44,6 +44,9 @@ public interface ShardStorage {
      */
     void afterSealsDurable(Runnable durable);
 
+    /** The same, but without bringing the next spill forward. That may take a quarter of a minute. */
+    void afterNextSpill(Runnable durable);
+
     /**
      * Stores another node's statement, and calls back once it or a later one is durable, with the highest serial that its loop has stated.
      * The write may wait for the next {@link #journal} or {@link #submitWitnessed}, so that one flush serves all.
@@ -53,9 +56,6 @@ public interface ShardStorage {
 
     /** Begins to write what {@link #witness} was given. */
     void submitWitnessed();
-
-    /** The same, but without bringing the next spill forward. That may take a quarter of a minute. */
-    void afterNextSpill(Runnable durable);
 
     /**
      * Fetches sealed states, in order. Null stands for a stream that has none, and an empty array for a state of more
