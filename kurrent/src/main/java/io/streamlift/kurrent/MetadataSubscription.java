@@ -37,7 +37,7 @@ final class MetadataSubscription {
         Problem.orElse(call, streams.read(source.stream(), nextRevision, 1, false), events -> {
             if (!events.isEmpty()) {
                 nextRevision = events.getLast().position() + 1;
-                call.send(source.answers(events), this::poll);
+                call.sendFramed(source.frames(events), this::poll);
                 return;
             }
             if (!caughtUp) {

@@ -129,7 +129,7 @@ final class ReadCall {
         }
         wanted -= events.size();
         from = events.getLast().position() + (backward ? -1 : 1);
-        call.send(source.answers(events), wanted == 0 || from < 0 ? this::finish : this::fetch);
+        call.sendFramed(source.frames(events), wanted == 0 || from < 0 ? this::finish : this::fetch);
     }
 
     private static long heapBytes(List<StoredEvent> events) {

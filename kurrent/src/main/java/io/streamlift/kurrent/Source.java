@@ -1,11 +1,9 @@
 package io.streamlift.kurrent;
 
-import com.google.protobuf.UnsafeByteOperations;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.kurrent.schema.Name;
 import io.streamlift.kurrent.schema.ReadAnswer;
 import io.streamlift.kurrent.schema.ReadRequest;
-import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.time.Instant;
 import java.util.List;
@@ -50,24 +48,7 @@ record Source(String stream, Name name, boolean idsAsText) {
         return ReadAnswer.newBuilder().setCaughtUp(news).build();
     }
 
-    List<ReadAnswer> answers(List<StoredEvent> events) {
-        return events.stream().map(this::answer).toList();
-    }
-
-    private ReadAnswer answer(StoredEvent stored) {
-        Event event = stored.event();
-        return ReadAnswer.newBuilder()
-                .setFound(ReadAnswer.Found.newBuilder()
-                        .setGlobalPosition(0)
-                        .setEvent(ReadAnswer.Stored.newBuilder()
-                                .setId(Wire.id(event.id(), idsAsText))
-                                .setStream(name)
-                                .setPosition(stored.position())
-                                .putProperties(Wire.TYPE, event.type())
-                                .putProperties(Wire.CONTENT_TYPE, event.json() ? Wire.JSON : "application/octet-stream")
-                                .putProperties("created", Long.toString(stored.timeMillis() * Wire.TICKS_A_MILLISECOND))
-                                .setMetadata(UnsafeByteOperations.unsafeWrap(event.metadata()))
-                                .setData(UnsafeByteOperations.unsafeWrap(event.data()))))
-                .build();
+    byte[] frames(List<StoredEvent> events) {
+        return EventFrames.of(this, events);
     }
 }

@@ -77,7 +77,7 @@ final class SubscribeCall implements TailListener {
                 return;
             }
             Format format = source.idsAsText() ? Format.IDS_AS_TEXT : Format.IDS_AS_NUMBERS;
-            byte[] framed = batch.encoded(format, first -> Call.frame(source.answers(first.events())));
+            byte[] framed = batch.encoded(format, first -> source.frames(first.events()));
             call.sendFramed(framed, () -> reader.taken(batch));
             nextPosition = batch.nextPosition();
             tellIfCaughtUp();

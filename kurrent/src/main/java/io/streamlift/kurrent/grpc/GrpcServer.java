@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelPipeline;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http2.DefaultHttp2PingFrame;
 import io.netty.handler.codec.http2.DefaultHttp2ResetFrame;
 import io.netty.handler.codec.http2.DefaultHttp2WindowUpdateFrame;
@@ -44,6 +45,8 @@ public final class GrpcServer {
 
     /** A call's headers and trailers are such frames too. The limit on calls pays for them. */
     private static final int FREE_UNSENT_BYTES_A_CALL = 512;
+
+    private static final int WATER_MARK_BYTES_A_CALL = FREE_UNSENT_BYTES_A_CALL / 2;
 
     private static final int CALL_WINDOW_BYTES = 256 << 10;
 
@@ -169,6 +172,7 @@ public final class GrpcServer {
 
         @Override
         public void channelReadComplete(ChannelHandlerContext context) {
+            fitWaterMark(context.channel());
             if (unchargedBytes(context) > 0) {
                 // What waits only for this turn's late flush is no fault of the caller's, and must not cost it all of
                 // its calls.
@@ -179,6 +183,12 @@ public final class GrpcServer {
                 chargedBytes += moreBytes;
                 unsent.identifyAs(connectionSlot).hold(moreBytes);
             }
+        }
+
+        /** Netty visits every call each time that the mark is crossed, so with a fixed one a delivery to all would take quadratic time. */
+        private void fitWaterMark(Channel connection) {
+            int high = FREE_UNSENT_BYTES + WATER_MARK_BYTES_A_CALL * streams.numActiveStreams();
+            connection.config().setWriteBufferWaterMark(new WriteBufferWaterMark(high / 2, high));
         }
 
         private long unchargedBytes(ChannelHandlerContext context) {

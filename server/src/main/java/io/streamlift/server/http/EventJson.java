@@ -2,7 +2,6 @@ package io.streamlift.server.http;
 
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.UUID;
@@ -73,7 +72,7 @@ final class EventJson {
             out.writeStringProperty(name + "_base64", Base64.getEncoder().encodeToString(content));
         } else {
             out.writeName(name);
-            out.writeRawValue(new String(json, StandardCharsets.UTF_8));
+            Json.rawValue(out, json);
         }
     }
 

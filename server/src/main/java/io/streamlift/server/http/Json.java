@@ -5,11 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.StandardCharsets;
-import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -36,9 +32,6 @@ final class Json {
                     .maxNestingDepth(StreamReadConstraints.DEFAULT_MAX_DEPTH + 1)
                     .build())
             .build();
-
-    private static final DateTimeFormatter TIME = DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSX", Locale.ROOT)
-            .withZone(ZoneOffset.UTC);
 
     private Json() {}
 
@@ -127,6 +120,13 @@ final class Json {
     }
 
     static void time(JsonGenerator out, String name, long millis) {
-        out.writeStringProperty(name, TIME.format(Instant.ofEpochMilli(millis)));
+        out.writeStringProperty(name, Times.format(millis));
+    }
+
+    /** Copies a value in UTF-8 to a generator of {@link #write}. The generator itself would take it only as characters. */
+    static void rawValue(JsonGenerator out, byte[] value) {
+        out.writeRawValue("");
+        out.flush();
+        ((ByteArrayOutputStream) out.streamWriteOutputTarget()).writeBytes(value);
     }
 }

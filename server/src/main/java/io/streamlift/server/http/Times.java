@@ -1,7 +1,9 @@
 package io.streamlift.server.http;
 
 import java.time.Instant;
+import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
@@ -38,6 +40,23 @@ public final class Times {
                             + text + "'",
                     e);
         }
+    }
+
+    /** In UTC, always with milliseconds. A formatter would take a sixth of the time of writing an event. */
+    static String format(long millis) {
+        LocalDateTime time = LocalDateTime.ofEpochSecond(Math.floorDiv(millis, 1_000), 0, ZoneOffset.UTC);
+        StringBuilder text = new StringBuilder(24).append(time.toLocalDate()).append('T');
+        digits(text, time.getHour(), 10).append(':');
+        digits(text, time.getMinute(), 10).append(':');
+        digits(text, time.getSecond(), 10).append('.');
+        return digits(text, Math.floorMod(millis, 1_000), 100).append('Z').toString();
+    }
+
+    private static StringBuilder digits(StringBuilder text, int number, int firstUnit) {
+        for (int unit = firstUnit; unit > 0; unit /= 10) {
+            text.append((char) ('0' + number / unit % 10));
+        }
+        return text;
     }
 
     static IllegalArgumentException outOfRange(String text) {
