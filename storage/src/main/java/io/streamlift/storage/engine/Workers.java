@@ -1,6 +1,7 @@
 package io.streamlift.storage.engine;
 
 import io.streamlift.storage.task.Scheduler;
+import io.streamlift.storage.task.WritePacer;
 import java.util.concurrent.Executor;
 
 /**
@@ -16,6 +17,7 @@ import java.util.concurrent.Executor;
  * @param foreground reads for a waiting client
  * @param background reads for copying and scanning
  * @param witness stores other nodes' journal positions. Their appends wait for it
+ * @param pacer spaces out the writes of the preparer, the flusher and the merger
  */
 public record Workers(
         Executor gatherer,
@@ -27,11 +29,12 @@ public record Workers(
         Executor foreground,
         Executor background,
         Executor witness,
-        Scheduler scheduler) {
+        Scheduler scheduler,
+        WritePacer pacer) {
 
     /** One executor for everything. */
     public static Workers sharing(Executor all, Scheduler scheduler) {
-        return new Workers(all, all, all, all, all, all, all, all, all, scheduler);
+        return new Workers(all, all, all, all, all, all, all, all, all, scheduler, WritePacer.NONE);
     }
 
     Workers guardedBy(FailStop fuse) {
@@ -45,6 +48,7 @@ public record Workers(
                 fuse.guard(foreground),
                 fuse.guard(background),
                 fuse.guard(witness),
-                (delayMillis, task) -> scheduler.schedule(delayMillis, () -> fuse.run(task)));
+                (delayMillis, task) -> scheduler.schedule(delayMillis, () -> fuse.run(task)),
+                pacer);
     }
 }
