@@ -228,6 +228,64 @@ paths:
                   after: { type: string, description: Absent on the last page. }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/retention-defaults:
+    get:
+      operationId: listRetentionDefaults
+      tags: [streams]
+      summary: The limits with which new streams are created, for the prefixes on which the caller has the admin right.
+      responses:
+        "200":
+          description: In the order of their prefixes. A new stream gets those of the longest that its name has.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, defaults]
+                properties:
+                  version: { $ref: "#/components/schemas/Count", description: Rises with every change to any default. }
+                  defaults:
+                    type: array
+                    items:
+                      type: object
+                      required: [prefix]
+                      properties:
+                        prefix: { type: string }
+                        max_age_seconds: { $ref: "#/components/schemas/Count" }
+                        max_count: { $ref: "#/components/schemas/Count" }
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: setRetentionDefault
+      tags: [streams]
+      summary: Set the limits of the streams that are created under a prefix from now on. No stream that exists is changed.
+      description: Needs the admin right on the prefix. A cluster takes 1,000 defaults, and 100 from one token that is not its admin.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [prefix, expected_version]
+              properties:
+                prefix: { type: string, minLength: 1 }
+                expected_version: { $ref: "#/components/schemas/Count", description: It keeps a request that is delayed from undoing a later change. }
+                max_age_seconds: { type: integer, format: int64, minimum: 1 }
+                max_count: { type: integer, format: int64, minimum: 1 }
+      responses: &defaultChanged
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema: { type: object, required: [version], properties: { version: { $ref: "#/components/schemas/Count" } } }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: removeRetentionDefault
+      tags: [streams]
+      summary: Remove a prefix's default. The streams that were created with it keep their limits.
+      parameters:
+        - { name: prefix, in: query, required: true, schema: { type: string, minLength: 1 } }
+        - { name: expected_version, in: query, required: true, schema: { $ref: "#/components/schemas/Count" } }
+      responses: *defaultChanged
+
   /v1/heads:
     post:
       operationId: heads
@@ -516,6 +574,7 @@ components:
                   - method_not_allowed # 405
                   - wrong_position # 409
                   - wrong_epoch # 409
+                  - wrong_version # 409
                   - lost # 410
                   - deleted # 410
                   - too_large # 413
@@ -528,6 +587,7 @@ components:
               epoch: { $ref: "#/components/schemas/Epoch" }
               max_age_seconds: { $ref: "#/components/schemas/Count" }
               max_count: { $ref: "#/components/schemas/Count" }
+              version: { $ref: "#/components/schemas/Count", description: Of the defaults for retention. }
               ids: { type: array, items: { $ref: "#/components/schemas/Id" }, description: Of an append whose outcome is unknown. }
 
   schemas:

@@ -35,6 +35,18 @@ async function call(operation, { subject = "", query = {}, body, token, status =
   return JSON.parse(text);
 }
 
+test("defaults for retention", async () => {
+  const path = "/v1/retention-defaults";
+  const wanted = { prefix: "brief/", max_age_seconds: 60, max_count: 5 };
+  const { version } = await call(`PUT ${path}`, { body: wanted, status: 400 });
+  await call(`PUT ${path}`, { body: { ...wanted, expected_version: version } });
+  await call(`PUT ${path}`, { body: { ...wanted, expected_version: version }, status: 409 });
+  assert.deepEqual(await call(`GET ${path}`), { version: version + 1, defaults: [wanted] });
+  assert.deepEqual((await call(`GET ${path}`, { token: READER_TOKEN })).defaults, []);
+  await call(`DELETE ${path}`, { query: { prefix: "brief/", expected_version: version + 1 } });
+  assert.deepEqual((await call(`GET ${path}`)).defaults, []);
+});
+
 test("many streams", async () => {
   await call("POST /v1/streams/{name}/events", { subject: "many/1", body: { events: [{ data: 1 }] } });
   await call("GET /v1/streams/{name}/events", { subject: "many/1", query: { from_time: "2024-05-01T11:30:00+02:00" } });

@@ -45,6 +45,7 @@ test("channels are listed, counted and read from a time", async () => {
   assert.deepEqual(later.messages, messages.slice(1));
   assert.deepEqual(await http(gateway, "/unread", { quiet: 1, unborn: 0 }), { quiet: 3, unborn: 0 });
   assert.deepEqual(await http(gateway, "/channels"), { channels: ["quiet"] });
+  assert.equal((await http(nodes[0], "/v1/streams/channel%2Fquiet/retention")).max_age_seconds, 90 * 86_400);
 });
 
 test("no watcher has a gap or a repeat, through a wave and the death of the gateway's node", async () => {

@@ -65,6 +65,10 @@ public final class Admin {
                 .thenApply(RegistryReply.Recent::timeline);
     }
 
+    public RetentionDefaults retentionDefaults() {
+        return new RetentionDefaults(this);
+    }
+
     public CompletableFuture<WaveStatus> startWave(WaveSpec spec) {
         return sendForWave(new AdminRequest.StartWave(UUID.randomUUID(), spec));
     }

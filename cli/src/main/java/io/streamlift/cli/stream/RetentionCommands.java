@@ -1,6 +1,5 @@
 package io.streamlift.cli.stream;
 
-import io.streamlift.cli.session.Durations;
 import io.streamlift.cli.session.Exit;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
@@ -12,7 +11,6 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.cluster.Retention;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -71,8 +69,8 @@ final class RetentionCommands {
                         stream,
                         kept.firstPosition(),
                         kept.nextPosition(),
-                        orNull(Math.ceilDiv(retention.maxAgeMillis(), 1_000)),
-                        orNull(retention.maxCount()),
+                        LimitOptions.orNull(Math.ceilDiv(retention.maxAgeMillis(), 1_000)),
+                        LimitOptions.orNull(retention.maxCount()),
                         retention.deleted());
                 output.print(view, stream + (retention.deleted() ? " is deleted for good." : sentence(view)));
                 return 0;
@@ -94,16 +92,11 @@ final class RetentionCommands {
             return exitCode;
         }
 
-        private static @Nullable Long orNull(long limit) {
-            return limit == Retention.UNLIMITED ? null : limit;
-        }
-
         private static String sentence(View view) {
             String held = view.firstPosition == view.nextPosition
                     ? " has no events, and goes on at " + view.nextPosition
                     : " has events " + view.firstPosition + " to " + (view.nextPosition - 1);
-            return held + ". It keeps " + (view.maxCount == null ? "all" : "the last " + view.maxCount)
-                    + (view.maxAgeSeconds == null ? " for ever." : " for " + Output.duration(view.maxAgeSeconds) + ".");
+            return held + ". It keeps " + LimitOptions.inWords(view.maxAgeSeconds, view.maxCount);
         }
     }
 
@@ -141,34 +134,12 @@ final class RetentionCommands {
             description = "The limits given replace both of the old ones. Lifting one brings nothing back.",
             footer = {"%nExample:", "  streamlift stream keep chat/1 --max-age 90d --max-count 100000 --dir /tmp/c"})
     static final class Keep extends Base {
-
-        @Option(names = "--max-age", paramLabel = "AGE", description = "Such as 30s, 15m, 12h or 90d.")
-        @Nullable
-        String maxAge;
-
-        @Option(names = "--max-count", paramLabel = "N", description = "Only the last N events.")
-        @Nullable
-        Long maxCount;
-
-        // Keeps all events from now on. Off, so that a command that names no limit lifts none by accident. Turn it on
-        // to stop a stream's expiry. The gain was not measured. See journal/deleting.md.
-        @Option(names = "--everything", description = "Lift both limits.")
-        boolean everything;
+        @Mixin
+        LimitOptions limits;
 
         @Override
         CompletableFuture<Kept> ask(Keeper keeper) {
-            boolean limited = maxAge != null || maxCount != null;
-            if (limited && everything) {
-                throw new IllegalArgumentException("give limits or --everything, not both");
-            }
-            if (maxCount != null && maxCount < 1) {
-                throw new IllegalArgumentException("--max-count must be 1 or more");
-            }
-            return limited || everything
-                    ? keeper.limit(
-                            maxAge == null ? Retention.UNLIMITED : Durations.millis("an age", maxAge),
-                            Objects.requireNonNullElse(maxCount, Retention.UNLIMITED))
-                    : keeper.get();
+            return limits.areGiven() ? keeper.limit(limits.maxAgeMillis(), limits.maxCount()) : keeper.get();
         }
     }
 }

@@ -19,6 +19,7 @@ import picocli.CommandLine.Parameters;
             ListStreamsCommand.class,
             HeadsCommand.class,
             RetentionCommands.Keep.class,
+            DefaultsCommand.class,
             RetentionCommands.Truncate.class,
             RetentionCommands.Delete.class,
             RecoverCommand.class,

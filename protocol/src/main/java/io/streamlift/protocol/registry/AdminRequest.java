@@ -48,6 +48,18 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Sets the factor of streams created from now on. Answered {@code Done}. */
     record SetDefaultFactor(int factor) implements Sequenced {}
 
+    /**
+     * Sets or removes the limits of the streams that are created under a prefix from now on. Answered {@code RetentionDefaults}, with no list.
+     *
+     * @param expectedVersion that of the table of defaults, or {@link #ANY_VERSION}
+     */
+    record SetRetentionDefault(RetentionDefault wanted, boolean remove, long expectedVersion) implements Sequenced {
+        public static final long ANY_VERSION = -1;
+    }
+
+    /** Answered {@code RetentionDefaults}. */
+    record ListRetentionDefaults() implements AdminRequest {}
+
     /** Sets how long a node may be down before its streams are repaired. Answered {@code Done}. */
     record SetGracePeriod(long millis) implements Sequenced {}
 

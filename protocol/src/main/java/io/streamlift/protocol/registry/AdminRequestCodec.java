@@ -248,6 +248,20 @@ final class AdminRequestCodec {
         codec.add(
                 97, RevokeToken.class, in -> new RevokeToken(in.fixed64()), (revoke, out) -> out.fixed64(revoke.id()));
         codec.add(
+                220,
+                AdminRequest.SetRetentionDefault.class,
+                in -> new AdminRequest.SetRetentionDefault(RetentionDefault.read(in), in.bool(), in.fixed64()),
+                (set, out) -> {
+                    set.wanted().write(out);
+                    out.bool(set.remove());
+                    out.fixed64(set.expectedVersion());
+                });
+        codec.add(
+                221,
+                AdminRequest.ListRetentionDefaults.class,
+                in -> new AdminRequest.ListRetentionDefaults(),
+                (list, out) -> {});
+        codec.add(
                 171,
                 AdminRequest.ReportCertificate.class,
                 in -> new AdminRequest.ReportCertificate(ServerCertificate.read(in)),

@@ -99,6 +99,8 @@ public final class RequestLimits {
             checkLabel(member.name());
         } else if (request instanceof AdminRequest.ListByPrefix list) {
             checkPrefix(list.prefix());
+        } else if (request instanceof AdminRequest.SetRetentionDefault set) {
+            checkPrefix(set.wanted().prefix());
         } else if (request instanceof AdminRequest.CreateStreams create) {
             atMost(create.streams().size(), AdminRequest.CreateStreams.MAX_STREAMS, "streams to create at a time");
         } else if (request instanceof AdminRequest.FindMetadata find) {

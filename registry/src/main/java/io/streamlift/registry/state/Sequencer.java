@@ -14,6 +14,7 @@ import io.streamlift.protocol.registry.AdminRequest.Retire;
 import io.streamlift.protocol.registry.AdminRequest.Sequenced;
 import io.streamlift.protocol.registry.AdminRequest.SetDefaultFactor;
 import io.streamlift.protocol.registry.AdminRequest.SetGracePeriod;
+import io.streamlift.protocol.registry.AdminRequest.SetRetentionDefault;
 import io.streamlift.protocol.registry.AdminRequest.SetWaveCap;
 import io.streamlift.protocol.registry.AdminRequest.StartWave;
 import io.streamlift.protocol.registry.AdminRequest.Undrain;
@@ -115,6 +116,8 @@ final class Sequencer {
         return switch (change) {
             case SetDefaultFactor _ -> "the default factor";
             case SetGracePeriod _ -> "the grace period";
+            case SetRetentionDefault set ->
+                "the default for retention under '" + set.wanted().prefix() + "'";
             case PauseWave(long id) -> "wave " + id;
             case ResumeWave(long id) -> "wave " + id;
             case SetWaveCap cap -> "the cap of wave " + cap.id();

@@ -74,7 +74,7 @@ final class TokenCommands {
         return token;
     }
 
-    private static void requirePrefix(String prefix) {
+    static void requirePrefix(String prefix) {
         try {
             if (!prefix.isEmpty()) {
                 var _ = StreamName.of(prefix);

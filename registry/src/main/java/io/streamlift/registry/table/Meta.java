@@ -35,7 +35,8 @@ public final class Meta {
         HOLD,
         CERTIFICATE,
         /** Not loaded at start: see {@link MetadataTable}. */
-        STREAM_METADATA
+        STREAM_METADATA,
+        RETENTION_DEFAULTS
     }
 
     private final KeyValueStore store;

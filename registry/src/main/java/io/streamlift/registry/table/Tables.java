@@ -19,6 +19,7 @@ public final class Tables {
     public final CertificateTable certificates;
     public final TicketTable tickets;
     public final MetadataTable metadata;
+    public final RetentionDefaultTable retentionDefaults;
 
     /** How many records there are of each shape. */
     public final RecordCounts census;
@@ -39,6 +40,7 @@ public final class Tables {
         certificates = new CertificateTable(meta);
         tickets = new TicketTable(meta);
         metadata = new MetadataTable(meta);
+        retentionDefaults = new RetentionDefaultTable(meta);
     }
 
     /** Ends a command: writes everything it changed. */

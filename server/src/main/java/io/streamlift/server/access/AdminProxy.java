@@ -1,5 +1,6 @@
 package io.streamlift.server.access;
 
+import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
@@ -70,17 +71,32 @@ final class AdminProxy {
             case AdminRequest.ListPending list -> askOfWave(caller, list.wave(), request);
             case AdminRequest.StartWave start -> {
                 caller.require(request);
-                var own = new AdminRequest.StartWave(start.token(), caller.own(start.spec()));
-                yield registry.apply(
-                        request instanceof AdminRequest.Ordered ordered
-                                ? new AdminRequest.Ordered(ordered.ticket(), own)
-                                : own);
+                yield askInstead(request, new AdminRequest.StartWave(start.token(), caller.own(start.spec())));
             }
+            case AdminRequest.SetRetentionDefault set -> {
+                caller.require(Right.ADMIN, set.wanted().prefix());
+                yield askInstead(
+                        request,
+                        new AdminRequest.SetRetentionDefault(
+                                caller.own(set.wanted()), set.remove(), set.expectedVersion()));
+            }
+            case AdminRequest.ListRetentionDefaults _ ->
+                registry.apply(request)
+                        .thenApply(reply ->
+                                reply instanceof RegistryReply.RetentionDefaults all ? caller.narrow(all) : reply);
             default -> {
                 caller.require(request);
                 yield registry.apply(request);
             }
         };
+    }
+
+    /** Under the request's ticket, if it has one. */
+    private CompletableFuture<RegistryReply> askInstead(AdminRequest request, AdminRequest.Sequenced own) {
+        return registry.apply(
+                request instanceof AdminRequest.Ordered ordered
+                        ? new AdminRequest.Ordered(ordered.ticket(), own)
+                        : own);
     }
 
     /** A wave's prefix never changes, so there is no race between looking and acting. */

@@ -3,6 +3,8 @@ package io.streamlift.server.access;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RetentionDefault;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.protocol.stream.StreamName;
@@ -86,6 +88,21 @@ public final class Caller {
     /** The wave as this caller's, so that the registry counts it against the caller's share. */
     public WaveSpec own(WaveSpec wave) {
         return wave.withDelegate(isClusterAdmin() ? 0 : tokenId);
+    }
+
+    /** Likewise. */
+    public RetentionDefault own(RetentionDefault wanted) {
+        return wanted.withDelegate(isClusterAdmin() ? 0 : tokenId);
+    }
+
+    /** Leaves out those that it may not change. */
+    public RegistryReply.RetentionDefaults narrow(RegistryReply.RetentionDefaults all) {
+        return new RegistryReply.RetentionDefaults(
+                all.version(),
+                all.defaults().stream()
+                        .filter(each -> may(Right.ADMIN, each.prefix()))
+                        .toList(),
+                all.conflict());
     }
 
     public boolean mayAdminister(WaveStatus wave) {

@@ -61,6 +61,15 @@ final class ApiException extends RuntimeException {
         return new ApiException(409, "wrong_epoch", message, Map.of(), present);
     }
 
+    static ApiException wrongVersion(long expected, long version) {
+        return new ApiException(
+                409,
+                "wrong_version",
+                "the version is " + version + ", not " + expected,
+                Map.of(),
+                out -> out.writeNumberProperty("version", version));
+    }
+
     static ApiException conditionRequired(String message, Consumer<JsonGenerator> present) {
         return new ApiException(400, "condition_required", message, Map.of(), present);
     }

@@ -34,11 +34,11 @@ record RetentionRoutes(StreamliftClient client, ApiRequest request, Caller calle
     static final String FOR_GOOD = "for_good";
     private static final String EXPECTED_EPOCH = "expected_epoch";
     private static final String BEFORE = "before";
-    private static final String MAX_AGE = "max_age_seconds";
-    private static final String MAX_COUNT = "max_count";
+    static final String MAX_AGE = "max_age_seconds";
+    static final String MAX_COUNT = "max_count";
 
     /** So that seconds can be turned into milliseconds. */
-    private static final long MOST = Long.MAX_VALUE / 1_000;
+    static final long MOST = Long.MAX_VALUE / 1_000;
 
     CompletableFuture<Reply> show(String stream) {
         caller.require(Right.READ, stream);
@@ -161,8 +161,12 @@ record RetentionRoutes(StreamliftClient client, ApiRequest request, Caller calle
         out.writeNumberProperty("first_position", kept.firstPosition());
         out.writeNumberProperty("next_position", kept.nextPosition());
         out.writeNumberProperty("epoch", kept.epoch());
-        writeLimit(out, MAX_AGE, Math.ceilDiv(kept.retention().maxAgeMillis(), 1_000));
-        writeLimit(out, MAX_COUNT, kept.retention().maxCount());
+        writeLimits(out, kept.retention().maxAgeMillis(), kept.retention().maxCount());
+    }
+
+    static void writeLimits(JsonGenerator out, long maxAgeMillis, long maxCount) {
+        writeLimit(out, MAX_AGE, Math.ceilDiv(maxAgeMillis, 1_000));
+        writeLimit(out, MAX_COUNT, maxCount);
     }
 
     private static void writeLimit(JsonGenerator out, String field, long limit) {

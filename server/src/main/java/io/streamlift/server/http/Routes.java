@@ -54,6 +54,10 @@ final class Routes {
             get("/v1/streams/{name}/replicas", diagnosis(DiagnosisRoutes::replicas)),
             get("/v1/streams", api(ListingRoutes::new, (routes, _) -> routes.list()))
                     .withParameters("prefix", "condition", "wave", "after", "limit"),
+            get("/v1/retention-defaults", defaults(RetentionDefaultRoutes::list)),
+            put("/v1/retention-defaults", defaults(RetentionDefaultRoutes::set)).withBody(),
+            delete("/v1/retention-defaults", defaults(RetentionDefaultRoutes::remove))
+                    .withParameters(RetentionDefaultRoutes.PREFIX, RetentionDefaultRoutes.EXPECTED),
             post("/v1/heads", many((routes, _) -> routes.heads())).withBody(),
             post("/v1/tails", many((routes, _) -> routes.openTails())).withBody(),
             patch("/v1/tails/{id}", many(ManyStreamsRoutes::changeTails)).withBody(),
@@ -123,6 +127,10 @@ final class Routes {
 
     private Route.Handler retention(Operation<RetentionRoutes> operation) {
         return api(RetentionRoutes::new, operation);
+    }
+
+    private Route.Handler defaults(Function<RetentionDefaultRoutes, CompletableFuture<Reply>> operation) {
+        return api(RetentionDefaultRoutes::new, (routes, _) -> operation.apply(routes));
     }
 
     private Route.Handler diagnosis(Operation<DiagnosisRoutes> operation) {

@@ -38,8 +38,8 @@ class EveryRouteIsGuardedTest {
     private static final Set<String> OPEN =
             Set.of("GET /", "GET /console/{file}", "GET /openapi.yaml", "GET /healthz", "GET /readyz");
 
-    private static final Set<String> FOR_ANY_TOKEN =
-            Set.of("GET /metrics", "GET /metrics/cluster", "GET /v1/cluster", "GET /v1/waves");
+    private static final Set<String> FOR_ANY_TOKEN = Set.of(
+            "GET /metrics", "GET /metrics/cluster", "GET /v1/cluster", "GET /v1/waves", "GET /v1/retention-defaults");
 
     /** These judge each stream of their body alone, which {@code ManyStreamsTest} checks on a real cluster. */
     private static final Set<String> FOR_MANY_STREAMS =
@@ -97,10 +97,11 @@ class EveryRouteIsGuardedTest {
                 route.template().replaceAll("\\{\\w+}", "1")
                         + (route.parameters().contains("prefix") ? "?prefix=1" : ""));
         head.headers().set("authorization", "Bearer " + token);
-        byte[] wave = "{\"prefix\": \"\", \"factor\": 1}".getBytes(StandardCharsets.UTF_8);
+        String body =
+                route.template().equals("/v1/waves") ? "{\"prefix\": \"\", \"factor\": 1}" : "{\"prefix\": \"1\"}";
         CompletableFuture<?> answer = routes.answer(new ApiRequest(
                 head,
-                route.readsBody() ? wave : new byte[0],
+                route.readsBody() ? body.getBytes(StandardCharsets.UTF_8) : new byte[0],
                 Runnable::run,
                 new Traffic(),
                 new Budget(1).open(() -> {}),

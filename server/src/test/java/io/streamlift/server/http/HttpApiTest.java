@@ -255,6 +255,7 @@ class HttpApiTest {
                 "/v1/streams/1/events", "\"events\": [{\"data\": 1}, {\"data\": 2}]",
                 "/v1/streams/1/truncate", "\"before\": 1",
                 "/v1/streams/1/retention", "\"max_count\": 1",
+                "/v1/retention-defaults", "\"prefix\": \"a\"",
                 "/v1/heads", "\"streams\": []",
                 "/v1/tails", "\"add\": []",
                 "/v1/tails/1", "\"drop\": []",

@@ -9,6 +9,7 @@ class ChatGatewayTest {
     void itsUsersMissNothingThroughAWaveAndTheDeathOfItsNode() throws Exception {
         NodeJs.install();
         try (TestCluster cluster = new TestCluster("chat-gateway", 4)) {
+            cluster.cli("stream defaults --prefix channel/ --max-age 90d").succeeded();
             NodeJs.run(
                     "gateway/gateway.test.js",
                     Map.of(

@@ -1,12 +1,14 @@
 package io.streamlift.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.streamlift.client.Events;
 import io.streamlift.client.Head;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.access.Token;
+import io.streamlift.protocol.registry.RetentionDefault;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import java.io.IOException;
@@ -162,6 +164,35 @@ class ManyStreamsTest {
         Cli command = cluster.cli("stream heads heads/a heads/gone");
         assertThat(command.out()).startsWith("heads/a  1  3\nheads/gone  deleted");
         assertThat(command.exitCode()).isEqualTo(1);
+    }
+
+    @Test
+    void newStreamsGetTheLimitsOfTheirPrefix() {
+        cluster.appendToEach(List.of("brief/old"));
+        cluster.cli("stream defaults --prefix foreign/ --max-age 90d").succeeded();
+        try (var tenant = secured.connect(secured.token(new Grant(Right.ADMIN, "brief/")))) {
+            tenant.admin().retentionDefaults().set("brief/", 0, 2).join();
+
+            assertThat(tenant.admin().retentionDefaults().list().join())
+                    .map(RetentionDefault::prefix)
+                    .containsExactly("brief/");
+            assertThatThrownBy(() -> tenant.admin()
+                            .retentionDefaults()
+                            .remove("foreign/")
+                            .join())
+                    .hasMessageContaining("no admin right");
+        }
+        for (int i = 0; i < 3; i++) {
+            cluster.appendToEach(List.of("brief/old", "brief/new"));
+        }
+
+        assertThat(cluster.blocking.heads(List.of("brief/old", "brief/new")))
+                .containsExactly(new Head.Found("brief/old", 0, 4), new Head.Found("brief/new", 1, 3));
+        assertThat(cluster.cli("stream defaults --prefix foreign/ --remove")
+                        .succeeded()
+                        .out())
+                .isEqualTo("A new stream under brief/ keeps the last 2 for ever.\n");
+        cluster.cli("stream defaults --max-count 1").failedSaying("needs --prefix");
     }
 
     @Test

@@ -1,0 +1,60 @@
+package io.streamlift.registry.state;
+
+import static io.streamlift.registry.command.Rejection.require;
+
+import io.streamlift.protocol.registry.AdminRequest.SetRetentionDefault;
+import io.streamlift.protocol.registry.RegistryReply.RetentionDefaults;
+import io.streamlift.protocol.registry.RetentionDefault;
+import io.streamlift.registry.table.RetentionDefaultTable;
+import java.util.List;
+
+/** Setting and listing the limits of new streams. None of this touches a stream that exists. */
+record RetentionDefaultCommands(RetentionDefaultTable table) {
+    /** The list must fit one frame, and the table one row. */
+    static final int MAX_DEFAULTS = 1_000;
+
+    /** So that neither one token nor all of them can leave the cluster's admin no room. */
+    static final int MAX_OF_ALL_TOKENS = 800;
+
+    static final int MAX_OF_ONE_TOKEN = 100;
+
+    RetentionDefaults set(SetRetentionDefault request) {
+        RetentionDefault wanted = request.wanted();
+        // An empty one would most likely come from a script's unset variable.
+        require(!wanted.prefix().isEmpty(), "a default for retention needs a prefix that is not empty");
+        TokenCommands.requirePrefix(wanted.prefix());
+        require(wanted.maxAgeMillis() >= 0 && wanted.maxCount() >= 0, "a limit cannot be negative");
+        if (request.expectedVersion() != SetRetentionDefault.ANY_VERSION
+                && request.expectedVersion() != table.version()) {
+            return new RetentionDefaults(table.version(), List.of(), true);
+        }
+        if (request.remove()) {
+            table.remove(wanted.prefix());
+        } else {
+            requireRoom(wanted);
+            table.put(wanted);
+        }
+        return new RetentionDefaults(table.version(), List.of(), false);
+    }
+
+    RetentionDefaults list() {
+        return new RetentionDefaults(table.version(), table.all(), false);
+    }
+
+    private void requireRoom(RetentionDefault wanted) {
+        List<Long> others = table.all().stream()
+                .filter(each -> !each.prefix().equals(wanted.prefix()))
+                .map(RetentionDefault::delegate)
+                .toList();
+        require(
+                others.size() < MAX_DEFAULTS,
+                "there are " + MAX_DEFAULTS + " defaults for retention already; remove one");
+        if (wanted.delegate() != 0) {
+            require(
+                    others.stream().filter(token -> token == wanted.delegate()).count() < MAX_OF_ONE_TOKEN
+                            && others.stream().filter(token -> token != 0).count() < MAX_OF_ALL_TOKENS,
+                    "a token may set " + MAX_OF_ONE_TOKEN + " defaults for retention, and all tokens "
+                            + MAX_OF_ALL_TOKENS + "; remove one");
+        }
+    }
+}
