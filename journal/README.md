@@ -31,10 +31,12 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [What an append costs](cost-of-an-append.md)
 - [Rows and flights](rows.md)
 - [How long to wait to fill a batch](filling-a-batch.md)
+- [Which thread goes first](thread-priorities.md)
 - [Warming up for a wave](warming-up.md)
 - [The collector, on one core and at rest](collectors.md)
 - [The journal's flushes beside a wave](flushes-beside-a-wave.md)
 - [What a small machine is short of](small-machines.md)
+- [Where an append waits on separate machines](separate-machines.md)
 - [What a node with one core spends it on](one-core.md)
 - [Restarting, and failing over](restarting.md)
 - [Being fair to Kafka](kafka-tuning.md)
@@ -50,6 +52,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [What the registry stores, and how fast](registry-state.md)
 - [Few peers and even load](registry-placement.md)
 - [How a registry member restarts](registry-restarts.md)
+- [An append at factor 1 in one round](one-round-witnesses.md)
 - [Spreading the witnesses](spreading-witnesses.md)
 - [Starting without the witnesses](starting-without-witnesses.md)
 - [The operator vouches for the disks](vouching.md)

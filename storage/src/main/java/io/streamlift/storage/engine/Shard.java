@@ -2,7 +2,6 @@ package io.streamlift.storage.engine;
 
 import static io.streamlift.protocol.Invariants.check;
 
-import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.DamagedRange;
@@ -10,6 +9,7 @@ import io.streamlift.storage.Seal;
 import io.streamlift.storage.SealedIds;
 import io.streamlift.storage.SealedState;
 import io.streamlift.storage.ShardStorage;
+import io.streamlift.storage.WitnessStatement;
 import io.streamlift.storage.journal.Journal;
 import io.streamlift.storage.sealed.History;
 import io.streamlift.storage.sealed.SealedStore;
@@ -37,15 +37,15 @@ final class Shard implements ShardStorage {
     private final Holds holds;
     private final States states;
     private final History history;
-    private final WitnessFile witnessFile;
+    private final WitnessStore witnesses;
     private final Workers workers;
 
     private final Queue<WaitingSeal> waitingSeals = new ArrayDeque<>();
     private long journalledBatches;
     private long durableBatches;
 
-    Shard(Executor loop, Running running, SealedStore store, WitnessFile witnessFile, Workers workers) {
-        this.witnessFile = witnessFile;
+    Shard(Executor loop, Running running, SealedStore store, WitnessStore witnesses, Workers workers) {
+        this.witnesses = witnesses;
         this.loop = loop;
         journal = running.journal;
         sealer = running.sealer;
@@ -110,8 +110,13 @@ final class Shard implements ShardStorage {
     }
 
     @Override
-    public void witness(DiskWatermark disk, Runnable durable) {
-        witnessFile.add(disk, () -> loop.execute(durable));
+    public void witness(WitnessStatement statement, LongConsumer durable) {
+        witnesses.add(statement, running.statements, serial -> loop.execute(() -> durable.accept(serial)));
+    }
+
+    @Override
+    public void submitWitnessed() {
+        journal.wake();
     }
 
     @Override
