@@ -4,6 +4,7 @@ import io.streamlift.storage.journal.Journal;
 import io.streamlift.storage.sealed.MemtableFlush;
 import io.streamlift.storage.sealed.Progress;
 import io.streamlift.storage.sealed.SealedStore;
+import io.streamlift.storage.sealed.Tree;
 import io.streamlift.storage.task.Lane;
 import io.streamlift.storage.task.WritePacer;
 import java.time.InstantSource;
@@ -12,17 +13,20 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Spills the store's buffer to disk, which is what lets the journal's segments be reused. It rests between pieces for
- * as long as it will still finish well before the next buffer is full. An idle node has no timer running.
+ * Spills the store's buffer to disk, which is what lets the journal's segments be reused. It grows more urgent
+ * as the next buffer fills. An idle node has no timer running.
  */
 final class Flusher {
-    private static final long REST_MILLIS = 2;
 
     /** How long those who want their seals durable are left to gather, since every spill makes a run. */
     private static final long GATHER_MILLIS = 400;
 
-    /** A spill should end before the next buffer is this full. */
-    private static final double FINISH_BY_FULLNESS = 0.6;
+    // In a long wave they gather up to this many times as long, for as long as more come. That begins at this many runs
+    // of history,
+    // and ends at this many waiters, since each holds a place among its leader's moves.
+    private static final int MAX_GATHERINGS = 4;
+    private static final int MANY_RUNS = 16;
+    private static final int MANY_WAITERS = 128;
 
     // How full the next buffer may be as a spill begins, for no hurry and for the most. Both rise as the spill goes on.
     private static final double CALM_FULLNESS = 0.25;
@@ -54,7 +58,8 @@ final class Flusher {
     private boolean timerSet;
     private boolean shrinkTimerSet;
     private boolean overdue;
-    private boolean wantedSoon;
+    private int wantingSoon;
+    private long spillsBegun;
     private final List<Runnable> awaitingThis = new ArrayList<>();
     private final List<Runnable> awaitingNext = new ArrayList<>();
 
@@ -85,7 +90,8 @@ final class Flusher {
             overdue = false;
             awaitingThis.addAll(awaitingNext);
             awaitingNext.clear();
-            wantedSoon = false;
+            wantingSoon = 0;
+            spillsBegun++;
             MemtableFlush spill = store.beginSpill(clock.millis());
             lane.execute(() -> {
                 // The spill will let go of the journal, and so of the statements in it.
@@ -103,9 +109,8 @@ final class Flusher {
     synchronized void afterFlush(boolean soon, Runnable task) {
         if (store.fullness() > 0) {
             awaitingNext.add(task);
-            if (soon && !wantedSoon) {
-                wantedSoon = true;
-                workers.scheduler().schedule(GATHER_MILLIS, this::gathered);
+            if (soon && wantingSoon++ == 0) {
+                gather(1);
             }
         } else if (spilling) {
             awaitingThis.add(task);
@@ -142,9 +147,25 @@ final class Flusher {
         consider();
     }
 
-    private synchronized void gathered() {
-        overdue |= wantedSoon;
-        consider();
+    private void gather(int round) {
+        long spillsBefore = spillsBegun;
+        int waitersBefore = wantingSoon;
+        workers.scheduler().schedule(GATHER_MILLIS, () -> gathered(round, spillsBefore, waitersBefore));
+    }
+
+    private synchronized void gathered(int round, long spillsBefore, int waitersBefore) {
+        if (spillsBegun != spillsBefore) {
+            return;
+        }
+        if (round < MAX_GATHERINGS
+                && wantingSoon > waitersBefore
+                && wantingSoon < MANY_WAITERS
+                && store.runs(Tree.HISTORY).size() >= MANY_RUNS) {
+            gather(round + 1);
+        } else {
+            overdue = true;
+            consider();
+        }
     }
 
     private void step(MemtableFlush spill) {
@@ -155,15 +176,8 @@ final class Flusher {
             journal.release(spill.covers().replayFrom());
             finished(spill.covers());
         } else {
-            lane.after(restMillis(spill), () -> step(spill));
+            lane.execute(() -> step(spill));
         }
-    }
-
-    private synchronized long restMillis(MemtableFlush spill) {
-        if (spill.done() * FINISH_BY_FULLNESS < store.fullness()) {
-            return 0;
-        }
-        return awaitingThis.isEmpty() && awaitingNext.isEmpty() ? REST_MILLIS : 0;
     }
 
     private synchronized void finished(Progress covered) {

@@ -16,6 +16,7 @@ import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.sealed.States;
 import io.streamlift.storage.upkeep.Upkeep;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -27,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 /** One shard's access. Its fields belong to the shard's loop. */
 final class Shard implements ShardStorage {
     private record WaitingSeal(long afterBatches, Runnable submit) {}
+
+    /** A background read of at most this many events shares a task with the others of its turn, up to so many. */
+    private static final int SHORT_READ_EVENTS = 256;
+
+    private static final int SHORT_READS_A_TASK = 32;
 
     private final Executor loop;
     private final Journal journal;
@@ -41,6 +47,9 @@ final class Shard implements ShardStorage {
     private final Workers workers;
 
     private final Queue<WaitingSeal> waitingSeals = new ArrayDeque<>();
+    /** Each reads, and gives what the loop must do with the result. */
+    private final List<Supplier<Runnable>> shortReads = new ArrayList<>();
+
     private long journalledBatches;
     private long durableBatches;
 
@@ -146,10 +155,30 @@ final class Shard implements ShardStorage {
             int maxBytes,
             boolean background,
             Consumer<List<Chunk>> read) {
-        read(
-                background ? workers.background() : workers.foreground(),
-                () -> history.read(stream, from, toExclusive, backward, maxBytes),
-                read);
+        Supplier<List<Chunk>> query = () -> history.read(stream, from, toExclusive, backward, maxBytes);
+        if (!background || toExclusive - from > SHORT_READ_EVENTS) {
+            read(background ? workers.background() : workers.foreground(), query, read);
+            return;
+        }
+        if (shortReads.isEmpty()) {
+            loop.execute(this::startShortReads);
+        }
+        shortReads.add(() -> {
+            List<Chunk> chunks = query.get();
+            return () -> read.accept(chunks);
+        });
+    }
+
+    /** A wave reads thousands of short histories a second, and waking a thread each way costs more than one of them. */
+    private void startShortReads() {
+        for (int from = 0; from < shortReads.size(); from += SHORT_READS_A_TASK) {
+            var reads = List.copyOf(shortReads.subList(from, Math.min(shortReads.size(), from + SHORT_READS_A_TASK)));
+            read(
+                    workers.background(),
+                    () -> reads.stream().map(Supplier::get).toList(),
+                    results -> results.forEach(Runnable::run));
+        }
+        shortReads.clear();
     }
 
     @Override

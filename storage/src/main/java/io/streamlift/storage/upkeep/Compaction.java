@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Compaction {
     /** How many inputs can each read ahead by a whole piece. More share as much. */
-    private static final int READ_AHEAD_PIECES = 4;
+    private static final int READ_AHEAD_PIECES = 16;
 
     /** Looking at an entry takes about as long as copying this much. */
     static final int SKIPPED_ENTRY_BYTES = 32;
