@@ -13,7 +13,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Statuses that an operator can act on](statuses.md)
 - [Pacing a wave](waves-under-load.md), and [the design that replaced it](pacing-by-grants.md)
 - [Fewer steps for the move of a short stream](cheaper-moves.md)
-- [How copied history reaches the disk](catch-up-path.md)
+- [How copied history reaches the disk](catch-up-path.md), and [its own channel](history-channel.md)
 - [Targets that are up but of no use](bad-targets.md)
 - [Deleting and retention](deleting.md)
 - [Making a delayed deletion harmless](conditions-over-http.md)
@@ -34,7 +34,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Which thread goes first](thread-priorities.md)
 - [Warming up for a wave](warming-up.md)
 - [The collector, on one core and at rest](collectors.md)
-- [The journal's flushes beside a wave](flushes-beside-a-wave.md)
+- [The journal's flushes beside a wave](flushes-beside-a-wave.md), and [even background writes](even-writes.md)
 - [What a small machine is short of](small-machines.md)
 - [What a node with one core spends it on](one-core.md)
 - [Restarting, and failing over](restarting.md)
@@ -44,6 +44,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 
 - [The journal's format](journal-format.md)
 - [The sealed store](sealed-store.md)
+- [A store that holds a year of history](compressed-blocks.md)
 - [Surviving a flipped bit in history](damaged-history.md)
 
 ## The registry

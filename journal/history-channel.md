@@ -1,0 +1,36 @@
+# History's own channel
+
+**Problem.** Half the processor time of a copied byte fell on the event loops, and its pieces shared a connection with appends. An [import](catch-up-path.md) ended whenever a spill overtook it, and began again only with
+8 MiB left, so most of a paced copy went through the journal after all. Merges then wrote it again.
+
+## Options
+
+1. **A protocol of its own**, in which a worker at the target writes tables and publishes them. This was the plan. It has six obligations: publishing only under the present plan and ballot, atomically with the state, and after any
+   pending cut; boot checks; shunning; room. `Acceptor` and `Importer` already meet all of them, so each would have been written twice. Not built.
+2. **Files of values, which the index points into.** A byte would be written once for good, but it needs a second garbage collector, for deletion and damage too. Not built.
+3. **A second transport for the same messages** (chosen). The loop builds a message that holds references. Another thread encodes, checks and sends it, and its twin decodes it. The target's loop checks the ballot, notes the events'
+   ages and hands the references to storage. The protocol has always allowed loss and reordering, so no rule and no model changed.
+
+Three things go with it.
+
+- **The leader says what is history, and which piece is the last.** The target no longer guesses, and queues nothing. Only the last piece brings a spill forward. The leader waits for that once, and sends the rest the ordinary way,
+  so a hot stream's convergence no longer depends on how long a spill takes.
+- **A lost piece resumes from what is staged**, not from what is durable, which may now be 15 s behind.
+- **Merges adopt tables.** A spill gives a stream of 1 MiB or more its own table. That is done in the spill and not in the import, so a hot stream's ordinary appends gain too.
+
+## Measured
+
+Three nodes shared four cores of a machine that was overloaded, which inflates processor time: the code before took 16 ns when it was studied, and 26 to 35 here. Sixty streams of 8 MB went from factor 1 to 3 in about 18 s,
+after a smaller wave to warm up. The figures are nanoseconds for a copied byte, over all nodes, until merges had ended.
+
+@@TABLE@@
+
+**The aim of 6 ns is missed.** What is left is mostly in the kernel: a piece of 128 KiB wakes about eight threads on its way, and each piece on disk is flushed ([even-writes.md](even-writes.md)). Larger pieces would halve both, and
+undo the evenness that they are for. All sixty streams were copied at once, so few had 1 MiB in a spill. Copying fewer at a time would let merges adopt the rest.
+
+Pieces travel uncompressed. The sender needs the events' times to tell their ages, and the target checks the events, so both would have to decompress them anyway.
+
+## Wrong guesses
+
+- That the target could keep answering probes while it stores. It can, but the leader then never saw a stall, and a move onto a disk that could not spill would have waited for ever. The wait for the last piece now counts as a stall.
+- That a stream whose start is deleted was imported. Its first piece has a gap and goes through the journal, so its log did not end in storage, and neither did it for any later piece. The first staged piece now seals what came before.
