@@ -11,6 +11,7 @@ import io.streamlift.node.peer.Entry;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.replication.LeaderTerm;
 import io.streamlift.node.replication.Voters;
+import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
@@ -104,14 +105,15 @@ final class OpenRow {
     private @Nullable LeaderTerm successor;
 
     /** The row's log must be committed to its end. */
-    OpenRow(ShardContext shard, int row, StreamName stream, Consumer<OpenRow> onClosed) {
+    OpenRow(ShardContext shard, int row, StreamName stream, Voters voters, Consumer<OpenRow> onClosed) {
         this.shard = shard;
         this.row = row;
         this.stream = stream;
         this.onClosed = onClosed;
         group = shard.rows.group(row);
         quorum = group.record().quorum();
-        voters = new Voters(group.record(), false);
+        this.voters = voters;
+        shard.rows.pin(row, 1);
         end = shard.rows.end(row);
         committed = end;
         held = new long[quorum.size()];
@@ -199,8 +201,14 @@ final class OpenRow {
         for (; uncommitted != null && uncommitted.end <= committed; uncommitted = uncommitted.next) {
             Call call = requireNonNull(uncommitted.call);
             uncommitted.call = null;
-            uncommittedBytes -= ((Request.Append) call.request()).events().sizeBytes();
+            EventBlock events = ((Request.Append) call.request()).events();
+            uncommittedBytes -= events.sizeBytes();
             call.answer(new Response.Appended(call.id(), uncommitted.position, uncommitted.end));
+            if (shard.rows.role(row) instanceof RowTails tails) {
+                shard.stats.count(Stat.APPENDS_DELIVERED_BY_ROWS);
+                tails.deliver(
+                        uncommitted.position, events, group.record().retention().firstKept(committed));
+            }
         }
         long settled = committed;
         boolean inSync = quorum.size() > 1;
@@ -225,6 +233,7 @@ final class OpenRow {
             Entry notice = entryOf(EventBlock.EMPTY);
             send(notice, new Receipt(notice));
         }
+        shard.rows.pin(row, -1);
         onClosed.accept(this);
     }
 }

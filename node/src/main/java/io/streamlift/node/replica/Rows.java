@@ -4,7 +4,7 @@ import io.streamlift.node.log.Births;
 import io.streamlift.node.log.Change;
 import io.streamlift.node.log.Group;
 import io.streamlift.node.row.Column;
-import io.streamlift.node.row.RowIds;
+import io.streamlift.node.row.RowRole;
 import io.streamlift.node.row.RowTable;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The only way a row changes, as {@link Replicas} is for a replica. It journals what that would, so neither the disk nor a
  * peer can tell which form a stream had.
  *
- * <p>A row's number holds only until the stream is next asked of the cache, or the turn ends.
+ * <p>A row's number holds only until the stream is next asked of the cache, and unless it is pinned, until the turn ends.
  */
 public final class Rows {
     /** More than this in one append is left to a replica, whose uncommitted bytes have a bound of their own. */
@@ -57,8 +57,13 @@ public final class Rows {
         return table.get(row, Column.IN_SYNC) != 0;
     }
 
-    public @Nullable RowIds ids(int row) {
-        return table.ids(row);
+    public @Nullable RowRole role(int row) {
+        return table.role(row);
+    }
+
+    /** Keeps the row from being evicted, or with a negative count lets it be again. Unfolding ends that. */
+    public void pin(int row, int count) {
+        table.add(row, Column.PINS, count);
     }
 
     /** Takes note that the row's ids, which took that much, have grown. */
