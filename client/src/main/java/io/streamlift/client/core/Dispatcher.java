@@ -7,6 +7,7 @@ import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.ViewChange;
 import io.streamlift.protocol.wire.Hello;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -237,6 +238,13 @@ final class Dispatcher {
     void adopt(ClusterView view) {
         if (links.adopt(view)) {
             unpark();
+        }
+    }
+
+    void adopt(ViewChange change) {
+        ClusterView view = requireNonNull(links.view());
+        if (change.appliesTo(view)) {
+            adopt(change.applyTo(view));
         }
     }
 
@@ -477,14 +485,16 @@ final class Dispatcher {
         call.fail(ErrorCode.REFUSED, "time ran out: " + problem);
     }
 
-    /** Asks the node that showed it knows more. A view is large, so one is fetched at a time. */
+    /** Asks the node that showed it knows more. The answer may be large, so one is fetched at a time. */
     private void refreshView(int node) {
         long now = transport.nowMillis();
         if (now >= nextViewMillis) {
             nextViewMillis = Long.MAX_VALUE;
             dispatch(new NodeCall(
                     node,
-                    Request.FetchView::new,
+                    (link, id) -> new Request.FetchView(
+                            id,
+                            link.sendsViewChanges ? requireNonNull(links.view()).version() : 0),
                     now + VIEW_TIMEOUT_MILLIS,
                     answer -> nextViewMillis = transport.nowMillis() + MILLIS_BETWEEN_VIEWS));
         }

@@ -48,6 +48,18 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Sets the factor of streams created from now on. Answered {@code Done}. */
     record SetDefaultFactor(int factor) implements Sequenced {}
 
+    /**
+     * Sets or removes the limits of the streams that are created under a prefix from now on. Answered {@code RetentionDefaults}, with no list.
+     *
+     * @param expectedVersion that of the table of defaults, or {@link #ANY_VERSION}
+     */
+    record SetRetentionDefault(RetentionDefault wanted, boolean remove, long expectedVersion) implements Sequenced {
+        public static final long ANY_VERSION = -1;
+    }
+
+    /** Answered {@code RetentionDefaults}. */
+    record ListRetentionDefaults() implements AdminRequest {}
+
     /** Sets how long a node may be down before its streams are repaired. Answered {@code Done}. */
     record SetGracePeriod(long millis) implements Sequenced {}
 
@@ -82,6 +94,12 @@ public sealed interface AdminRequest extends RegistryRequest {
 
     /** The operator's word that the process of a retired node has ended, so that no revocation need wait for it. Answered {@code Done}. */
     record ConfirmStopped(int node) implements AdminRequest {}
+
+    /** Answered {@code Versions}. */
+    record GetVersions() implements AdminRequest {}
+
+    /** Raises the cluster version to the next, if every server has reported that it serves that. Answered {@code Done}. */
+    record FinalizeVersion(int version) implements Sequenced {}
 
     /** Spreads the slots over all nodes, and starts a wave that moves streams to their slots. Answered {@code Wave}. */
     record Rebalance(UUID token, long capBytesPerSecond) implements Sequenced {}

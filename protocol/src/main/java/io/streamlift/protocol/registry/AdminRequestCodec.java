@@ -159,6 +159,12 @@ final class AdminRequestCodec {
                 AdminRequest.ConfirmStopped.class,
                 in -> new AdminRequest.ConfirmStopped(in.varint()),
                 (confirm, out) -> out.varint(confirm.node()));
+        codec.add(203, AdminRequest.GetVersions.class, in -> new AdminRequest.GetVersions(), (get, out) -> {});
+        codec.add(
+                204,
+                AdminRequest.FinalizeVersion.class,
+                in -> new AdminRequest.FinalizeVersion(in.varint()),
+                (raise, out) -> out.varint(raise.version()));
         codec.add(170, Undrain.class, in -> new Undrain(in.string()), (undrain, out) -> out.string(undrain.node()));
         codec.add(57, Rebalance.class, in -> new Rebalance(in.uuid(), in.fixed64()), (rebalance, out) -> {
             out.uuid(rebalance.token());
@@ -247,6 +253,20 @@ final class AdminRequestCodec {
                 });
         codec.add(
                 97, RevokeToken.class, in -> new RevokeToken(in.fixed64()), (revoke, out) -> out.fixed64(revoke.id()));
+        codec.add(
+                220,
+                AdminRequest.SetRetentionDefault.class,
+                in -> new AdminRequest.SetRetentionDefault(RetentionDefault.read(in), in.bool(), in.fixed64()),
+                (set, out) -> {
+                    set.wanted().write(out);
+                    out.bool(set.remove());
+                    out.fixed64(set.expectedVersion());
+                });
+        codec.add(
+                221,
+                AdminRequest.ListRetentionDefaults.class,
+                in -> new AdminRequest.ListRetentionDefaults(),
+                (list, out) -> {});
         codec.add(
                 171,
                 AdminRequest.ReportCertificate.class,

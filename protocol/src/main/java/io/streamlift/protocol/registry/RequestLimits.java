@@ -58,6 +58,16 @@ public final class RequestLimits {
         }
     }
 
+    /** As {@link #problemWith}, for a request whose size has been checked already. */
+    public static @Nullable String problemWithFields(RegistryRequest request) {
+        try {
+            checkFields(request);
+            return null;
+        } catch (Exceeded exceeded) {
+            return exceeded.getMessage();
+        }
+    }
+
     public static int sizeBytes(RegistryRequest request) {
         WireWriter out = new WireWriter();
         RegistryCodec.writeRequest(request, out);
@@ -99,6 +109,8 @@ public final class RequestLimits {
             checkLabel(member.name());
         } else if (request instanceof AdminRequest.ListByPrefix list) {
             checkPrefix(list.prefix());
+        } else if (request instanceof AdminRequest.SetRetentionDefault set) {
+            checkPrefix(set.wanted().prefix());
         } else if (request instanceof AdminRequest.CreateStreams create) {
             atMost(create.streams().size(), AdminRequest.CreateStreams.MAX_STREAMS, "streams to create at a time");
         } else if (request instanceof AdminRequest.FindMetadata find) {

@@ -1,6 +1,5 @@
 package io.streamlift.registry.activity;
 
-import io.streamlift.protocol.registry.Activity;
 import io.streamlift.protocol.registry.Latencies;
 import io.streamlift.protocol.registry.Timeline;
 import java.util.ArrayDeque;
@@ -24,8 +23,8 @@ final class Series {
         return (long) MAX_POINTS * stepMillis;
     }
 
-    void add(Activity activity) {
-        open.add(activity);
+    void add(Sum more) {
+        open.add(more);
     }
 
     /** Closes the open step if the time has left it. */

@@ -7,6 +7,7 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.registry.command.Command;
 import io.streamlift.registry.kv.RocksStore;
+import io.streamlift.registry.kv.WriteBehindStore;
 import io.streamlift.registry.state.Registry;
 import io.streamlift.registry.table.LeaderEpochs;
 import java.io.IOException;
@@ -14,6 +15,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -24,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class LiveState {
     private static final long MEMORY_BYTES = 256 << 20;
 
-    private record Open(RocksStore store, Registry registry) {}
+    private record Open(RocksStore store, WriteBehindStore behind, Registry registry) {}
 
     /** Whatever might fail while it holds the store. */
     interface StoreAction {
@@ -35,8 +40,19 @@ final class LiveState {
     private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
 
     private final ReadWriteLock commands = new ReentrantReadWriteLock();
+    /** Its thread ends when it has been idle for a while, so it needs no closing. There is one write at a time. */
+    private final Executor writer = new ThreadPoolExecutor(
+            0,
+            1,
+            10,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(1),
+            Thread.ofPlatform().name("registry-write").daemon().factory(),
+            new ThreadPoolExecutor.CallerRunsPolicy());
+
     private @Nullable Open open;
     private volatile @Nullable UUID cluster;
+    private volatile int clusterVersion;
     private volatile @Nullable LeaderEpochs history;
 
     void open(Path directory) {
@@ -44,8 +60,10 @@ final class LiveState {
         try {
             RocksStore store = RocksStore.open(directory, Registry.FAMILIES, MEMORY_BYTES);
             try {
-                open = new Open(store, new Registry(store));
+                WriteBehindStore behind = new WriteBehindStore(store, writer);
+                open = new Open(store, behind, new Registry(behind));
                 cluster = open.registry().cluster();
+                clusterVersion = open.registry().clusterVersion();
                 history = open.registry().history();
             } catch (RuntimeException e) {
                 store.close();
@@ -60,8 +78,9 @@ final class LiveState {
         lifetime.writeLock().lock();
         try {
             if (open != null) {
-                open.store().close();
+                WriteBehindStore closing = open.behind();
                 open = null;
+                closing.close();
             }
         } finally {
             lifetime.writeLock().unlock();
@@ -72,6 +91,11 @@ final class LiveState {
     @Nullable
     UUID cluster() {
         return cluster;
+    }
+
+    /** Never waits. */
+    int clusterVersion() {
+        return clusterVersion;
     }
 
     /** Never waits. The state must have been opened once. */
@@ -85,6 +109,7 @@ final class LiveState {
                     List<RegistryReply> replies =
                             position > registry.position() ? registry.apply(position, command) : List.of();
                     cluster = registry.cluster();
+                    clusterVersion = registry.clusterVersion();
                     return replies;
                 })
                 .orElse(List.of());
@@ -105,6 +130,7 @@ final class LiveState {
         lifetime.readLock().lock();
         try {
             if (open != null) {
+                open.behind().awaitWritten();
                 action.run(open.store());
             }
         } finally {

@@ -2,7 +2,7 @@ package io.streamlift.registry.raft;
 
 import static java.util.Objects.requireNonNull;
 
-import io.streamlift.protocol.cluster.ClusterVersion;
+import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.registry.command.Command;
@@ -187,6 +187,10 @@ final class RatisStateMachine extends BaseStateMachine {
 
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        // Ratis names it so that the system's tools, which keep 15 characters, cannot tell it from its other threads.
+        if (!Thread.currentThread().getName().equals(ReplicatedRegistry.APPLY_THREAD)) {
+            Thread.currentThread().setName(ReplicatedRegistry.APPLY_THREAD);
+        }
         LogEntryProto entry = transaction.getLogEntry();
         byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
         Command command;
@@ -205,7 +209,7 @@ final class RatisStateMachine extends BaseStateMachine {
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         // Until this release has logged a command, the one before may be started again, and could not read a new
         // snapshot.
-        if (command.version() == ClusterVersion.CURRENT) {
+        if (!command.versions().equals(VersionRange.FIRST_RELEASE)) {
             considerCheckpoint(bytes.length, System.nanoTime() - began);
         }
         return CompletableFuture.completedFuture(new Replies(replies));

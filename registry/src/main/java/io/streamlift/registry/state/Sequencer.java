@@ -5,6 +5,7 @@ import static io.streamlift.registry.command.Rejection.require;
 import io.streamlift.protocol.registry.AdminRequest.AddMember;
 import io.streamlift.protocol.registry.AdminRequest.CancelWave;
 import io.streamlift.protocol.registry.AdminRequest.Drain;
+import io.streamlift.protocol.registry.AdminRequest.FinalizeVersion;
 import io.streamlift.protocol.registry.AdminRequest.Ordered;
 import io.streamlift.protocol.registry.AdminRequest.PauseWave;
 import io.streamlift.protocol.registry.AdminRequest.Rebalance;
@@ -14,6 +15,7 @@ import io.streamlift.protocol.registry.AdminRequest.Retire;
 import io.streamlift.protocol.registry.AdminRequest.Sequenced;
 import io.streamlift.protocol.registry.AdminRequest.SetDefaultFactor;
 import io.streamlift.protocol.registry.AdminRequest.SetGracePeriod;
+import io.streamlift.protocol.registry.AdminRequest.SetRetentionDefault;
 import io.streamlift.protocol.registry.AdminRequest.SetWaveCap;
 import io.streamlift.protocol.registry.AdminRequest.StartWave;
 import io.streamlift.protocol.registry.AdminRequest.Undrain;
@@ -115,6 +117,8 @@ final class Sequencer {
         return switch (change) {
             case SetDefaultFactor _ -> "the default factor";
             case SetGracePeriod _ -> "the grace period";
+            case SetRetentionDefault set ->
+                "the default for retention under '" + set.wanted().prefix() + "'";
             case PauseWave(long id) -> "wave " + id;
             case ResumeWave(long id) -> "wave " + id;
             case SetWaveCap cap -> "the cap of wave " + cap.id();
@@ -123,7 +127,7 @@ final class Sequencer {
             case Drain drain -> "node '" + drain.node() + "'";
             case Undrain undrain -> "node '" + undrain.node() + "'";
 
-            case StartWave _, Rebalance _, CancelWave _, Retire _, VouchForNodes _ -> "";
+            case StartWave _, Rebalance _, CancelWave _, Retire _, VouchForNodes _, FinalizeVersion _ -> "";
         };
     }
 
