@@ -19,6 +19,9 @@
 #ifndef CARRIED            /* whether witnesses may be asked during the flush */
 #define CARRIED 1
 #endif
+#ifndef RESTORES           /* whether the same copy may be put back more than once */
+#define RESTORES 0
+#endif
 #ifndef HARMED             /* how many of the witnesses may lose their files, or be retired */
 #define HARMED 1
 #endif
@@ -172,6 +175,7 @@ init {
   :: d_step { !copied -> copy(shelf, disk); shelf.restored = true; copied = true; printf("> the disk is copied\n") }
   :: d_step { copied && !running && !asking ->
        copy(spare, disk); copy(disk, shelf); copy(shelf, spare); shelf.restored = true; swapped = true; printf("> the disks are swapped\n") }
+  :: d_step { RESTORES && copied && !running && !asking -> copy(disk, shelf); swapped = true; printf("> the disk is overwritten by the copy\n") }
 
   :: d_step { !running && !asking && !isOld && boot < BOOTS -> asking = true; closed = closed || needsTestimony; printf("> it asks to start\n") }
   :: d_step { asking && !isOld -> issueBoot(); disk.boot = boot; running = true; printf("> boot %d\n", boot) }
