@@ -23,7 +23,13 @@ Three things go with it.
 Three nodes shared four cores of a machine that was overloaded, which inflates processor time: the code before took 16 ns when it was studied, and 26 to 35 here. Sixty streams of 8 MB went from factor 1 to 3 in about 18 s,
 after a smaller wave to warm up. The figures are nanoseconds for a copied byte, over all nodes, until merges had ended.
 
-@@TABLE@@
+| | all | loops | channel | reading | spills | merges | journal | the rest | times written: journal + spills + merges |
+|---|---|---|---|---|---|---|---|---|---|
+| Before | 35.4 | 8.0 | | 2.0 | 5.1 | 9.8 | 2.2 | 8.4 | 0.58 + 1.04 + 1.54 = 3.2 |
+| After | 17.4 | 1.6 | 2.0 | 1.0 | 3.7 | 5.8 | 0.2 | 3.1 | 0 + 1.04 + 0.79 = 1.8 |
+| Before | 25.6 | 7.8 | | 1.8 | 3.4 | 5.8 | 2.1 | 4.7 | 0.64 + 1.04 + 1.55 = 3.2 |
+
+The rest is the collector, and handing seals to the buffer.
 
 **The aim of 6 ns is missed.** What is left is mostly in the kernel: a piece of 128 KiB wakes about eight threads on its way, and each piece on disk is flushed ([even-writes.md](even-writes.md)). Larger pieces would halve both, and
 undo the evenness that they are for. All sixty streams were copied at once, so few had 1 MiB in a spill. Copying fewer at a time would let merges adopt the rest.

@@ -4,7 +4,7 @@ from asyncio import ensure_future, gather, sleep
 from cluster import SetUpFailed, now
 from episodes import carve_out, episode
 from load import path
-from operating import fill
+from operating import MARKED_BYTES, fill
 
 FREED_WITHIN_SECONDS = 400  # retention.md: 240 s for retries, 30 for a round of the streams, 30 for the rewrite, and some to spare
 
@@ -174,7 +174,7 @@ async def space_is_freed(o, deleted):
         for name in (name for node in o.c.nodes for name in glob.glob(f"{node.data}/node/history-*")):
             with contextlib.suppress(FileNotFoundError):
                 data = open(name, "rb").read()
-                if (dead := sum(32 * data.count(marker.encode()) for marker in markers)) > 1 << 20:
+                if (dead := sum(MARKED_BYTES * data.count(marker.encode()) for marker in markers)) > 1 << 20:
                     shares.append(dead / len(data))
         return max(shares)
     for what, (marker, when) in deleted.items():

@@ -1,5 +1,5 @@
 """An operator's commands at bad moments, and what the console, the metrics and the logs then say."""
-import glob, re, shutil, uuid
+import glob, random, re, shutil, string, uuid
 from asyncio import ensure_future, gather, sleep
 from cluster import HERE, SetUpFailed, now, run
 from episodes import carve_out, episode
@@ -7,11 +7,15 @@ from load import path
 
 SLOW_APPEND_SECONDS = 0.1    # the console warns of a p99 above this
 CONSOLE_WINDOW_SECONDS = 10  # over which it takes that p99
+MARKED_BYTES = 1024          # each marker stands for this much of a filled stream
+NOISE = (string.ascii_letters + string.digits + string.punctuation).translate({ord('"'): None, ord("\\"): None})
 
 
 async def fill(o, stream, marker, kib):
+    """With text that is stored as it is, since zstd saves less than a quarter of it. So it takes its room, and the markers can be found."""
+    text = "".join(marker + "".join(random.choices(NOISE, k=MARKED_BYTES - len(marker))) for _ in range((256 << 10) // MARKED_BYTES))
     for _ in range(0, kib, 256):
-        if (await o.post(stream, (marker * (256 << 10))[:256 << 10], id=str(uuid.uuid4())))[0] != 200:
+        if (await o.post(stream, text, id=str(uuid.uuid4())))[0] != 200:
             raise SetUpFailed(f"{stream} could not be filled")
 
 

@@ -1,6 +1,8 @@
 package io.streamlift.storage.bench;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.storage.NodeStorage;
 import io.streamlift.storage.Samples;
 import io.streamlift.storage.ShardStorage;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** One opened store with one shard, whose loop is the calling thread, and the meters around it. Linux only. */
@@ -63,6 +66,19 @@ final class Bench implements AutoCloseable {
 
     void finish() throws InterruptedException {
         awaitBelow(1);
+    }
+
+    /** The same events with other data, so that no block compresses. */
+    static EventBlock withOtherData(EventBlock pattern, RandomGenerator random) {
+        byte[] bytes = pattern.bytes().clone();
+        for (int offset = 0; offset < bytes.length; offset = pattern.after(offset)) {
+            for (int at = offset + EventBlock.HEADER_BYTES;
+                    at + Long.BYTES <= pattern.after(offset);
+                    at += Long.BYTES) {
+                Bytes.putLong(bytes, at, random.nextLong());
+            }
+        }
+        return EventBlock.decode(bytes);
     }
 
     /** Waits until nothing has been written for some seconds. */

@@ -119,8 +119,7 @@ public final class StoreBenchmark {
     private Seal next(int stream, EventBlock pattern) {
         byte[] state = new byte[100];
         random.nextBytes(state);
-        Chunk chunk = new Chunk(
-                ends[stream], new byte[8], EventBlock.decode(pattern.bytes().clone()));
+        Chunk chunk = new Chunk(ends[stream], new byte[8], Bench.withOtherData(pattern, random));
         ends[stream] += pattern.count();
         events += pattern.count();
         sealedBytes += state.length + pattern.sizeBytes();

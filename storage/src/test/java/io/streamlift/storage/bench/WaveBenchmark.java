@@ -2,7 +2,6 @@ package io.streamlift.storage.bench;
 
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.Samples;
 import io.streamlift.storage.Seal;
@@ -83,14 +82,14 @@ public final class WaveBenchmark {
                 new byte[100],
                 Seal.KEEP_ALL,
                 0,
-                List.of(new Chunk(0, new byte[8], fresh(shortChunk))),
+                List.of(new Chunk(0, new byte[8], Bench.withOtherData(shortChunk, random))),
                 false);
     }
 
     private void copyPiece() {
         List<Chunk> chunks = new ArrayList<>();
         for (; chunks.size() < PIECE_CHUNKS && chunksLeft > 0; chunksLeft--) {
-            chunks.add(new Chunk(copiedEnd, new byte[8], fresh(longChunk)));
+            chunks.add(new Chunk(copiedEnd, new byte[8], Bench.withOtherData(longChunk, random)));
             copiedEnd += longChunk.count();
             copiedBytes += longChunk.sizeBytes();
         }
@@ -102,19 +101,6 @@ public final class WaveBenchmark {
             copiedEnd = 0;
             chunksLeft = (long) Math.pow(2, random.nextDouble(8));
         }
-    }
-
-    /** The same events with other data, so that no block compresses. */
-    private EventBlock fresh(EventBlock pattern) {
-        byte[] bytes = pattern.bytes().clone();
-        for (int offset = 0; offset < bytes.length; offset = pattern.after(offset)) {
-            for (int at = offset + EventBlock.HEADER_BYTES;
-                    at + Long.BYTES <= pattern.after(offset);
-                    at += Long.BYTES) {
-                Bytes.putLong(bytes, at, random.nextLong());
-            }
-        }
-        return EventBlock.decode(bytes);
     }
 
     private StreamName nextName() {

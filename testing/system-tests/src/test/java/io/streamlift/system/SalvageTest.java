@@ -18,8 +18,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stream at factor 1 is lost when its node's disk is set aside. An operator can bring back what that disk holds. */
 class SalvageTest {
@@ -126,20 +130,24 @@ class SalvageTest {
         }
     }
 
-    @Test
-    void aCopyWithAHoleIsRecoveredOnlyInTheWayThatTheOperatorChooses() throws Exception {
-        try (TestCluster cluster = new TestCluster("salvage-damage", 1)) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCopyWithAHoleIsRecoveredOnlyInTheWayThatTheOperatorChooses(boolean compressed) throws Exception {
+        try (TestCluster cluster = new TestCluster("salvage-damage-" + compressed, 1)) {
             LocalProcess node = cluster.local.process("node-1");
             for (String stream : List.of("events", "positions")) {
                 for (String filler : List.of("first ", "second", "third ")) {
-                    cluster.blocking.append(stream, List.of(Events.json("big", '"' + filler.repeat(50_000) + '"')));
+                    cluster.blocking.append(stream, List.of(bigEvent(filler, compressed)));
                 }
             }
             // A start seals everything.
             node.stop();
             node.start();
             node.stop();
-            replaceInFiles(node.dataDir(), "secondsecond", "rottenrotten");
+            // A compressed block holds the word once.
+            assertThat(replaceInFiles(node.dataDir(), "second", "rotten", "history-"))
+                    .as("places damaged")
+                    .isEqualTo(2);
             Files.writeString(node.dataDir().resolve("node/identity"), "rot");
             node.start();
             eventually("both are lost", () -> cluster.status().lost() == 2);
@@ -172,7 +180,9 @@ class SalvageTest {
             List<String> whole = contents(cluster, List.of("whole"));
             node.kill();
             Files.writeString(node.dataDir().resolve("node/identity"), "rot");
-            replaceInFiles(node.dataDir(), "secondsecond", "rottenrotten");
+            assertThat(replaceInFiles(node.dataDir(), "secondsecond", "rottenrotten", ""))
+                    .as("places damaged")
+                    .isPositive();
             node.start();
             eventually("both are lost", () -> cluster.status().lost() == 2);
             String options = " --accept-data-loss --from-dir " + node.dataDir().resolve("set-aside-1");
@@ -298,15 +308,30 @@ class SalvageTest {
         return nodes;
     }
 
-    private static void replaceInFiles(Path directory, String text, String replacement) throws IOException {
+    /** The word over and over, or once and then random bytes. */
+    private static Event bigEvent(String word, boolean compressible) {
+        byte[] data = word.repeat(50_000).getBytes(ISO_8859_1);
+        if (!compressible) {
+            new Random(word.hashCode()).nextBytes(data);
+            System.arraycopy(word.getBytes(ISO_8859_1), 0, data, 0, word.length());
+        }
+        return new Event(UUID.randomUUID(), "big", new byte[0], data, false);
+    }
+
+    /** Changes the files whose names have the prefix, and returns in how many places. */
+    private static int replaceInFiles(Path directory, String text, String replacement, String prefix)
+            throws IOException {
+        int places = 0;
         try (Stream<Path> files = Files.walk(directory)) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
                 String bytes = Files.readString(file, ISO_8859_1);
-                if (bytes.contains(text)) {
+                if (file.getFileName().toString().startsWith(prefix) && bytes.contains(text)) {
+                    places += bytes.split(text, -1).length - 1;
                     Files.writeString(file, bytes.replace(text, replacement), ISO_8859_1);
                 }
             }
         }
+        return places;
     }
 
     /** Damages the identity of the only node, so that it sets its disk aside and joins as a new node. */
