@@ -32,6 +32,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Rows and flights](rows.md)
 - [How long to wait to fill a batch](filling-a-batch.md)
 - [Which thread goes first](thread-priorities.md)
+- [Seeing where an append waits](where-an-append-waits.md)
 - [Warming up for a wave](warming-up.md)
 - [The collector, on one core and at rest](collectors.md)
 - [The journal's flushes beside a wave](flushes-beside-a-wave.md)

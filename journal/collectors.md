@@ -53,3 +53,32 @@ These are three nodes on 8 cores at a fixed pace, one run each; the machine was 
 
 Touching everything would break the target for an idle node. So `HeapSizer` now serves every node: its soft limit is what is live plus 768 MiB a loop, at most two thirds of the heap, and ordinary load fills that before a wave
 comes. With it, on 32 cores, the longest turn in mid-wave was 6 to 49 ms in 17 runs. A node that has just been added has had no load, and still grows its heap during its first wave.
+
+## The single nodes that set the p99.9
+
+**Problem.** In `bench` single nodes stood still for 20 to 50 ms, in the wave and after it, and those few stalls were the p99.9. A watchdog gave each loop a task every few milliseconds, and took its stack and its state in the kernel when the task was late.
+
+**Cause.** The long stalls stood at allocations or in `shmem_fallocate`, and came and went with the process's page faults. ZGC's heap is a file in memory, which gets no huge pages here, and these machines take a millisecond for each fresh megabyte. A node
+that has just been added grows from nothing to its soft limit during its first wave. The others grow by what becomes live, and take again what they gave back after 20 s. We suppose that the longest stalls are ZGC's medium pages of 32 MiB, but did not confirm it.
+
+These are single runs of `bench` with about 100,000 streams on a quiet 32-core machine. The faults are those of all nodes in the wave, and a stall is a wait of over 8 ms for a loop, or 3 ms in the second table.
+
+| two loops a node | wave: p99, p99.9, slowest, ms | after: p99.9, slowest | faults a second | stalled, ms |
+|---|---|---|---|---|
+| ZGC, with no spacing of turns or flushes | 14, 61, 154 | 9, 49 | 17,000 | 715 |
+| ZGC, 2 GiB touched at the start and kept | 16, 41, 72 | 17, 29 | 3,100 | 316 |
+| G1, huge pages, 4 ms goal, all touched | 13, 29, 54 | 9, 15 | 300 | 139 |
+| Generational Shenandoah, huge pages, all touched | 14, 28, 56 | 8, 20 | 600 | 105 |
+
+| one loop a node, with rows; 2 to 3% stolen | wave: p99, p99.9, slowest, ms | after: p99.9, slowest | faults a second | stalled, ms | appends a CPU-second |
+|---|---|---|---|---|---|
+| ZGC | 17, 48, 102 | 8, 13 | 16,000 | 2,176 | 2,867 |
+| ZGC, 1.5 GiB touched and kept, no proactive cycles | 12, 32, 62 | 7, 12 | 1,700 | 701 | 2,905 |
+| G1, huge pages, 3 ms goal, nothing touched | 10, 23, 60 | 12, 29 | 300 | 650 | 3,173 |
+
+Shenandoah without touching was the worst of all, at 28, 113 and 182 ms, in a run with 4% stolen: it made allocating threads sleep while its heap grew.
+
+A p99.9 of 63 to 75 ms after the wave had been seen in two runs of three, and was not seen again in any run with ZGC here. One stall of 60 ms on the hot stream's node is enough for it, and the one long stall that was caught after a wave was a wait in the kernel at an allocation.
+So fresh pages are the likely cause, but that is not proven.
+
+**G1 is the open question.** It was best here, since its huge pages are cheap to fault in and a row leaves it little to copy. It has not been run with rows on one core or at saturation, where it lost before, so ZGC stays.

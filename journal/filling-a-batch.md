@@ -58,7 +58,7 @@ dear packets and flushes raise it wherever their cost is paid. A loop's own shar
 
 **The price.** On a machine with idle cores nothing is saved, so `bench` stays below 4,000 appends a CPU-second, which a spacing of 1 ms would reach. We preferred the latency.
 
-**Not built: folding loops at run time.** A node with four loops pays for four at any load. With three loops a node, 20,000 appends a second took 6.1 cores of loops without spacing, and 3.2 at 1 ms, where the median rose from 1.8 to 4.1 ms.
+**Not built: folding loops at run time.** A node with four loops pays for four at any load. On five nodes of three loops, 20,000 appends a second took 6.1 cores of loops without spacing, and 3.2 at 1 ms, where the median rose from 1.8 to 4.1 ms.
 Running all shards on one thread while the load is light would need sockets to move between threads, and the shards' frames to be merged.
 
 **Bare acknowledgements.** A link to a peer carries data one way, and Linux answered each of its frames with a packet: 1,500 for 1,500 in a test on loopback. With `TCP_QUICKACK` turned off after each read it sends 750, so a quarter of
