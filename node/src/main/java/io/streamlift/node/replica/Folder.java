@@ -9,11 +9,12 @@ import io.streamlift.node.log.Point;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.row.Column;
-import io.streamlift.node.row.RowIds;
+import io.streamlift.node.row.RowRole;
 import io.streamlift.node.row.RowTable;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireWriter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +29,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Folder {
     /** Folding and unfolding copy this much of the log at most, however often a stream changes form. */
-    private static final int MAX_UNSEALED_BYTES = 8 << 10;
+    static final int MAX_UNSEALED_BYTES = 8 << 10;
+
+    private static final int FOLDS_PER_TURN = 32;
 
     /** Told of each unfolding, before anyone else sees the replica. */
     public interface Listener {
         /** {@code row} is the number that it had. */
-        void unfolded(int row, Replica replica, @Nullable RowIds ids);
+        void unfolded(int row, Replica replica, @Nullable RowRole role);
     }
 
     private final ShardContext shard;
@@ -41,10 +44,13 @@ public final class Folder {
     private final WireWriter scratch = new WireWriter();
     private Listener listener = (_, _, _) -> {};
 
-    /** Those that were listed since the last tick, and those that the next tick tries. The wait bounds how often one changes form. */
-    private List<Replica> listed = new ArrayList<>();
+    /** Each waits for one whole tick, which bounds how often a stream changes form. */
+    private final ArrayDeque<Replica> listed = new ArrayDeque<>();
 
-    private List<Replica> due = new ArrayList<>();
+    /** How many of the first were listed before the last tick, and before the one before. */
+    private int ripe;
+
+    private int due;
     private int hand;
     private long roundBeganMillis;
 
@@ -66,11 +72,26 @@ public final class Folder {
     }
 
     void tick() {
-        List<Replica> now = due;
-        due = listed;
-        listed = new ArrayList<>();
-        shard.cache.prefetcher().fetch(now);
-        for (Replica replica : now) {
+        due = ripe;
+        ripe = listed.size();
+        if (due > 0) {
+            shard.turn.open();
+        }
+        visitRows(Math.ceilDiv(rows.size(), ReplicaCache.TICKS_PER_ROUND), false);
+        rows.shrink();
+    }
+
+    /** Tries a few of those that are due. A wave brings hundreds with each tick, and appends must not wait for them all. */
+    void flush() {
+        if (due == 0) {
+            return;
+        }
+        List<Replica> next = new ArrayList<>(FOLDS_PER_TURN);
+        for (; due > 0 && next.size() < FOLDS_PER_TURN; due--, ripe--) {
+            next.add(listed.remove());
+        }
+        shard.cache.prefetcher().fetch(next);
+        for (Replica replica : next) {
             replica.listedToFold = false;
             if (!replica.isEvicted()
                     && !fold(replica)
@@ -78,17 +99,17 @@ public final class Folder {
                 list(replica);
             }
         }
-        visitRows(Math.ceilDiv(rows.size(), ReplicaCache.TICKS_PER_ROUND), false);
-        rows.shrink();
+        if (due > 0) {
+            shard.turn.open();
+        }
     }
 
     /** Folds the replica if it may be, and says whether it did. */
     boolean fold(Replica replica) {
         Role role = replica.role();
-        RowIds ids = role == null ? null : role.idsAtRest();
         ReplicaState state = replica.state();
         StreamLog log = state.log();
-        boolean idle = (role == null || ids != null)
+        boolean idle = (role == null || role.isAtRest())
                 && replica.isAllInItsState()
                 && shard.journal.isDurable(replica.lastBatch)
                 && log.unsealedBytes() <= MAX_UNSEALED_BYTES;
@@ -96,10 +117,11 @@ public final class Folder {
         if (group == null || !mayBeRow(state, group)) {
             return false;
         }
-        check(ids == null || group.ballot().node() == shard.self(), "only a leader has ids", state.stream(), group);
+        check(role == null || group.ballot().node() == shard.self(), "only a leader has a role", state.stream(), group);
         state.write(scratch);
+        RowRole kept = role == null ? null : role.fold();
         shard.cache.remove(replica);
-        int row = rows.add(state.stream(), group, scratch, ids);
+        int row = rows.add(state.stream(), group, scratch, kept);
         Point committed = log.committed();
         rows.set(row, Column.END, log.last().position());
         rows.set(
@@ -111,9 +133,10 @@ public final class Folder {
         rows.set(row, Column.BIRTH_OFFSET, state.births().marks().getLast().offsetMillis());
         rows.set(row, Column.EXPIRED_BELOW, state.expiredBelow());
         rows.set(row, Column.LAST_BATCH, replica.lastBatch);
+        rows.set(row, Column.PINS, 0);
         rows.set(row, Column.USED_AT_MILLIS, replica.usedAtMillis);
         shard.sealer.folded(replica, row);
-        shard.cache.accountRowIds(0, ids == null ? 0 : ids.sizeBytes());
+        shard.cache.accountRowIds(0, idBytesOf(kept));
         shard.stats.count(Stat.REPLICAS_FOLDED);
         return true;
     }
@@ -129,21 +152,39 @@ public final class Folder {
     }
 
     Replica unfold(int row, StreamName stream) {
-        RowIds ids = rows.ids(row);
+        RowRole role = rows.role(row);
         long lastBatch = rows.get(row, Column.LAST_BATCH);
         long usedAtMillis = rows.get(row, Column.USED_AT_MILLIS);
         long dirtyPlace = rows.get(row, Column.DIRTY_PLACE);
         long unsealedBytes = rows.get(row, Column.UNSEALED_BYTES);
-        Replica replica = new Replica(rows.take(row, stream));
+        Sealing sealing = shard.sealer.takeSealing(row);
+        ReplicaState state = sealing == null ? rows.decodeState(row, stream) : sealing.state;
+        state.grow(rows.takeGrowth(row));
+        rows.remove(row, stream);
+        Replica replica = new Replica(state);
+        if (sealing != null) {
+            sealing.replica = replica;
+            replica.pins++;
+        }
         replica.lastBatch = lastBatch;
         replica.usedAtMillis = usedAtMillis;
         replica.dirtyPlace = dirtyPlace;
         replica.unsealedBytes = unsealedBytes;
-        shard.cache.accountRowIds(ids == null ? 0 : ids.sizeBytes(), 0);
-        listener.unfolded(row, replica, ids);
+        shard.cache.accountRowIds(idBytesOf(role), 0);
+        listener.unfolded(row, replica, role);
         shard.cache.add(replica);
         shard.sealer.unfolded(replica);
         return replica;
+    }
+
+    /** Unfolds every row that has tails. */
+    public void unfoldTailed() {
+        for (int row = rows.next(0); row != RowTable.NONE; row = rows.next(row + 1)) {
+            RowRole role = rows.role(row);
+            if (role != null && role.hasTails()) {
+                unfold(row, rows.stream(row));
+            }
+        }
     }
 
     /** Some steps of a clock like that of the cache. */
@@ -162,23 +203,28 @@ public final class Folder {
     private void visit(int row, boolean underPressure) {
         long now = shard.cache.tickMillis();
         long usedAtMillis = rows.get(row, Column.USED_AT_MILLIS);
-        boolean clean = rows.get(row, Column.DIRTY_PLACE) == DirtyQueue.CLEAN;
-        boolean goes = clean && usedAtMillis <= (underPressure ? roundBeganMillis : now - ReplicaCache.IDLE_MILLIS);
-        RowIds ids = rows.ids(row);
-        if (ids != null) {
-            long before = ids.sizeBytes();
-            ids.forgetExpired(shard.clock.judgedAt(now));
-            boolean shrink = now - usedAtMillis > Replica.COLD_MILLIS
+        RowRole role = rows.role(row);
+        boolean goes = rows.get(row, Column.DIRTY_PLACE) == DirtyQueue.CLEAN
+                && rows.get(row, Column.PINS) == 0
+                && usedAtMillis <= (underPressure ? roundBeganMillis : now - ReplicaCache.IDLE_MILLIS)
+                && (role == null || !role.hasTails());
+        if (role != null) {
+            long before = role.idBytes();
+            role.forgetExpired(shard.clock.judgedAt(now));
+            if (now - usedAtMillis > Replica.COLD_MILLIS
                     && (underPressure || shard.idBudget.isTight())
-                    && ids.sizeBytes() > IdBudget.EXEMPT_BYTES;
-            shard.cache.accountRowIds(before, goes || shrink ? 0 : ids.sizeBytes());
-            if (shrink) {
-                rows.dropIds(row);
+                    && role.idBytes() > IdBudget.EXEMPT_BYTES) {
+                rows.setRole(row, role.withoutIds());
             }
+            shard.cache.accountRowIds(before, goes ? 0 : idBytesOf(rows.role(row)));
         }
         if (goes) {
             rows.remove(row, rows.stream(row));
             shard.stats.count(Stat.REPLICAS_EVICTED);
         }
+    }
+
+    private static long idBytesOf(@Nullable RowRole role) {
+        return role == null ? 0 : role.idBytes();
     }
 }

@@ -1,6 +1,5 @@
 package io.streamlift.registry.state;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.ClusterVersion;
@@ -8,6 +7,7 @@ import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.registry.Activity;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.Describe;
@@ -47,7 +47,9 @@ import io.streamlift.protocol.registry.WitnessSet;
 import io.streamlift.protocol.registry.WorkItem;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.command.Command;
+import io.streamlift.registry.kv.KeyValueStore;
 import io.streamlift.registry.kv.MemoryStore;
+import io.streamlift.registry.kv.WriteBehindStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -81,6 +83,7 @@ final class Scene {
         List<WitnessSet.Closing> inquiries = List.of();
         List<DiskWatermark> witnessed = List.of(new DiskWatermark(NodeList.NOBODY, 0, 0));
         boolean whole;
+        VersionRange versions = ClusterVersion.SERVED;
 
         Node(UUID token, String name, String zone) {
             this.token = token;
@@ -93,12 +96,14 @@ final class Scene {
         }
     }
 
-    final MemoryStore store = new MemoryStore();
+    /** Each write lands as late as it may. */
+    final KeyValueStore store = new WriteBehindStore(new MemoryStore(), _ -> {});
+
     final List<Node> nodes = new ArrayList<>();
     final List<Command> log = new ArrayList<>();
     Registry registry = new Registry(store);
     long wallMillis = 1_000_000;
-    int version = ClusterVersion.CURRENT;
+    VersionRange versions = ClusterVersion.SERVED;
     private long tokens;
 
     /** Nodes n1, n2... with ids 1, 2..., in three zones. */
@@ -149,7 +154,8 @@ final class Scene {
                 node.replacesLostDisk,
                 node.whole,
                 node.witnessed,
-                NodeList.EMPTY);
+                NodeList.EMPTY,
+                node.versions);
     }
 
     Booted start(Node node) {
@@ -246,8 +252,8 @@ final class Scene {
     }
 
     ClusterView view() {
-        running().getFirst().viewVersion = 0;
-        return requireNonNull(beat(running().getFirst()).view());
+        beat(running().getFirst());
+        return registry.view();
     }
 
     List<Node> running() {
@@ -421,7 +427,7 @@ final class Scene {
     }
 
     List<RegistryReply> apply(List<RegistryRequest> requests) {
-        log.add(new Command(CLUSTER, wallMillis, wallMillis, requests, version));
+        log.add(new Command(CLUSTER, wallMillis, wallMillis, requests, versions));
         return registry.apply(log.size(), log.getLast());
     }
 }

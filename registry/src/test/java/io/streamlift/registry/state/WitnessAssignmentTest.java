@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.registry.AdminRequest.Retire;
 import io.streamlift.protocol.registry.DiskStanding;
 import io.streamlift.protocol.registry.DiskWatermark;
@@ -172,13 +173,13 @@ class WitnessAssignmentTest {
     @CsvSource({"1, ADMITTED", "2, AWAITS_WITNESSES"})
     void aWitnessWithoutAFileHasLostItUnlessItLastRanTheFirstRelease(int version, DiskStanding expected) {
         scene = new Scene(0);
-        scene.version = version;
+        scene.versions = new VersionRange(version, version);
         owner = scene.add();
         Scene.Node witness = scene.add();
         scene.create(1, "s");
         scene.pass(2_000);
         owner.running = false;
-        scene.version = ClusterVersion.CURRENT;
+        scene.versions = ClusterVersion.SERVED;
 
         witness.witnessed = List.of();
         scene.start(witness);
