@@ -63,3 +63,11 @@ Running all shards on one thread while the load is light would need sockets to m
 
 **Bare acknowledgements.** A link to a peer carries data one way, and Linux answered each of its frames with a packet: 1,500 for 1,500 in a test on loopback. With `TCP_QUICKACK` turned off after each read it sends 750, so a quarter of
 the packets between nodes are gone. Connections that carry both directions would save the other 750, but would change what a closed link means, and were not built.
+
+**On separate four-core machines** the formula gave 0.55 to 0.8 ms under Hearthline's load. It was switched between nothing, that and double every ten seconds, four times. The median append took 4.1 to 5.3 ms, 4.8 to 6.6 and 5.5 to 6.7, and the machines
+were 43%, 36% and 33% busy. The p99 followed the time that the hosts stole, and not the spacing. So it stayed.
+
+**Spacing flushes instead** is the cheaper trade, and the next thing to try. The journal keeps them 0.5 ms apart. At factor 3 in `bench`, 1 ms raised the median from 1.6 to 1.8 ms, left the p99 at 5.1, and cut the journals from 1.5 cores to 1.2; 1.5 ms gave 1.9 ms and 0.9 cores.
+That was one run, before witnesses were asked in parallel, so the default was not changed.
+
+**Writing straight to the socket** (`DirectWriter`) and turning off Netty's leak detector were not timed by themselves. A prototype of the first had saved 9% of a node's time.
