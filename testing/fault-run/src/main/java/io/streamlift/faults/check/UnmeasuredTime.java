@@ -17,7 +17,7 @@ import java.util.TreeMap;
 final class UnmeasuredTime {
     private static final Set<String> HARMLESS = Set.of("CALM", "ADD_AND_DRAIN");
     private static final Set<String> ONLY_DOWNTIME =
-            Set.of("UPGRADE", "CANCELLED_UPGRADE", "CLOCK_STEPS", "RETIRE_DEAD_NODE");
+            Set.of("UPGRADE", "CANCELLED_UPGRADE", "CLOCK_STEPS", "RETIRE_DEAD_NODE", "LATE_REGISTRY");
 
     /** Whether time is measured, from each moment on. */
     private final NavigableMap<Long, Boolean> measured = new TreeMap<>();

@@ -215,6 +215,12 @@ class DoctoredDeletionsTest {
         Entry down = new Entry.Downtime(4 * SECOND, true);
         Entry up = new Entry.Downtime(8 * SECOND, false);
         breaks(SHOWN, after.apply("UPGRADE").pass(7 * SECOND).read(0, 0, 1, 2));
+        breaks(SHOWN, after.apply("LATE_REGISTRY").pass(7 * SECOND).read(0, 0, 1, 2));
+        passes(ended(
+                after.apply("LATE_REGISTRY").add(down).add(up).pass(9 * SECOND).read(0, 0, 1, 2), 3));
+        breaks(
+                SHOWN,
+                after.apply("LATE_REGISTRY").add(down).add(up).pass(11 * SECOND).read(0, 0, 1, 2));
         breaks(SHOWN, after.apply("ADD_AND_DRAIN").add(down).pass(7 * SECOND).read(0, 0, 1, 2));
         passes(ended(
                 after.apply("CLOCK_STEPS").add(down).add(up).pass(9 * SECOND).read(0, 0, 1, 2), 3));
