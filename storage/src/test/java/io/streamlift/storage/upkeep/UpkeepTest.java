@@ -2,6 +2,7 @@ package io.streamlift.storage.upkeep;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.stream.StreamName;
@@ -31,28 +32,33 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class UpkeepTest {
     private static final int DATA_BYTES = 200;
     private static final StreamName STREAM = StreamName.of("m");
     private static final long A_SCRUB_MILLIS = 60_000;
 
-    /** No table is adopted, so these merges copy long streams too. {@link AdoptionTest} has the others. */
-    private static final StoreSizes SIZES =
+    private static final StoreSizes NEVER_ADOPTING =
             new StoreSizes(16 << 10, 4 << 10, 4 << 10, 128, 2 << 10, 3, Integer.MAX_VALUE, 512);
 
     private final MemoryFolder folder = new MemoryFolder();
     private final ShuffledTasks tasks = new ShuffledTasks(new Random(1));
     private final List<DamagedRange> reports = new ArrayList<>();
+    private final StoreSizes sizes;
     private final SealedStore store;
     private final Upkeep upkeep;
     private boolean importing;
     private long capacityBytes = Long.MAX_VALUE;
     private long nowMillis = Samples.NOW_MILLIS;
 
-    UpkeepTest() {
+    UpkeepTest(boolean adopts) {
+        sizes = adopts ? StoreSizes.TINY : NEVER_ADOPTING;
         SealedStore.format(folder, 0);
-        store = new SealedStore(folder, SIZES);
+        store = new SealedStore(folder, sizes);
         upkeep = new Upkeep(
                 store,
                 UpkeepTimes.BRIEF,
@@ -342,7 +348,7 @@ class UpkeepTest {
         Table table = tables(Tree.HISTORY).getFirst();
         folder.refuseReads(table.toString(), table.info().valueBytes());
         folder.refuseReads("manifest-a", 0);
-        try (SealedStore reopened = new SealedStore(folder, SIZES)) {
+        try (SealedStore reopened = new SealedStore(folder, sizes)) {
             assertThat(new History(reopened).read(STREAM, 0, 3, false, 1 << 20)).hasSize(3);
         }
 
@@ -410,7 +416,7 @@ class UpkeepTest {
 
         for (boolean finished = false; !finished; ) {
             finished = merge.step(0);
-            try (var restarted = new SealedStore(folder, SIZES)) {
+            try (var restarted = new SealedStore(folder, sizes)) {
                 var history = new History(restarted);
                 assertThat(history.read(STREAM, 50, 3_200, false, Integer.MAX_VALUE))
                         .hasSize(550);
@@ -455,6 +461,7 @@ class UpkeepTest {
     /** No table holds that stream alone, so none can be freed before the merge has been through all of it. */
     @Test
     void aMergeWhoseRoomIsTakenGivesBackWhatItHasWritten() {
+        assumeTrue(sizes.equals(NEVER_ADOPTING), "a merge that adopts these tables writes next to nothing");
         for (int round = 0; round < 30; round++) {
             seal(
                     oneChunk("a", round),
