@@ -5,6 +5,7 @@ import static io.streamlift.registry.command.Rejection.require;
 import io.streamlift.protocol.registry.AdminRequest.AddMember;
 import io.streamlift.protocol.registry.AdminRequest.CancelWave;
 import io.streamlift.protocol.registry.AdminRequest.Drain;
+import io.streamlift.protocol.registry.AdminRequest.FinalizeVersion;
 import io.streamlift.protocol.registry.AdminRequest.Ordered;
 import io.streamlift.protocol.registry.AdminRequest.PauseWave;
 import io.streamlift.protocol.registry.AdminRequest.Rebalance;
@@ -126,7 +127,7 @@ final class Sequencer {
             case Drain drain -> "node '" + drain.node() + "'";
             case Undrain undrain -> "node '" + undrain.node() + "'";
 
-            case StartWave _, Rebalance _, CancelWave _, Retire _, VouchForNodes _ -> "";
+            case StartWave _, Rebalance _, CancelWave _, Retire _, VouchForNodes _, FinalizeVersion _ -> "";
         };
     }
 

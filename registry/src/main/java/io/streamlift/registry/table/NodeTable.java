@@ -4,6 +4,7 @@ import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Quorums;
+import io.streamlift.protocol.cluster.ViewHistory;
 import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.protocol.registry.PeerCut;
 import io.streamlift.registry.placement.Placement;
@@ -30,8 +31,9 @@ public final class NodeTable {
     private final Map<String, NodeEntry> byName = new HashMap<>();
     private final BitSet dirty = new BitSet();
     private List<NodeList> slots = SlotTables.EMPTY;
-    private @Nullable ClusterView view;
+    private ViewHistory views;
     private @Nullable Placement placement;
+    private @Nullable Placement ring;
 
     NodeTable(Meta meta, Globals globals) {
         this.meta = meta;
@@ -39,6 +41,7 @@ public final class NodeTable {
         meta.load(Meta.Kind.NODE, in -> index(NodeEntry.read(in)));
         meta.load(Meta.Kind.SLOTS, in -> slots = List.copyOf(in.list(NodeList::read)));
         placement = placement(NodeTable::takesStreams);
+        views = new ViewHistory(currentView());
     }
 
     public List<NodeEntry> all() {
@@ -146,12 +149,17 @@ public final class NodeTable {
         NodeInfo info = new NodeInfo(id, name, "", "", "", NodeInfo.State.DOWN);
         index(new NodeEntry(token, predecessor == null ? id : predecessor.seat, info));
         viewChanged();
+        ring = null;
         edit(id).joinedViewVersion = globals.isFirstRelease() ? 0 : globals.viewVersion;
         return get(id);
     }
 
     public void setInfo(NodeInfo info) {
         if (!info.equals(get(info.id()).info)) {
+            if (info.state() == NodeInfo.State.RETIRED
+                    || !info.zone().equals(get(info.id()).info.zone())) {
+                ring = null;
+            }
             edit(info.id()).info = info;
             viewChanged();
         }
@@ -217,20 +225,31 @@ public final class NodeTable {
         return true;
     }
 
-    /** For commands only: it caches. */
     public ClusterView view() {
-        if (view == null) {
-            view = new ClusterView(
-                    globals.cluster,
-                    globals.viewVersion,
-                    entries.stream().map(node -> node.info).toList(),
-                    slots,
-                    entries.stream()
-                            .filter(node -> !node.unvouched.isEmpty())
-                            .collect(Collectors.toMap(
-                                    NodeEntry::id, node -> node.unvouched, (one, _) -> one, TreeMap::new)));
+        return views().view();
+    }
+
+    /**
+     * Every command leaves it up to date, so queries only read. A view is given out only from here, and at the same points of the
+     * log on every member. So any member knows the difference between two that were given out.
+     */
+    public ViewHistory views() {
+        if (views.view().version() != globals.viewVersion) {
+            views = views.with(currentView());
         }
-        return view;
+        return views;
+    }
+
+    private ClusterView currentView() {
+        return new ClusterView(
+                globals.cluster,
+                globals.viewVersion,
+                entries.stream().map(node -> node.info).toList(),
+                slots,
+                entries.stream()
+                        .filter(node -> !node.unvouched.isEmpty())
+                        .collect(Collectors.toMap(
+                                NodeEntry::id, node -> node.unvouched, (one, _) -> one, TreeMap::new)));
     }
 
     /** Places streams on the nodes that can take them now. Every command leaves it built, so queries only read. */
@@ -239,6 +258,14 @@ public final class NodeTable {
             placement = placement(NodeTable::takesStreams);
         }
         return placement;
+    }
+
+    /** For commands that need only the order of the nodes. It is not built again each time that one goes down or comes up. */
+    public Placement ring() {
+        if (ring == null) {
+            ring = placement(_ -> true);
+        }
+        return ring;
     }
 
     /** A placement over the nodes that are not retired, of which those that pass the test accept replicas. */
@@ -253,6 +280,7 @@ public final class NodeTable {
         dirty.stream().forEach(id -> meta.put(Meta.key(Meta.Kind.NODE, id), get(id)::write));
         dirty.clear();
         placement = placement();
+        views = views();
     }
 
     private static boolean takesStreams(NodeEntry node) {
@@ -267,7 +295,6 @@ public final class NodeTable {
 
     private void viewChanged() {
         globals.viewVersion++;
-        view = null;
         placement = null;
     }
 }

@@ -13,10 +13,13 @@ import io.streamlift.sim.cluster.Backup;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimTail;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Wire;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -192,7 +195,7 @@ class RowsTest {
         cluster.healAndVerify();
     }
 
-    /** A row is sealed after ten seconds, by way of a replica. */
+    /** A row is sealed after ten seconds. */
     @ParameterizedTest
     @ValueSource(ints = {0, 9_900, 9_950, 10_000, 10_020, 10_050, 10_100, 11_000})
     void aPowerCutAroundASealLosesNothing(int afterMillis) {
@@ -219,6 +222,77 @@ class RowsTest {
         assertThat(count("rows_taken_up")).isEqualTo(1);
         assertThat(count("appends_repeated")).isEqualTo(repeated);
         assertThat(stream.readAll()).containsExactly("at rest", "1", "2");
+    }
+
+    /** Storage takes a seal only after the journal's flush, for which the other stream's append makes it wait. */
+    @Test
+    void aRowCanBeReadWhileItsSealIsUnderWay() {
+        SimStream other = cluster.createStreamOn("a");
+        comeToRest(1);
+        cluster.runFor(ofSeconds(15));
+        requireOnRows(0, () -> stream.appendAndAwaitAck("x".repeat(2_000)));
+        cluster.runFor(ofMillis(9_900));
+        long sealed = count("replicas_sealed");
+        a.disk().slowTo(ofMillis(400));
+        var _ = other.append("slow");
+        cluster.runUntil(() -> count("replicas_sealed") > sealed);
+
+        assertThat(stream.readAll()).containsExactly("at rest", "x".repeat(2_000));
+        cluster.healAndVerify();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void tailsStayOnARowThroughReadsSealsAndIdleMinutes(int factor) {
+        comeToRest(factor);
+        List<SimTail> tails = List.of(stream.subscribe(0), stream.subscribe(Request.END));
+
+        for (int round = 1; round <= 4; round++) {
+            cluster.runFor(ofSeconds(round * 25L));
+            long delivered = count("appends_delivered_by_rows");
+            stream.appendAndAwaitAck("x".repeat(600), "y");
+            cluster.runFor(ofMillis(20));
+            for (SimTail tail : tails) {
+                assertThat(tail.nextPosition()).isEqualTo(1 + 2L * round);
+            }
+            assertThat(count("appends_delivered_by_rows")).isEqualTo(delivered + 1);
+            stream.readAll();
+        }
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void aTailOnARowGetsNoMoreThanItsCreditAndTheRestOnceItGivesMore() {
+        comeToRest(3);
+        List<Response> got = new ArrayList<>();
+        Consumer<List<Request>> connection = a.door().connect(got::add);
+        connection.accept(List.of(new Request.Subscribe(1, stream.name(), 0, false, 1, 100, false, false, null, 0)));
+        cluster.runFor(ofSeconds(1));
+
+        requireOnRows(2, () -> stream.appendAndAwaitAck("x".repeat(200), "y", "z"));
+        cluster.runFor(ofSeconds(1));
+        assertThat(eventsIn(got)).isEqualTo(1);
+
+        connection.accept(List.of(new Request.Credit(1, stream.name(), 10_000)));
+        cluster.runFor(ofSeconds(1));
+        assertThat(eventsIn(got)).isEqualTo(3);
+    }
+
+    @Test
+    void aRowThatIsCutOffFromItsMembersEndsItsTails() {
+        comeToRest(3);
+        SimTail tail = stream.subscribe(0);
+        cluster.runFor(ofSeconds(3));
+        requireOnRows(2, () -> stream.appendAndAwaitAck("on the row"));
+
+        List.of(b, c).forEach(node -> cluster.cut(a.endpoint(), node.endpoint()));
+        cluster.runFor(ofSeconds(1));
+        cluster.await(b.door().appendUntilWritten(stream, stream.prepare(Request.ANY_POSITION, "elsewhere"), true));
+        cluster.runFor(ofSeconds(5));
+
+        long reached = tail.nextPosition();
+        cluster.healAndVerify();
+        assertThat(reached).isEqualTo(3);
     }
 
     @Test
@@ -268,6 +342,14 @@ class RowsTest {
         assertThat(count("entries_on_rows"))
                 .as("entries that rows have followed")
                 .isEqualTo(followed + followers);
+    }
+
+    private static int eventsIn(List<Response> responses) {
+        return responses.stream()
+                .mapToInt(response -> response instanceof Response.Delivery delivery
+                        ? delivery.events().count()
+                        : 0)
+                .sum();
     }
 
     private void requireStored(Append append) {
