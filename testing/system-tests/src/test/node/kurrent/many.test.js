@@ -14,7 +14,9 @@ test("a node holds them all, and each hears its own stream", async () => {
     tails.push(...(await Promise.all(some)));
   }
   const written = range(0, count / 100).map((n) => 100 * n);
-  await Promise.all(written.map((n) => client.appendToStream(`many/${n}`, numbered(n, n + 1))));
+  // Fewer at once than the smallest window that a node grants, so that none is shed on a starved machine.
+  for (let at = 0; at < written.length; at += 25)
+    await Promise.all(written.slice(at, at + 25).map((n) => client.appendToStream(`many/${n}`, numbered(n, n + 1))));
   await eventually("all are heard", () => written.every((n) => tails[n].events[0]?.data.n === n));
 
   assert.deepEqual(tails.flatMap((tail) => tail.errors), []);

@@ -101,7 +101,7 @@ class ManyStreamsTest {
     void aReaderThatStallsIsPausedAndMissesNothing() throws InterruptedException {
         Token token = reader("stalled/");
         List<String> streams = TestCluster.names("stalled/", 1_000);
-        cluster.appendToEach(streams);
+        cluster.appendToMany(streams);
         String body = streams.stream()
                 .map(stream -> "{'stream': '" + stream + "', 'from': 1}")
                 .collect(Collectors.joining(",", "{'add': [", "]}"));

@@ -98,6 +98,15 @@ final class TestCluster implements AutoCloseable {
 
     /** Appends one event to each stream, all at once. */
     void appendToEach(List<String> streams) {
+        appendToEach(client, streams);
+    }
+
+    /** The same, for more than a starved machine does in a second. An ordinary client would refuse some of them unsent. */
+    void appendToMany(List<String> streams) {
+        appendToEach(client.waitingForRoom(), streams);
+    }
+
+    private static void appendToEach(StreamliftClient client, List<String> streams) {
         List<CompletableFuture<AppendResult>> results = streams.stream()
                 .map(stream -> client.append(stream, oneEvent()))
                 .toList();
