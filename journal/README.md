@@ -80,6 +80,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Serving stock KurrentDB clients](grpc.md)
 - [Setting metadata and its limits in one step](metadata-in-the-registry.md)
 - [Many tails on one connection](many-tails.md)
+- [What HTTP, gRPC and the command line cost](interfaces.md)
 - [Retention for a prefix](retention-by-prefix.md)
 - [Sharing a port's connections and memory among callers](port-budgets.md)
 - [The console: where the cluster's append p99 comes from](console.md)
