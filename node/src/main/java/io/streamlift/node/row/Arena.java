@@ -16,6 +16,7 @@ final class Arena {
     static final long NOWHERE = -1;
 
     private static final int MAX_SPARE_SEGMENTS = 32;
+    private static final int SEGMENTS_TO_COMPARE = 32;
 
     private static final class Segment {
         final int number;
@@ -27,6 +28,10 @@ final class Arena {
             this.number = number;
             this.bytes = bytes;
         }
+
+        int wastedBytes() {
+            return bytes.length - liveBytes;
+        }
     }
 
     private final int segmentBytes;
@@ -34,6 +39,7 @@ final class Arena {
     private final BitSet numbers = new BitSet();
     private final ArrayDeque<byte[]> spare = new ArrayDeque<>();
     private @Nullable Segment filling;
+    private int hand;
     private long sizeBytes;
     private long liveBytes;
 
@@ -77,21 +83,21 @@ final class Arena {
 
     /** What freed records still take up. */
     long wastedBytes() {
-        return sizeBytes - liveBytes - (filling == null ? 0 : filling.bytes.length - filling.liveBytes);
+        return sizeBytes - liveBytes - (filling == null ? 0 : filling.wastedBytes());
     }
 
-    /** The address of the first record in the full segment that has the most waste. There must be some. */
-    long emptiestSegment() {
-        Segment emptiest = null;
-        for (Segment segment : segments) {
-            if (segment != null
-                    && segment != filling
-                    && (emptiest == null
-                            || segment.bytes.length - segment.liveBytes > emptiest.bytes.length - emptiest.liveBytes)) {
-                emptiest = segment;
+    /** The address of the first record in a full segment: of the next few in turn, that with the most waste. There must be one. */
+    long wastefulSegment() {
+        Segment best = null;
+        for (int compared = 0; compared < SEGMENTS_TO_COMPARE; ) {
+            hand = numbers.nextSetBit(hand + 1);
+            Segment segment = hand < 0 ? null : segments.get(hand);
+            if (segment != null && segment != filling) {
+                best = best == null || segment.wastedBytes() > best.wastedBytes() ? segment : best;
+                compared++;
             }
         }
-        return (long) requireNonNull(emptiest).number << Integer.SIZE;
+        return (long) requireNonNull(best).number << Integer.SIZE;
     }
 
     /** How much of the address's segment is in records that have not been freed. */

@@ -209,7 +209,7 @@ public final class RowTable {
         if (states.wastedBytes() <= states.liveBytes() / 2 + 2L * segmentBytes) {
             return false;
         }
-        long address = states.emptiestSegment();
+        long address = states.wastefulSegment();
         byte[] bytes = states.bytesOf(address);
         for (int left = states.liveBytesAround(address); left > 0; ) {
             int at = Arena.offsetOf(address);
