@@ -35,7 +35,8 @@ public final class Meta {
         HOLD,
         CERTIFICATE,
         /** Not loaded at start: see {@link MetadataTable}. */
-        STREAM_METADATA
+        STREAM_METADATA,
+        RETENTION_DEFAULTS
     }
 
     private final KeyValueStore store;
@@ -76,7 +77,7 @@ public final class Meta {
     }
 
     public void put(byte[] key, Consumer<WireWriter> writer) {
-        WireWriter out = new WireWriter(64);
+        WireWriter out = new WireWriter(256);
         writer.accept(out);
         writes.batch().put(FAMILY, key, out.toByteArray());
     }

@@ -2,12 +2,12 @@ package io.streamlift.registry.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.ConfirmReset;
 import io.streamlift.protocol.registry.AdminRequest.Recover;
@@ -59,7 +59,7 @@ class RecoveryCommandsTest {
                             each.wallMillis(),
                             each.timerMillis(),
                             each.requests(),
-                            ClusterVersion.FIRST));
+                            VersionRange.FIRST_RELEASE));
         }
 
         assertThat(((Records) replayed.query(new AdminRequest.Describe(STREAM))).records())

@@ -16,6 +16,7 @@ import io.streamlift.registry.command.Command;
 import io.streamlift.registry.kv.Batch;
 import io.streamlift.registry.kv.Cursor;
 import io.streamlift.registry.kv.Family;
+import io.streamlift.registry.kv.KeyValueStore;
 import io.streamlift.registry.kv.MemoryStore;
 import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
@@ -147,7 +148,7 @@ class RegistryFuzzTest {
         return scene;
     }
 
-    private static List<Batch.Put> rowsOf(MemoryStore store) {
+    private static List<Batch.Put> rowsOf(KeyValueStore store) {
         List<Batch.Put> rows = new ArrayList<>();
         for (Family family : Registry.FAMILIES) {
             try (Cursor cursor = store.forward(family, new byte[0], null)) {
