@@ -33,3 +33,22 @@ An entry now holds its position, so it takes 32 bytes instead of 24. The ids bes
 
 The bound is shared by a dynamic threshold, as in a switch's buffer: a stream may grow while it holds less than is free. A fixed share would be too small for one hot stream or too large for ten. It is for the node and not for
 each loop, since a hot stream lives on one loop. Loading goes backward a page at a time, and outlives the request that began it: otherwise a load that takes longer than a request may wait would start again with each retry.
+
+## Imported events
+
+A leader left an import's ids out of its table, so the retry of an append whose event had been restored was stored again. It now remembers those whose own times are under 240 s old.
+Remembering each small append of an import would have refused a large file that has no times, so an import counts as one bulk append, and the search of the log recognises the retry.
+Remembering the last four minutes of an imported history, however old, would also survive a slow clock in the old cluster. It needs a durable note that travels with every copy, and was not built.
+
+## Gathering ids before a handover
+
+**Problem.** On separate machines, the slowest appends of a wave came when a hot stream got a new leader: they waited up to 381 ms before they were written. The new leader was reading a million ids, a page at a time.
+
+| option | why |
+|---|---|
+| The old leader sends its table | It is 30 MB, and a second way to come by ids. |
+| Followers always keep ids | Every follower would pay for a failover that is rare. |
+| **The first node of the next quorum loads them once it has caught up** (`EarlyIds`) | Chosen. It needs no message, since a long stream already waits a second between catching up and going joint. At the handover only the ids since are read. |
+
+A scenario shows that the early load is used, and that every retry is known afterwards. Its gain on real machines has not been measured.
+A failover, and the handing back of a stream to its preferred leader, still load all ids while appends wait.

@@ -49,6 +49,12 @@ final class AppendCall extends StreamCall {
         return true;
     }
 
+    /** One with a short deadline still spends most of it on retries. */
+    @Override
+    long lastAttemptMillis() {
+        return Math.min(LAST_ATTEMPT_MILLIS, (deadlineMillis - refusedMillis) / 10);
+    }
+
     @Override
     void answered(Response response, Link link, Dispatcher dispatcher) {
         if (response instanceof Response.WrongPosition wrong && inDoubt && wrong.nextPosition() < expected) {

@@ -15,6 +15,9 @@ abstract class Call {
     /** Nodes answer within 2 s, so an attempt this old has been forgotten. */
     private static final long PATIENCE_MILLIS = 3_000;
 
+    /** A node that is out of touch with the registry takes up to 150 ms to turn an attempt down. */
+    static final long LAST_ATTEMPT_MILLIS = 300;
+
     private static final long MAX_PAUSE_MILLIS = 250;
 
     long deadlineMillis;
@@ -48,6 +51,9 @@ abstract class Call {
 
     /** Whether a node has refused some attempt. */
     boolean wasRefused;
+
+    /** When the first was refused. */
+    long refusedMillis;
 
     String lastProblem = "no node was reached";
 
@@ -101,9 +107,14 @@ abstract class Call {
         return MAX_PAUSE_MILLIS;
     }
 
-    /** Whether it had better end now than begin another attempt. */
-    boolean isTooLateToTry(long nowMillis) {
-        return false;
+    /** Whether it had better end now. An attempt that the deadline caught on its way would turn a plain refusal into "unknown". */
+    final boolean isTooLateToTry(long nowMillis) {
+        return wasRefused && !inDoubt && deadlineMillis - nowMillis < lastAttemptMillis();
+    }
+
+    /** How long before its deadline a call that was refused makes its last attempt. */
+    long lastAttemptMillis() {
+        return 0;
     }
 
     /** Whether its time has run out, or whoever it was made for has gone. */

@@ -450,7 +450,10 @@ final class Dispatcher {
         }
         counters.count(unknown ? Counters.Of.UNKNOWN_ANSWERS : Counters.Of.REFUSALS);
         call.inDoubt |= unknown;
-        call.wasRefused |= !unknown;
+        if (!unknown && !call.wasRefused) {
+            call.wasRefused = true;
+            call.refusedMillis = transport.nowMillis();
+        }
         if (unknown || call.setbacks >= SETBACKS_BEFORE_DETOUR) {
             passOver(call, node);
         }

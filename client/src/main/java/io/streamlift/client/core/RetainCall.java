@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class RetainCall extends StreamCall {
     private static final Response.Retained ABSENT = new Response.Retained(0, StreamRecord.NONE, 0, 0);
 
-    /** A node that is out of touch with the registry takes up to 150 ms to turn an attempt down. */
-    private static final long LAST_ATTEMPT_MILLIS = 300;
+
 
     /** No record has this epoch, so a proposal for it changes nothing. But like any proposal it creates the stream. */
     private static final int ONLY_CREATE = Request.Retain.ASK_BEFORE_CHANGING - 1;
@@ -70,10 +69,9 @@ final class RetainCall extends StreamCall {
         return basis != null;
     }
 
-    /** An attempt that the deadline caught on its way would turn a plain refusal into "unknown". */
     @Override
-    boolean isTooLateToTry(long nowMillis) {
-        return wasRefused && !inDoubt && deadlineMillis - nowMillis < LAST_ATTEMPT_MILLIS;
+    long lastAttemptMillis() {
+        return LAST_ATTEMPT_MILLIS;
     }
 
     @Override

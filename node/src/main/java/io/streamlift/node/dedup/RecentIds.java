@@ -180,9 +180,13 @@ public final class RecentIds implements RowRole {
         return latestTimeMillis;
     }
 
+    void noteTime(long timeMillis) {
+        latestTimeMillis = Math.max(latestTimeMillis, timeMillis);
+    }
+
     /** Remembers an append that has just been stamped, until that time on the monotonic clock at least. */
     public void add(long position, EventBlock append, long expiryMillis) {
-        latestTimeMillis = Math.max(latestTimeMillis, append.timeMillis(0));
+        noteTime(append.timeMillis(0));
         if (append.count() == 1) {
             generationFor(1, expiryMillis).add(append.idHigh(0), append.idLow(0), position);
         } else {
@@ -197,7 +201,7 @@ public final class RecentIds implements RowRole {
      * @param ages their births on a clock that reads 0 now
      */
     public void addImport(long position, EventBlock events, Births ages, long expiryMillis) {
-        latestTimeMillis = Math.max(latestTimeMillis, events.latestTimeMillis());
+        noteTime(events.latestTimeMillis());
         for (int i = 0, offset = 0; i < events.count(); i++, offset = events.after(offset)) {
             if (ages.of(position + i, events.timeMillis(offset)) >= -Limits.ID_MEMORY_MILLIS) {
                 addAppend(SealedIds.of(position, events), i, events.count(), expiryMillis, false);

@@ -24,6 +24,7 @@ public final class RetryDetector {
     private final Replica replica;
     private final Runnable progressed;
     private @Nullable RecentIds ids;
+    private @Nullable EarlyIds early;
     private @Nullable IdLoader loader;
     private @Nullable IdSearch search;
 
@@ -33,6 +34,7 @@ public final class RetryDetector {
         this.replica = replica;
         this.ids = ids;
         this.progressed = progressed;
+        this.early = replica.role() instanceof EarlyIds some ? some : null;
     }
 
     /** Null if they have yet to be gathered. */
@@ -45,7 +47,8 @@ public final class RetryDetector {
         if (loader != null) {
             return null;
         }
-        IdLoader begun = new IdLoader(shard, replica);
+        IdLoader begun = new IdLoader(shard, replica, replica.log().last().position(), early == null ? null : early.take());
+        early = null;
         if (begun.isComplete()) {
             ids = begun.ids();
             return ids;
@@ -138,9 +141,16 @@ public final class RetryDetector {
         }
     }
 
+    /** For a leader that ends: the ids that were gathered before it began, if no append has needed them yet. */
+    public @Nullable EarlyIds takeUnusedEarlyIds() {
+        EarlyIds unused = early;
+        early = null;
+        return unused;
+    }
+
     public long sizeBytes() {
         RecentIds held = loader == null ? ids : loader.ids();
-        return held == null ? 0 : held.sizeBytes();
+        return (held == null ? 0 : held.sizeBytes()) + (early == null ? 0 : early.idBytes());
     }
 
     private void endSearch() {

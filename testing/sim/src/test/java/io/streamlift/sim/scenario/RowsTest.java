@@ -167,6 +167,22 @@ class RowsTest {
     }
 
     @Test
+    void aLoneOwnerWaitsForItsWitnessesAsARowAndAsALeader() {
+        comeToRest(1);
+        List.of(b.endpoint(), c.endpoint(), cluster.registry().endpoint()).forEach(other -> cluster.cut(a.endpoint(), other));
+
+        var onRow = stream.append("on the row");
+        cluster.runFor(ofMillis(20));
+        a.door().readLast(stream, false);
+        var onLeader = stream.append("on its leader");
+        cluster.runFor(ofMillis(300));
+
+        assertThat(count("rows_taken_up")).isEqualTo(1);
+        assertThat(List.of(onRow, onLeader)).noneMatch(CompletableFuture::isDone);
+        cluster.healAndVerify();
+    }
+
+    @Test
     void theLeadersOwnCopyCountsOnlyOnceItIsFlushed() {
         requireNoAckWithoutFlushes(3, List.of(a, b));
     }
@@ -186,6 +202,7 @@ class RowsTest {
         requireOnRows(0, () -> stream.appendAndAwaitAck("only in the journal"));
         for (int i = 0; i < 40; i++) {
             busy.appendAndAwaitAck("x".repeat(500_000));
+            cluster.runFor(ofMillis(150));
         }
 
         a.crash();
