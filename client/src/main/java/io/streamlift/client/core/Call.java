@@ -107,7 +107,7 @@ abstract class Call {
         return MAX_PAUSE_MILLIS;
     }
 
-    /** Whether it had better end now. An attempt that the deadline caught on its way would turn a plain refusal into "unknown". */
+    /** Whether it had better make no more attempts. An attempt that the deadline caught on its way would turn a plain refusal into "unknown". */
     final boolean isTooLateToTry(long nowMillis) {
         return wasRefused && !inDoubt && deadlineMillis - nowMillis < lastAttemptMillis();
     }

@@ -98,8 +98,12 @@ final class Dispatcher {
             call.fail(ErrorCode.REFUSED, "the client is closed");
             return;
         }
-        if (call.isOverdue(nowMillis) || call.isTooLateToTry(nowMillis)) {
+        if (call.isOverdue(nowMillis)) {
             missDeadline(call);
+            return;
+        }
+        if (call.isTooLateToTry(nowMillis)) {
+            backoff.addUntil(call, false, call.deadlineMillis);
             return;
         }
         if (call instanceof StreamCall streamCall) {

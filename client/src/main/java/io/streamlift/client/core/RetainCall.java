@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class RetainCall extends StreamCall {
     private static final Response.Retained ABSENT = new Response.Retained(0, StreamRecord.NONE, 0, 0);
 
-
-
     /** No record has this epoch, so a proposal for it changes nothing. But like any proposal it creates the stream. */
     private static final int ONLY_CREATE = Request.Retain.ASK_BEFORE_CHANGING - 1;
 

@@ -2,14 +2,14 @@ package io.streamlift.node.dedup;
 
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.LogSlice;
-import org.jspecify.annotations.Nullable;
+import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.Role;
-import io.streamlift.node.row.RowRole;
 import io.streamlift.node.replica.Sealer;
 import io.streamlift.node.replica.ShardContext;
-import io.streamlift.node.log.StreamLog;
+import io.streamlift.node.row.RowRole;
 import io.streamlift.protocol.cluster.StreamRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The role of a sync node that is about to lead a long stream: it gathers the recent ids while it only follows. A hot stream

@@ -47,7 +47,8 @@ public final class RetryDetector {
         if (loader != null) {
             return null;
         }
-        IdLoader begun = new IdLoader(shard, replica, replica.log().last().position(), early == null ? null : early.take());
+        IdLoader begun =
+                new IdLoader(shard, replica, replica.log().last().position(), early == null ? null : early.take());
         early = null;
         if (begun.isComplete()) {
             ids = begun.ids();

@@ -1,18 +1,19 @@
 package io.streamlift.sim.scenario;
 
-import io.streamlift.sim.check.Append;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.streamlift.protocol.client.Request;
+import io.streamlift.sim.check.Append;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.time.Duration.ofMillis;
-import static java.time.Duration.ofSeconds;
 
 /** A hot stream moves to a node that has never held it, and that must know its recent ids before it takes an append. */
 class HotHandoverTest {

@@ -169,7 +169,8 @@ class RowsTest {
     @Test
     void aLoneOwnerWaitsForItsWitnessesAsARowAndAsALeader() {
         comeToRest(1);
-        List.of(b.endpoint(), c.endpoint(), cluster.registry().endpoint()).forEach(other -> cluster.cut(a.endpoint(), other));
+        List.of(b.endpoint(), c.endpoint(), cluster.registry().endpoint())
+                .forEach(other -> cluster.cut(a.endpoint(), other));
 
         var onRow = stream.append("on the row");
         cluster.runFor(ofMillis(20));
