@@ -31,7 +31,7 @@ class HotHandoverTest {
         long gatheredWhileMoving = 0;
         while (!stream.isSettledOn("b", "c")) {
             sent.add(store("y".repeat(5_000)));
-            gatheredWhileMoving = stream.isMoving() ? heir.stats().get("id_bytes") : gatheredWhileMoving;
+            gatheredWhileMoving = stream.isMoving() ? heir.stats().getOrDefault("id_bytes", 0L) : gatheredWhileMoving;
             cluster.runFor(ofMillis(10));
         }
         cluster.runFor(ofSeconds(1));
