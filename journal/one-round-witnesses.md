@@ -36,12 +36,35 @@ That also bounds how long it holds users' bytes, whether the owner has gone idle
 **What the model found.** A heartbeat excuses a witness that has lost its file, and ends a former panel, on the ground that its position covers all that they knew. That was no longer so for an event in mid-flush.
 The first design checked the answers again after the flush, which mends only the change of panel. Heartbeats now wait for the flush of what has been carried.
 
+One weakening at first survived: dropping the events before the registry knows of the disk that took them. Its loss needs the same old copy at two starts, and the model could only swap two disks.
+
 **What the simulator found.** Statements were first ordered by their serial and then their position, so a higher position under a lower serial was thrown away, and a machine that had been put back went unnoticed.
 The position and the events are now merged separately. A witness also repeats the serial, since a machine that is put back by one append has not yet told anybody a higher position.
 
 **A vouch** used to be harmless beside a running witness, which would expose the disk. One that holds the event exposes nothing, so a vouch now gives it 5 s to hand it back.
 
-**Cost.** A node that dies under load always boots unverified, and its streams at factor 1 wait for the hand-back. They go on waiting if its witnesses reach the registry but not the node.
+## Measured
+
+Seven nodes on a quiet 32-core machine each took 1,800 appends a second at factor 1, with Hearthline's events, reads and 5,000 tails, and no wave. The three builds ran in turn, three times.
+Step 1 is step 2's build with a bound of 0 bytes. Flushes are the writes of the journal's and the witness file's threads, and segments are all TCP segments of the machine, clients' included.
+
+| | before | step 1 | step 2 |
+|---|---|---|---|
+| Append p50, ms | 2.51, 2.26, 2.54 | 2.27, 2.18, 2.16 | 1.50, 1.54, 1.55 |
+| Append p99, ms | 9.02, 5.60, 9.86 | 5.28, 4.74, 4.67 | 4.35, 4.38, 4.51 |
+| Append p99.9, ms | 25.2, 14.1, 20.9 | 8.5, 7.2, 7.2 | 7.0, 7.1, 7.0 |
+| Read p99, ms | 7.55, 4.32, 9.15 | 4.02, 3.54, 3.50 | 4.35, 4.42, 4.58 |
+| Flushes for each append | 2.35, 2.57, 2.36 | 1.53, 1.57, 1.60 | 1.51, 1.51, 1.49 |
+| Segments for each append | 10.5, 10.9, 10.5 | 8.1, 8.3, 8.3 | 8.8, 8.8, 8.8 |
+| Processor time of the nodes for each append, µs | 540, 517, 515 | 449, 434, 425 | 461, 463, 475 |
+
+Step 1 gained the tail and the cost, and step 2 the median. Step 2 gives back 7% of the processor time and most of a millisecond of the reads' p99. The reason for the latter was not measured.
+A read causes no flush, but its answer does follow that of any write which was asked before it, so answering reads apart is the next thing to try.
+
+On separate four-core machines, in one run, the wait for witnesses was still 2.2 to 3.0 ms at the median, against 1.5 for followers on less loaded nodes. An append waits for the slower of two witnesses, but for the quicker of two followers,
+and with rounds of 3 ms the third witness is asked only after 9. Asking all three has not been tried there.
+
+**Cost.** A node that dies under load always boots unverified, and its streams at factor 1 wait for the hand-back: 0.5 to 1.9 s in four restarts on a busy machine, by a log that is written twice a second. They go on waiting if its witnesses reach the registry but not the node.
 The events are written on two more disks, and those whose flush spans several turns are sent several times.
 
 **Tests.** `HandBackTest` in the simulator and on real processes, `WitnessJournalTest`, five planted bugs, and seven weakenings of `witnesses.pml`.

@@ -22,7 +22,7 @@ public final class HandBackSender {
     private final NodeStorage storage;
     private final Runnable dropped;
     private final Map<Integer, Long> offeredMillis = new HashMap<>();
-    private List<WitnessStatement> lastSeen = List.of();
+    private List<WitnessStatement> lastSeen;
     private List<WitnessStatement> stale = List.of();
     private boolean checking;
 
@@ -31,6 +31,8 @@ public final class HandBackSender {
         this.home = home;
         this.storage = storage;
         this.dropped = dropped;
+        // What it held before this start is old enough already.
+        lastSeen = storage.heldEvents();
     }
 
     /** To be called with each heartbeat. */
