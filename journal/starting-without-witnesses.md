@@ -28,7 +28,7 @@ The registry now remembers which boots ran on a copy that was superseded.
 
 **Cost.** A process that dies together with its witnesses now holds its streams at factor 1, even if its machine ran on: that machine and one put back with its memory hold the same bytes.
 In a cluster of three, one lost disk beside a crash holds the others' streams at factor 1 until the operator [vouches](vouching.md). A retirement no longer ends that wait, even with `--accept-data-loss`.
-A node of the first release that never witnessed anything has no file, so a file that is missing at its first start under these rules does not count as lost.
+A node of the first release that never witnessed anything has no file, so the upgrade of its directory makes one. A file that is there and cannot be read counts as lost, then too.
 
 A snapshot that is started while the original and a witness are cut off now boots too. It serves no stream at factor 1, and the original may go on acknowledging those with that witness, so nothing forks.
 But both disks then count as old, and those streams are lost until they are recovered from the original's (`CloneTest`). Before, the snapshot did not start and the original went on.

@@ -26,6 +26,7 @@ Nearly every key of a creation is absent, so confirming costs more than not batc
 | History, states, ids and the journal | Nothing: a failed read is an exception, or an empty result that every caller treats as damage. | |
 | The registry mark of a node or a member | An unreadable file was ignored, with a warning. That was first kept, on the wrong guess that every other node has the same evidence. But only the node that acted on the last record may have seen it, and a member without its mark follows an old copy's log. | The start is refused. The mark is stored twice, so a flipped bit costs nothing, and the file is created by a rename, so a crash leaves no empty one. |
 | The source of a backup's part | `Files.exists` let another cluster's backup pass for a new directory. | `Files.notExists`. |
-| The list of members, the join token, the witness file and the notes in `/dev/shm` | Nothing. The first two are hints. The loss of the others withholds a proof and never grants one. | |
+| The witness file | An erased later half passed for a torn save. At the upgrade from the first release, a file that could not be read passed for one that had never been written. | Each save writes both halves, and the upgrade leaves such a file for the boot to report. |
+| The list of members, the join token and the notes in `/dev/shm` | Nothing. The first two are hints. The loss of the others withholds a proof and never grants one. | |
 
 **Tests.** `ArchitectureTest` forbids the calls that hide errors. `KeyValueStoreTest`, `DamagedSnapshotsTest`, `MemberDirectoryTest`, `MarkFileTest` and `ManifestFilesTest` each damage one thing.

@@ -108,7 +108,7 @@ final class DiskVerification {
             disk.firstAskedMillis = tables.globals.nowMillis;
         }
         disk.lastAskedMillis = tables.globals.nowMillis;
-        if (boot.lastBoot() >= disk.witnessFileSinceBoot && boot.witnessed().isEmpty()) {
+        if (boot.lastBoot() > 0 && boot.witnessed().isEmpty()) {
             disk.witnessFileLostPosition = tables.globals.position;
         }
     }
@@ -146,9 +146,6 @@ final class DiskVerification {
             node.vouchedSinceBoot = node.boot + 1;
         }
         DiskEvidence disk = node.disk;
-        if (!tables.globals.isFirstRelease()) {
-            disk.witnessFileSinceBoot = Math.min(disk.witnessFileSinceBoot, node.boot + 1);
-        }
         if (disk.askerVouched) {
             disk.askerVouched = false;
             disk.vouchedBoot = node.boot + 1;

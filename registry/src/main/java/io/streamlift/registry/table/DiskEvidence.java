@@ -20,9 +20,6 @@ public final class DiskEvidence {
     /** When its panel was last closed. */
     public long closedMillis;
 
-    /** The first boot that was sure to leave a file of what it witnessed. The first release wrote none until it had something to put there. */
-    public int witnessFileSinceBoot = Integer.MAX_VALUE;
-
     /** The registry's position when it last asked to start without its file of what it had witnessed, or 0. */
     public long witnessFileLostPosition;
 
@@ -48,7 +45,6 @@ public final class DiskEvidence {
         lastAskedMillis = in.varlong();
         askerVouched = in.bool();
         vouchedBoot = in.varint();
-        witnessFileSinceBoot = in.varint();
         holders = NodeList.read(in);
     }
 
@@ -65,7 +61,6 @@ public final class DiskEvidence {
         out.varint(lastAskedMillis);
         out.bool(askerVouched);
         out.varint(vouchedBoot);
-        out.varint(witnessFileSinceBoot);
         holders.write(out);
     }
 }

@@ -169,9 +169,10 @@ class WitnessAssignmentTest {
         });
     }
 
+    /** The upgrade of a directory that had no file makes one, with an entry for no node. */
     @ParameterizedTest
-    @CsvSource({"1, ADMITTED", "2, AWAITS_WITNESSES"})
-    void aWitnessWithoutAFileHasLostItUnlessItLastRanTheFirstRelease(int version, DiskStanding expected) {
+    @CsvSource({"1, true, ADMITTED", "1, false, AWAITS_WITNESSES", "2, false, AWAITS_WITNESSES"})
+    void aWitnessWithoutAFileHasLostItWhicheverReleaseItLastRan(int version, boolean hasFile, DiskStanding expected) {
         scene = new Scene(0);
         scene.versions = new VersionRange(version, version);
         owner = scene.add();
@@ -181,7 +182,7 @@ class WitnessAssignmentTest {
         owner.running = false;
         scene.versions = ClusterVersion.SERVED;
 
-        witness.witnessed = List.of();
+        witness.witnessed = hasFile ? witness.witnessed : List.of();
         scene.start(witness);
 
         assertThat(scene.start(owner).disk()).isEqualTo(expected);

@@ -87,7 +87,10 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
     @Override
     public synchronized void save(Identity identity) {
         if (IdentityFile.exists(volume.folder())) {
-            witnesses().createIfMissing();
+            // An upgrade comes before the boot, which must still report a file that cannot be read.
+            if (!witnesses().isUnreadable() || !hasEarlierFormat()) {
+                witnesses().createIfMissing();
+            }
             IdentityFile.save(volume.folder(), identity);
             return;
         }

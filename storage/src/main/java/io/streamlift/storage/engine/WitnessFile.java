@@ -34,7 +34,7 @@ final class WitnessFile {
     WitnessTable read() {
         WitnessTable table = new WitnessTable();
         // One wrong read does not show that anything is lost, and the next save would make it so.
-        for (int reading = 0; reading < 2 && folder.list().contains(NAME); reading++) {
+        for (int reading = 0; reading < 2 && exists(); reading++) {
             try {
                 byte[] bytes = folder.read(NAME, Integer.MAX_VALUE);
                 load(bytes, 0, table);
@@ -65,6 +65,10 @@ final class WitnessFile {
         folder.replace(NAME, whole);
         file = folder.open(NAME);
         halfBytes = grownBytes;
+    }
+
+    boolean exists() {
+        return folder.list().contains(NAME);
     }
 
     boolean isOpen() {

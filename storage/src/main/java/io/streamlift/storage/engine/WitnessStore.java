@@ -95,6 +95,11 @@ public final class WitnessStore {
         }
     }
 
+    /** Whether there is a file, and no sound copy in it. */
+    boolean isUnreadable() {
+        return all().isEmpty() && file.exists();
+    }
+
     /** Writes the file if there is none, with an entry for no node. To be called before the first {@link #add}. */
     void createIfMissing() {
         synchronized (this) {

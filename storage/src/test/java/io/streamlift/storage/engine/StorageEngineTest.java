@@ -133,6 +133,25 @@ class StorageEngineTest {
                 .hasMessageContaining("has format " + format);
     }
 
+    /** The first release wrote no file until it had witnessed something. An empty list tells the registry that the file is lost. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anUpgradeDoesNotTakeAWitnessFileThatCannotBeReadForNone(boolean damaged) {
+        begin();
+        byte[] identity = disk.folder().read("identity", 256);
+        identity[0] = 4;
+        Bytes.putInt(identity, identity.length - 4, Checksums.of(identity, 0, identity.length - 4));
+        disk.folder().replace("identity", identity);
+        disk.folder().delete("witnessed");
+        if (damaged) {
+            disk.folder().replace("witnessed", new byte[8192]);
+        }
+
+        restart().save(Samples.identity(1));
+
+        assertThat(restart().witnessed().isEmpty()).isEqualTo(damaged);
+    }
+
     @Test
     void dataWithNoIdentityIsDamage() {
         begin();
