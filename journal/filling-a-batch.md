@@ -38,7 +38,7 @@ the kernel took three times as much as user code. A profile of `bench` showed th
 
 So the default went from half the cores to two thirds of those beyond the first four.
 
-**Then the spacing.** The rules below took turns, a second each, within one run of `bench` with one loop a node, so that all met the same machine. A steady phase gave each only two seconds, and its p99 is rough.
+**Then the spacing.** The rules below took turns, a second each, within one run of `bench` with one loop a node, so that all met the same machine. A steady phase gave each only two seconds, and its p99 is rough. Their code is in [variants/ways-to-linger.patch](variants/ways-to-linger.patch).
 
 | rule | factor 1: p50, p90, p99 | in the wave | factor 3 | loops' and journals' cores at factor 3 |
 |---|---|---|---|---|
