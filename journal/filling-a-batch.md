@@ -38,7 +38,7 @@ the kernel took three times as much as user code. A profile of `bench` showed th
 
 So the default went from half the cores to two thirds of those beyond the first four.
 
-**Then the spacing.** The rules below took turns, a second each, within one run of `bench` with one loop a node, so that all met the same machine. A steady phase gave each only two seconds, and its p99 is rough.
+**Then the spacing.** The rules below took turns, a second each, within one run of `bench` with one loop a node, so that all met the same machine. A steady phase gave each only two seconds, and its p99 is rough. Their code is in [variants/ways-to-linger.patch](variants/ways-to-linger.patch).
 
 | rule | factor 1: p50, p90, p99 | in the wave | factor 3 | loops' and journals' cores at factor 3 |
 |---|---|---|---|---|
@@ -58,8 +58,16 @@ dear packets and flushes raise it wherever their cost is paid. A loop's own shar
 
 **The price.** On a machine with idle cores nothing is saved, so `bench` stays below 4,000 appends a CPU-second, which a spacing of 1 ms would reach. We preferred the latency.
 
-**Not built: folding loops at run time.** A node with four loops pays for four at any load. With three loops a node, 20,000 appends a second took 6.1 cores of loops without spacing, and 3.2 at 1 ms, where the median rose from 1.8 to 4.1 ms.
+**Not built: folding loops at run time.** A node with four loops pays for four at any load. On five nodes of three loops, 20,000 appends a second took 6.1 cores of loops without spacing, and 3.2 at 1 ms, where the median rose from 1.8 to 4.1 ms.
 Running all shards on one thread while the load is light would need sockets to move between threads, and the shards' frames to be merged.
 
 **Bare acknowledgements.** A link to a peer carries data one way, and Linux answered each of its frames with a packet: 1,500 for 1,500 in a test on loopback. With `TCP_QUICKACK` turned off after each read it sends 750, so a quarter of
 the packets between nodes are gone. Connections that carry both directions would save the other 750, but would change what a closed link means, and were not built.
+
+**On separate four-core machines** the formula gave 0.55 to 0.8 ms under Hearthline's load. It was switched between nothing, that and double every ten seconds, four times. The median append took 4.1 to 5.3 ms, 4.8 to 6.6 and 5.5 to 6.7, and the machines
+were 43%, 36% and 33% busy. The p99 followed the time that the hosts stole, and not the spacing. So it stayed.
+
+**Spacing flushes instead** is the cheaper trade, and the next thing to try. The journal keeps them 0.5 ms apart. At factor 3 in `bench`, 1 ms raised the median from 1.6 to 1.8 ms, left the p99 at 5.1, and cut the journals from 1.5 cores to 1.2; 1.5 ms gave 1.9 ms and 0.9 cores.
+That was one run, before witnesses were asked in parallel, so the default was not changed.
+
+**Writing straight to the socket** (`DirectWriter`) and turning off Netty's leak detector were not timed by themselves. A prototype of the first had saved 9% of a node's time.
