@@ -176,6 +176,16 @@ public final class ReplicaGc {
     }
 
     private void report(Replica replica, RecordChange change, Runnable done) {
-        shard.replicas.afterDurable(replica, () -> shard.registryClient.changeInBatch(change, _ -> done.run()));
+        shard.replicas.afterDurable(replica, () -> send(change, done));
+    }
+
+    /** A freed copy is reported until the registry answers. It would not ask again if the stream were lost meanwhile. */
+    private void send(RecordChange change, Runnable done) {
+        shard.registryClient.changeInBatch(change, record -> {
+            if (record == null && change instanceof RecordChange.Dropped) {
+                shard.host.schedule(ORDER_MILLIS, () -> send(change, () -> {}));
+            }
+            done.run();
+        });
     }
 }

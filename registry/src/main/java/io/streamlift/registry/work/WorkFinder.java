@@ -117,8 +117,13 @@ public final class WorkFinder {
                                 wave -> wave.state == WaveStatus.State.RUNNING && waves.isPending(wave, stream, row));
     }
 
-    /** A node is told at once that it has been left out, and later that it may free its copy. */
+    /**
+     * A node is told at once that it has been left out, and later that it may free its copy. After a start it is asked about every copy
+     * for a while, since its last process may have freed one and not lived to say so.
+     */
     private Work drops() {
+        boolean justStarted =
+                tables.globals.nowMillis - tables.nodes.get(request.node()).bootedMillis < 2 * Limits.LEFT_COPY_MILLIS;
         int limit = Math.clamp(request.limit(), 1, MAX_READS);
         List<WorkItem> items = new ArrayList<>();
         int[] reads = {0};
@@ -129,8 +134,7 @@ public final class WorkFinder {
                 StreamRecord record = tables.records.stored(stream).record();
                 NodeList quorum = record.quorum();
                 boolean mayFree = ripe && !tables.nodes.needsRecovery(quorum) && quorum.majority(tables.nodes::isUp);
-                // A new plan frees the copy with no order, and the node's report of that may have been lost.
-                if (mayFree || !note.learnt() || record.lists(request.node())) {
+                if (mayFree || !note.learnt() || justStarted) {
                     items.add(new WorkItem(stream, record, mayFree ? quorum : NodeList.EMPTY));
                 }
             }

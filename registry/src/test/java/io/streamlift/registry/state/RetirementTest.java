@@ -338,18 +338,20 @@ class RetirementTest {
         assertThat(scene.rejection(new Retire("n3", false))).contains("the last copy of 1 lost streams");
     }
 
-    /** The plan may have freed the copy, and the node's report of that may have been lost. */
+    /** Its last process may have freed the copy for the plan, and not have reported that. */
     @Test
-    void aNodeIsStillAskedAboutItsCopyOfAStreamThatWasLostWhileMovingBackToIt() {
+    void aRestartedNodeIsAskedAboutItsCopyOfAStreamThatWasLostWhileMovingBackToIt() {
         StreamName back = StreamName.of("back");
         scene.create(3, "back");
         int epoch = scene.move(back, 4).epoch();
         scene.change(3, new RecordChange.Left(back, epoch));
         scene.change(4, new RecordChange.Plan(back, epoch, NodeList.of(3)));
         scene.retire(4);
-        scene.pass(Limits.LEFT_COPY_MILLIS + 1_000);
-
+        scene.pass(3 * Limits.LEFT_COPY_MILLIS);
         Scene.Node three = scene.node(3);
+        assertThat(scene.work(three, scene.beat(three).jobs().getLast())).isEmpty();
+
+        scene.start(three);
         var items = scene.work(three, scene.beat(three).jobs().getLast());
 
         assertThat(items)

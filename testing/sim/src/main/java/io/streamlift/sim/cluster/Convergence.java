@@ -122,7 +122,8 @@ final class Convergence {
         }
         for (ClusterStatus.NodeStatus node : cluster.registry().status().nodes()) {
             if (!node.isHealthy() || (node.info().state() != NodeInfo.State.RETIRED && hasMoreToDrop(node))) {
-                return Optional.of("the registry still has " + node);
+                return Optional.of("the registry still has " + node + ", with notes of "
+                        + cluster.registry().toDrop(node.info().id()));
             }
         }
         return someAreStuck

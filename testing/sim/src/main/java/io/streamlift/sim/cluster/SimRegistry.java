@@ -219,7 +219,7 @@ public final class SimRegistry {
     }
 
     /** The streams of which that node has yet to drop its copy, as the store has them. No request lists them all. */
-    List<StreamName> toDrop(int node) {
+    public List<StreamName> toDrop(int node) {
         DropTable drops = new Tables(store).drops;
         List<StreamName> streams = new ArrayList<>();
         StreamName after = null;

@@ -23,6 +23,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A copy that a record leaves out is freed only once others are known to hold its events. Every test outwaits the slack. */
 class LeftCopiesTest {
@@ -47,6 +49,30 @@ class LeftCopiesTest {
         cluster.runFor(ofSeconds(5));
         assertThat(stream.inspectOn("a").end()).isZero();
         cluster.healAndVerify();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theRegistryLearnsOfAFreedCopyThoughTheReportAndThenTheStreamAreLost(boolean crashes) {
+        fillAndSeal();
+        stream.moveAndAwaitSettled("b");
+        cluster.runFor(ofMillis(Limits.LEFT_COPY_MILLIS - 1_000));
+        cluster.runUntil(() -> a.stats().getOrDefault("copies_dropped_total", 0L) > 0);
+        cluster.registry().stop();
+        cluster.runFor(BEYOND_THE_SLACK);
+        if (crashes) {
+            a.crash();
+        }
+        b.wipeDisk();
+        a.endpoint().to(cluster.registry().endpoint()).cut(Wire.Cut.DROPS);
+        cluster.registry().start();
+        b.retire();
+        assertThat(stream.isLost()).isTrue();
+        assertThat(cluster.registry().toDrop(a.id())).hasSize(1);
+
+        cluster.healAndVerify();
+
+        assertThat(cluster.registry().toDrop(a.id())).isEmpty();
     }
 
     @Test
