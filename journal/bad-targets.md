@@ -29,6 +29,6 @@ A short stream's move needs one flush of its target. With flushes of 95 to 380 m
 | Idle nodes probe their disks | The node would still need a second and a half to judge, and idle nodes would never stop flushing. |
 | **Probation** | A new member that answers 80 ms late is not promoted until it has been prompt for half a second. Meanwhile it takes the stream's appends, and so finds out whether it is slow. A passing stall aborts nothing. |
 
-The scenario now passes under 30 seeds. Only a stream that is being appended to gives such evidence, but a wave of many idle streams keeps its targets busy, and placement passes over a node that says it is slow.
+The scenario failed under 14 of 30 seeds, and now under none. A stream that has been turned back three times is put on probation no more: on a starved machine, one whose targets were fixed had been turned back four times. Only a stream that is being appended to gives such evidence, but a wave of many idle streams keeps its targets busy, and placement passes over a node that says it is slow.
 
 **Not covered.** A long copy, or a repair, keeps a target that is slow but does finish. So does an idle stream that moves before its target has noticed.

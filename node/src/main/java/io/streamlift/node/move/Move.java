@@ -263,10 +263,14 @@ public final class Move {
         return term.isMarkHeld() && plan.next().all(term.members()::isCaughtUp) && canStandAlone(term);
     }
 
-    /** Only appends show how a disk goes on. A repair does not wait, and a long copy is worth more than the choice. */
+    /**
+     * Only appends show how a disk goes on. A repair does not wait, and a long copy is worth more than the choice. A stream that has
+     * been turned back often enough for its targets to be blamed has no better ones.
+     */
     private boolean isOnProbation() {
         return replica.log().last().position() > jointSincePosition
                 && probation.isPending(shard.nowMillis() - jointSinceMillis)
+                && shard.setbacks.count(replica.stream()) <= SETBACKS_BEFORE_BLAME
                 && !isRepair()
                 && !isLong();
     }

@@ -9,6 +9,7 @@ import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -123,6 +124,20 @@ class BadTargetsTest {
         awaitWaveThatAvoidsTheUsualNode(2);
         traffic.finishWithNothingLost();
         cluster.healAndVerify();
+    }
+
+    /** Stalls of the joint ballot turn it down too, and probation ends with the third setback of any kind. */
+    @Test
+    void aSlowOneThatTheOperatorNamedIsUsedInTheEnd() {
+        usual.disk().slowTo(ofMillis(120), ofMillis(130));
+        var traffic = new Traffic(cluster, stream, ofMillis(20));
+
+        long wave = cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 2).withOnto(List.of("a", usual.name())));
+        cluster.runUntil(() -> cluster.wave(wave).hasEnded());
+
+        assertThat(stream.isSettledOn("a", usual.name())).isTrue();
+        assertThat(cluster.counters().get("moves_aborted_total")).isBetween(1L, 3L);
+        traffic.finishWithNothingLost();
     }
 
     @Test
