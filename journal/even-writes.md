@@ -46,6 +46,9 @@ Each piece costs a wake-up and a flush. A C program wrote 32 MiB in pieces, 1.5 
 
 The last two would win back most of the cost. One needs a foreign call, and the other takes fresh tables out of the page cache. Neither was built.
 
+`StoreBenchmark` sealed 200,000 small streams a second for 20 s, with random events, on four shared cores, old and new alternately. Both kept up. A seal took 5.9 and 6.2 µs of processor before, and 7.6 and 6.9 with even writes and
+[the new tables](compressed-blocks.md) together. The store took 1,318 MB instead of 1,696.
+
 ## The journal's own flush, left as it is
 
 The same program overwrote and flushed a prepared file 1,000 times, twice:

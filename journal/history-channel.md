@@ -20,7 +20,7 @@ Three things go with it.
 
 ## Measured
 
-Three nodes shared four cores of a machine that was overloaded, which inflates processor time: the code before took 16 ns when it was studied, and 26 to 35 here. Sixty streams of 8 MB went from factor 1 to 3 in about 18 s,
+Three nodes shared four cores of a machine that was overloaded, which makes processor time unsteady: the code before took 16 ns when it was studied, and 17 to 35 here. Sixty streams of 8 MB went from factor 1 to 3 in about 18 s,
 after a smaller wave to warm up. The figures are nanoseconds for a copied byte, over all nodes, until merges had ended.
 
 | | all | loops | channel | reading | spills | merges | journal | the rest | times written: journal + spills + merges |
@@ -28,11 +28,17 @@ after a smaller wave to warm up. The figures are nanoseconds for a copied byte, 
 | Before | 35.4 | 8.0 | | 2.0 | 5.1 | 9.8 | 2.2 | 8.4 | 0.58 + 1.04 + 1.54 = 3.2 |
 | After | 17.4 | 1.6 | 2.0 | 1.0 | 3.7 | 5.8 | 0.2 | 3.1 | 0 + 1.04 + 0.79 = 1.8 |
 | Before | 25.6 | 7.8 | | 1.8 | 3.4 | 5.8 | 2.1 | 4.7 | 0.64 + 1.04 + 1.55 = 3.2 |
+| After, with the pacer that goes by clients' waits | 20.9 | 2.9 | 2.4 | 1.0 | 4.1 | 6.7 | 0.3 | 3.4 | 0 + 1.04 + 1.19 = 2.2 |
+| Before | 17.5 | 4.7 | | 0.9 | 2.3 | 4.6 | 1.6 | 3.4 | 0.68 + 1.04 + 1.54 = 3.3 |
+| After, the same | 22.8 | 3.1 | 2.8 | 1.2 | 4.7 | 7.0 | 0.3 | 3.7 | 0 + 1.04 + 1.19 = 2.2 |
 
-The rest is the collector, and handing seals to the buffer.
+The rows are in the order of the runs. The rest is the collector, and handing seals to the buffer. "After" also has that day's other changes to the loops.
 
-**The aim of 6 ns is missed.** What is left is mostly in the kernel: a piece of 128 KiB wakes about eight threads on its way, and each piece on disk is flushed ([even-writes.md](even-writes.md)). Larger pieces would halve both, and
-undo the evenness that they are for. All sixty streams were copied at once, so few had 1 MiB in a spill. Copying fewer at a time would let merges adopt the rest.
+No copied byte goes through the journal any more, a byte is written 1.8 to 2.2 times instead of 3.2, and the loops do less in every pair of runs.
+
+**The aim of 6 ns is missed, and these runs show no gain in the total at all.** In the last three it is higher. Even writes take back what the channel saves: a byte that a spill or a merge writes costs up to twice what it did.
+A profile found little in Java, so the rest is presumably in the kernel: a piece of 128 KiB wakes about eight threads on its way, and each piece on disk is flushed ([even-writes.md](even-writes.md)). Larger pieces should halve both, and
+would undo the evenness that they are for. All sixty streams were copied at once, so few had 1 MiB in a spill. Copying fewer at a time would let merges adopt the rest.
 
 Pieces travel uncompressed. The sender needs the events' times to tell their ages, and the target checks the events, so both would have to decompress them anyway.
 
