@@ -64,6 +64,10 @@ The same program overwrote and flushed a prepared file 1,000 times, twice:
 - Direct writes would save 60 µs of an append's several milliseconds, and up to 6% of a core at 2,500 flushes a second. A restart after a kill would then read its 100 MB or more from the disk, which is a second at
   125 MiB/s. This is the best lead that is left.
 
+## Does the journal wait for a paced segment?
+
+It did not in four runs of `WaveBenchmark`, with 15 MB/s copied and 4 or 16 MB/s journalled, on the modelled disk and on a real one that other work was loading: 167 segments, and no wait. `journal_segment_waits_total` counts such waits.
+
 ## What went wrong
 
 - At first a merge stopped resting at an urgency of one half. A test whose merge then ended before its room was taken showed that this made a burst of every backlog.

@@ -51,15 +51,26 @@ final class Running implements Flusher.Listener {
 
     Map<String, Long> metrics() {
         return Map.of(
-                "journal_position_bytes", journal.durablePosition(),
-                "store_state_runs", (long) store.runs(Tree.STATES).size(),
-                "store_history_runs", (long) store.runs(Tree.HISTORY).size(),
-                "store_merge_backlog_bytes", upkeep.backlogBytes(),
-                "store_spilled_bytes_total", store.spilledBytes(),
-                "store_merged_bytes_total", upkeep.writtenBytes(),
-                "store_index_cache_bytes", store.cache().sizeBytes(),
-                "store_index_cache_misses_total", store.cache().misses(),
-                "store_scrub_age_seconds", upkeep.scrubAgeMillis() / 1000);
+                "journal_position_bytes",
+                journal.durablePosition(),
+                "journal_segment_waits_total",
+                journal.segmentWaits(),
+                "store_state_runs",
+                (long) store.runs(Tree.STATES).size(),
+                "store_history_runs",
+                (long) store.runs(Tree.HISTORY).size(),
+                "store_merge_backlog_bytes",
+                upkeep.backlogBytes(),
+                "store_spilled_bytes_total",
+                store.spilledBytes(),
+                "store_merged_bytes_total",
+                upkeep.writtenBytes(),
+                "store_index_cache_bytes",
+                store.cache().sizeBytes(),
+                "store_index_cache_misses_total",
+                store.cache().misses(),
+                "store_scrub_age_seconds",
+                upkeep.scrubAgeMillis() / 1000);
     }
 
     boolean hasRoomForAppends(long backlogBytes) {

@@ -92,6 +92,11 @@ public final class Journal implements AutoCloseable {
         return durablePosition;
     }
 
+    /** How often it has had to wait for its next segment. */
+    public long segmentWaits() {
+        return segments.waits();
+    }
+
     /** Lets the segments that lie wholly before the position be reused. */
     public void release(long position) {
         segments.release(position);

@@ -34,6 +34,7 @@ final class Segments {
     private final NavigableSet<Long> ready;
     private long current;
     private long releasedBelow;
+    private long waits;
     private boolean shrinking;
     private boolean busy;
     private @Nullable Runnable waitingWriter;
@@ -106,9 +107,14 @@ final class Segments {
         if (spares() == 0) {
             room -= geometry.blockBytes();
             waitingWriter = room == 0 ? retry : null;
+            waits += room == 0 ? 1 : 0;
             wake();
         }
         return room;
+    }
+
+    synchronized long waits() {
+        return waits;
     }
 
     synchronized void release(long position) {
