@@ -46,6 +46,9 @@ Each piece costs a wake-up and a flush. A C program wrote 32 MiB in pieces, 1.5 
 
 The last two would win back most of the cost. One needs a foreign call, and the other takes fresh tables out of the page cache. Neither was built.
 
+`StoreBenchmark` sealed 200,000 small streams a second for 20 s, with random events, on four shared cores, old and new alternately. Both kept up. A seal took 5.9 and 6.2 µs of processor before, and 7.6 and 6.9 with even writes and
+[the new tables](compressed-blocks.md) together. The store took 1,318 MB instead of 1,696.
+
 ## The journal's own flush, left as it is
 
 The same program overwrote and flushed a prepared file 1,000 times, twice:
@@ -60,6 +63,10 @@ The same program overwrote and flushed a prepared file 1,000 times, twice:
   journal from one whose last frames are erased, which is the case that the marker is for.
 - Direct writes would save 60 µs of an append's several milliseconds, and up to 6% of a core at 2,500 flushes a second. A restart after a kill would then read its 100 MB or more from the disk, which is a second at
   125 MiB/s. This is the best lead that is left.
+
+## Does the journal wait for a paced segment?
+
+It did not in four runs of `WaveBenchmark`, with 15 MB/s copied and 4 or 16 MB/s journalled, on the modelled disk and on a real one that other work was loading: 167 segments, and no wait. `journal_segment_waits_total` counts such waits.
 
 ## What went wrong
 
