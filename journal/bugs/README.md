@@ -287,3 +287,5 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A browser's tail closed for good, and one behind nginx was silent](tails-behind-browsers-and-proxies.md)
 - [gRPC answers lacked positions that stock clients need](grpc-answers-lack-positions.md)
 - [A waiting tail stayed away from a home that had just returned](tail-outruns-its-homes-return.md)
+- [A copy that had been freed was counted for good](freed-copy-counted-for-good.md)
+- [A command with `--dir` reached another cluster](command-reaches-another-cluster.md)
