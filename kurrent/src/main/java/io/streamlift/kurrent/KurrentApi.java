@@ -95,6 +95,10 @@ public final class KurrentApi {
         return server.heldBytes();
     }
 
+    public long evictions() {
+        return server.evictions();
+    }
+
     private void serveStreams(String name, BiFunction<Call, Streams, Receiver> method) {
         methods.put(STREAMS + name, (call, pass) -> {
             Streams streams = new Streams(client.get(), pass.orElseThrow(Problem::unidentified));

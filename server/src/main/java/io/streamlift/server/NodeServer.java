@@ -297,6 +297,7 @@ public final class NodeServer {
         stats.put("ready", readiness.isReady() ? 1L : 0L);
         stats.put("client_buffer_bytes", port.clientBytesHeld());
         stats.put("grpc_calls", (long) kurrent.openCalls());
+        stats.put("grpc_evictions_total", kurrent.evictions());
         stats.put("grpc_held_bytes", kurrent.heldBytes());
         stats.put("disk_used_bytes", storage.storage().usedBytes());
         stats.put("disk_free_bytes", storage.storage().freeBytes());

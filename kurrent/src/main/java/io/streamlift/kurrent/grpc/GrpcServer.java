@@ -22,6 +22,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.streamlift.protocol.budget.Budget;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +58,7 @@ public final class GrpcServer {
     private static final int RESET_WINDOW_SECONDS = 10;
 
     private final Function<Call, Receiver> methods;
+    private final LongAdder evictions = new LongAdder();
     private final Budget slots;
     private final Budget memory;
 
@@ -109,6 +111,10 @@ public final class GrpcServer {
         return memory.used();
     }
 
+    public long evictions() {
+        return evictions.sum();
+    }
+
     private void accept(Http2StreamChannel stream, Budget.Share connectionSlot, AtomicInteger turnedAway) {
         boolean evictionsLag = calls.incrementAndGet() > slots.capacity() + slots.capacity() / 4;
         var _ = stream.closeFuture().addListener(_ -> calls.decrementAndGet());
@@ -133,11 +139,12 @@ public final class GrpcServer {
     }
 
     /** Trailers would wait behind what the caller has not read. A reset does not, and as a rule reads as RESOURCE_EXHAUSTED. */
-    private static void evict(Http2StreamChannel stream) {
+    private void evict(Http2StreamChannel stream) {
         Http2FrameCodec codec = stream.parent().pipeline().get(Http2FrameCodec.class);
         Http2Stream state =
                 codec == null ? null : codec.connection().stream(stream.stream().id());
         if (state != null) {
+            evictions.increment();
             CallHandler handler = stream.pipeline().get(CallHandler.class);
             Http2Error error = handler == null ? Http2Error.ENHANCE_YOUR_CALM : handler.evicted();
             var _ = stream.writeAndFlush(new DefaultHttp2ResetFrame(error));

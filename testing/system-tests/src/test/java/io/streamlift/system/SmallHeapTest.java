@@ -211,11 +211,27 @@ class SmallHeapTest {
             });
         }
 
+        /** They share one delivery, so they pass the limit all at once, and the memory may be free again before it is looked at. */
         @Test
-        void grpcSubscriptionsThatAreNeverRead() throws Exception {
+        void grpcSubscriptionsOfOneStreamThatAreNeverRead() throws Exception {
             byte[] calls = calls(100, id -> insider.read(id, "heavy", true));
+            long evicted = (long) gauge("grpc_evictions_total");
             withstands(() -> {
                 repeat(4, () -> insider.grpc(calls));
+                awaitGauge("grpc_evictions_total", evicted + 1);
+            });
+        }
+
+        @Test
+        void grpcSubscriptionsOfManyStreamsThatAreNeverRead() throws Exception {
+            List<String> streams = TestCluster.names("heavy-", 48);
+            for (String stream : streams) {
+                cluster.blocking.append(stream, List.of(Events.binary("", new byte[1_000_000])));
+            }
+            withstands(() -> {
+                for (String stream : streams) {
+                    insider.grpc(insider.read(1, stream, true));
+                }
                 awaitGauge("grpc_held_bytes", 16 << 20);
             });
         }
