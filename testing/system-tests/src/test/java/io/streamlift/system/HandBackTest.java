@@ -55,7 +55,10 @@ class HandBackTest {
             owner.pause();
             owner.copyDataTo(copy);
             owner.resume();
+            ProcessHandle process = ProcessHandle.of(owner.pid().orElseThrow()).orElseThrow();
             cluster.appendToEach(stream);
+            // With no delay, since its next heartbeat would show the registry that the copy is old.
+            process.destroyForcibly();
             owner.kill();
             owner.clearSharedMemory();
             owner.restoreDataFrom(copy);
@@ -65,6 +68,7 @@ class HandBackTest {
 
             if (!owner.isRunning()) {
                 assertThat(owner.log()).content().contains("is old");
+                cluster.expectHalt(owner, "this is not the data directory");
                 return false;
             }
             assertThat(cluster.readAll("one")).hasSize(2);
