@@ -73,3 +73,5 @@ It did not in four runs of `WaveBenchmark`, with 15 MB/s copied and 4 or 16 MB/s
 - At first a merge stopped resting at an urgency of one half. A test whose merge then ended before its room was taken showed that this made a burst of every backlog.
 - `AlmostFullTest` failed by 1.4 KB once the timing had changed. A merge had always been able to end a table inside the room that it must leave, since its check did not count the index that was yet to be
   written. My first fix left out the head and the manifest, passed by luck, and failed again half an hour later.
+
+A routine spill could [rest 4 ms between pieces](variants/resting-spills.patch) again. With eight stores on one busy disk, the journal had spikes of 22 and 62 ms at p99 in one of two runs without rests, and none in two runs with them. That was too little to go on, and the stalls seen in `bench` lie in the loop, so it was not taken.
