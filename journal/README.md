@@ -33,6 +33,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Rows and flights](rows.md)
 - [How long to wait to fill a batch](filling-a-batch.md)
 - [Which thread goes first](thread-priorities.md)
+- [Seeing where an append waits](where-an-append-waits.md)
 - [Warming up for a wave](warming-up.md)
 - [The collector, on one core and at rest](collectors.md)
 - [The journal's flushes beside a wave](flushes-beside-a-wave.md), and [even background writes](even-writes.md)
@@ -80,6 +81,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Serving stock KurrentDB clients](grpc.md)
 - [Setting metadata and its limits in one step](metadata-in-the-registry.md)
 - [Many tails on one connection](many-tails.md)
+- [What HTTP, gRPC and the command line cost](interfaces.md)
 - [Retention for a prefix](retention-by-prefix.md)
 - [Sharing a port's connections and memory among callers](port-budgets.md)
 - [The console: where the cluster's append p99 comes from](console.md)

@@ -98,8 +98,12 @@ final class Dispatcher {
             call.fail(ErrorCode.REFUSED, "the client is closed");
             return;
         }
-        if (call.isOverdue(nowMillis) || call.isTooLateToTry(nowMillis)) {
+        if (call.isOverdue(nowMillis)) {
             missDeadline(call);
+            return;
+        }
+        if (call.isTooLateToTry(nowMillis)) {
+            backoff.addUntil(call, false, call.deadlineMillis);
             return;
         }
         if (call instanceof StreamCall streamCall) {
@@ -450,7 +454,10 @@ final class Dispatcher {
         }
         counters.count(unknown ? Counters.Of.UNKNOWN_ANSWERS : Counters.Of.REFUSALS);
         call.inDoubt |= unknown;
-        call.wasRefused |= !unknown;
+        if (!unknown && !call.wasRefused) {
+            call.wasRefused = true;
+            call.refusedMillis = transport.nowMillis();
+        }
         if (unknown || call.setbacks >= SETBACKS_BEFORE_DETOUR) {
             passOver(call, node);
         }
