@@ -29,6 +29,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 ## Speed
 
 - [The baseline](baseline.md)
+- [Timing rows, witnesses and the new pacing](timing-the-rework.md)
 - [What an append costs](cost-of-an-append.md)
 - [Rows and flights](rows.md)
 - [How long to wait to fill a batch](filling-a-batch.md)
