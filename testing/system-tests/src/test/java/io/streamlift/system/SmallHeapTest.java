@@ -228,10 +228,10 @@ class SmallHeapTest {
             for (String stream : streams) {
                 cluster.blocking.append(stream, List.of(Events.binary("", new byte[1_000_000])));
             }
+            // On one connection, since a socket's buffers take several of these events.
+            byte[] calls = calls(streams.size(), id -> insider.read(id, streams.get(id / 2), true));
             withstands(() -> {
-                for (String stream : streams) {
-                    insider.grpc(insider.read(1, stream, true));
-                }
+                insider.grpc(calls);
                 awaitGauge("grpc_held_bytes", 16 << 20);
             });
         }
