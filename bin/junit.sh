@@ -36,6 +36,26 @@ failure_of() {
   if grep -aq '^Failures (' "$1"; then sed -n '/^Failures (/,$p' "$1" | sed -n 1,150p; else tail -n 50 "$1"; fi
 }
 
+# Says again, briefly, why each case or check failed, for a reader who is shown only the end of the output.
+print_failures() {
+  local name log
+  while read -r name; do
+    log=$reports/$name/output.log
+    [ -f "$log" ] || log=$reports/$name.log
+    printf '\nFAILED %s\n' "$name"
+    if grep -aq '^Failures (' "$log"; then
+      # Of each case: the beginning of its message, and the project's own first frames.
+      awk '/^Failures \(/ { inside = 1; next } /^Test run finished/ { inside = 0 }
+        !inside || /^ *$/ || /^ *(Method|Class)Source / { next }
+        /^  JUnit Jupiter:/ { lines = frames = 0 }
+        /^ +[^ ]+\([^()]*(:[0-9]+|Method|Source)\)$/ { if (/io\.streamlift/ && frames++ < 8) print; next }
+        /^ *(Caused by|Suppressed): / || lines++ < 12' "$log" | sed -n 1,80p
+    else
+      tail -n 15 "$log"
+    fi | cut -c1-500
+  done <"$reports/failed"
+}
+
 # each_in_its_own_jvm JOBS runs the classes on its input, so many at a time.
 each_in_its_own_jvm() {
   local module class

@@ -1,6 +1,6 @@
 # Journal
 
-One entry for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses.
+One entry for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. The developers, reviewers and testers that the entries mention were language models.
 
 ## Replication and waves
 
@@ -11,7 +11,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Ages without a time of day](ages.md)
 - [How a replica converges when nobody asks for it](unsettled-replicas.md)
 - [Statuses that an operator can act on](statuses.md)
-- [Pacing a wave](waves-under-load.md), and [the design that replaced it](pacing-by-grants.md); [pacing by the waits that clients see](pacing-by-latency.md)
+- [Pacing a wave](waves-under-load.md), and [the design that replaced it](pacing-by-grants.md); [pacing by the waits that clients see](pacing-by-latency.md); [even waves and quick repair](even-waves.md)
+- [When the registry is a wave's bottleneck](registry-backlog.md)
 - [Fewer steps for the move of a short stream](cheaper-moves.md)
 - [How copied history reaches the disk](catch-up-path.md), and [its own channel](history-channel.md)
 - [Targets that are up but of no use](bad-targets.md)
@@ -32,11 +33,14 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Timing rows, witnesses and the new pacing](timing-the-rework.md)
 - [What an append costs](cost-of-an-append.md)
 - [Rows and flights](rows.md)
+- [Keeping idle rows](keeping-rows.md)
+- [A hot stream on a jittery machine](jittery-leaders.md)
 - [How long to wait to fill a batch](filling-a-batch.md)
 - [Which thread goes first](thread-priorities.md)
 - [Seeing where an append waits](where-an-append-waits.md)
 - [Warming up for a wave](warming-up.md)
 - [The collector, on one core and at rest](collectors.md)
+- [Why the event loops stalled](loop-stalls.md)
 - [The journal's flushes beside a wave](flushes-beside-a-wave.md), and [even background writes](even-writes.md)
 - [What a small machine is short of](small-machines.md)
 - [Where an append waits on separate machines](separate-machines.md)
@@ -49,12 +53,15 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [The journal's format](journal-format.md)
 - [The sealed store](sealed-store.md)
 - [A store that holds a year of history](compressed-blocks.md)
+- [Loading a cold replica](cold-loads.md), and [the journal at saturation](journal-at-saturation.md)
 - [Surviving a flipped bit in history](damaged-history.md)
 
 ## The registry
 
 - [What the registry stores, and how fast](registry-state.md)
 - [A registry for 5,000 nodes](registry-scale.md)
+- [100,000 moves a second](registry-moves.md)
+- [A node's peers must not grow with the cluster](few-peers.md)
 - [Few peers and even load](registry-placement.md)
 - [How a registry member restarts](registry-restarts.md)
 - [An append at factor 1 in one round](one-round-witnesses.md)
@@ -76,6 +83,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [A lease on the tokens](token-lease.md)
 - [Certificates that change and expire](certificates.md)
 - [The first minutes: the demo and the archives](first-minutes.md)
+- [A failover at the peak had become slower](failover-at-the-peak.md)
+- [A newcomer's first hour, and a shorter manual](newcomer.md)
 - [The Kubernetes manifests](kubernetes.md)
 - [Routine care: drains, native libraries and small traps](routine-care.md)
 - [Tails that may not create their stream](waiting-tails.md)
@@ -95,8 +104,20 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Planted bugs, and a second look at the checker](planted-bugs.md)
 - [Closing the gaps that the review found](stricter-checks.md)
 - [Checking the promises from outside](fault-runs.md)
+- [The last check, on real processes](last-check.md)
 - [An operator in the fault runs](fault-run-operator.md)
+- [The last check: models, seeds, planted bugs and reproductions](last-check-models-and-scripts.md)
 - [The workload runner](workload-runner.md)
+- [Rehearsing the full-size run](rehearsal.md)
+- [Full size, to the end](full-size.md)
+
+## Past runs
+
+- [Performance at 70ac8b2b](runs/performance-at-70ac8b2b.md)
+- [The first runs on separate machines](runs/machines.md)
+- [Fault runs](runs/fault-runs.md)
+
+[variants/](variants) holds the code of designs that were built and not taken. The entry that rejects each links to it.
 
 ## Bugs
 

@@ -6,7 +6,7 @@ This replaces the designs of [clocks.md](clocks.md) and [one-wrong-machine.md](o
 The node's clock had grown from 73 lines to 623 in 25 commits. It still expired events early if most clocks were wrong, or if machines were suspended together: it failed 26 of 40 seeds of `AnyClocksTest`.
 It also refused appends after a cold start, and reads after a step of the clocks.
 
-**Choice.** An age need not be right when the event is written. Each replica times its own copy, only ages travel, and expiry is a committed position. [retention.md](../docs/retention.md#time) has the rules.
+**Choice.** An age need not be right when the event is written. Each replica times its own copy, only ages travel, and expiry is a committed position. [retention.md](../docs/guide/retention.md#time) has the rules.
 An age is a sum of disjoint intervals, each the lesser of two independent measurements, so it is too long only if both run fast.
 In the simulator, the first form of this took an append's p50 from 3.17 to 2.43 ms at factor 1, and from 2.57 to 1.83 ms at factor 3.
 

@@ -59,3 +59,22 @@ followed the stolen time more than the backup. It was not repeated with the new 
 | unpaced | 82 to 90 | 64, 132 | 10, 8 | 32%, 20% |
 | paced | 17 | 25, 38 | 5, 8 | 16%, 15% |
 | unpaced | 101 to 109 | 44, 53 | 11, 10 | 28%, 18% |
+
+## On 32 cores
+
+`bin/time-backup 0.05 40` ran once, and was ended during the restore for lack of time. [The manual](../docs/operations/backup.md#speed) has the rates. The restore held 146 to 152 MiB/s throughout, and was not profiled.
+The run settles nothing about pacing, since the host stole too much. Why appends were so slow with no backup is not known. The load began 15 s after 14 GiB had been preloaded, with a warm-up of 20 s, so compaction and cold code are suspects.
+
+| phase | append p99, p99.9, slowest (ms) | the load generator's lag p99 (ms) | stolen |
+|---|---|---|---|
+| before | 161, 309, 375 | 5.4 | 5% |
+| during the backup, at 54 MiB/s | 137, 309, 387 | 7.0 | 15% |
+| after | 108, 218, 270 | 6.8 | 10% |
+
+The part of `bin/time-backup 0.05 50` that is under load later ran once on a quiet 32-core machine, at 75512b47. Nothing failed. The pacer kept the latency, but at only 12.8 MiB/s, at which the whole backup would take 19 minutes. Why it stayed so low was not examined.
+
+| phase | append p99, p99.9, slowest (ms) | read p99, delivery p99 (ms) | the load generator's lag p99 (ms) | stolen |
+|---|---|---|---|---|
+| before | 4.7, 8.9, 53 | 4.9, 6.3 | 0.7 | 0.2% |
+| during the backup | 5.8, 12.2, 31 | 6.0, 6.8 | 0.8 | 0.5% |
+| after | 4.4, 7.8, 26 | 4.6, 6.2 | 0.6 | 0.2% |

@@ -18,7 +18,61 @@ of which 4,000 go to one stream. Every check held, and no append failed.
 comparison would have shown a gain of 1.8 that does not exist. The cause was not looked for. Appends per CPU-second is low because at this rate
 nearly every turn of a loop carries one message and pays for a wake-up, a packet and a flush; it says little about the cost at saturation.
 
-The comparisons below describe the commits that they name, and times are in ms. The current one is in [performance.md](../docs/performance.md#a-wave-of-200000-streams).
+The comparisons below describe the commits that they name, and times are in ms. The current figures are in [performance.md](../docs/performance.md).
+
+## 759a8ae9 against the first release and the baseline
+
+`bin/streamlift bench` ran on a 32-core machine that ran nothing else, with two commits in turn, the older first. Runs are in order, and every check held.
+**The host was busy.** A run with a figure in bold is past our bounds for stolen time or lag, so its latencies settle nothing.
+
+| | `fc342921` | `759a8ae9` |
+|---|---|---|
+| stolen over the run, % | **16.3**, **14.7**, 2.0 | **18.0**, 2.3, 0.0 |
+| the generator's lag p99 in the wave | **9.6**, 3.5, 3.7 | **5.5**, 1.6, 1.4 |
+| the wave, s | 63.6, 44.3, 32.4 | 45.4, 72.2, 46.8 |
+| streams upgraded a second | 3,144; 4,516; 6,178 | 4,404; 2,769; 4,275 |
+| append p50 before the wave | 14.1, 6.9, 3.1 | 6.0, 1.7, 1.4 |
+| its p99 | 39.7, 14.5, 9.3 | 26.1, 4.6, 4.5 |
+| append p99 in the wave | 95.2, 29.2, 20.1 | 38.9, 7.2, 5.9 |
+| its p99.9 | 150, 44, 42 | 75, 13, 58 |
+| the slowest | 289, 88, 95 | 126, 35, 97 |
+| B, the p99 after it | 24.6, 12.3, 6.9 | 11.5, 3.9, 3.4 |
+| delivery p99 in it | 100, 29.6, 21.8 | 44.8, 7.0, 6.0 |
+| appends per server CPU-second | 1,684; 1,760; 1,590 | 2,730; 2,895; 2,804 |
+| limits missed, of 13 | not reported | 2, 2, 2 |
+| failed | 0, 0, 0 | 0, 0, 0 |
+
+| | baseline, `c4d59fe` | `759a8ae9` |
+|---|---|---|
+| stolen over the run, % | **36.9**, **14.6**, **9.5** | **20.1**, 1.5, 1.1 |
+| the generator's lag p99 in the wave | **24.6**, **5.7**, 4.5 | **5.7**, 1.6, 1.5 |
+| the wave, s | 89.9, 28.2, 22.9 | 54.2, 51.8, 42.4 |
+| streams upgraded a second | 2,225; 7,101; 8,719 | 3,689; 3,858; 4,722 |
+| append p50 before the wave | 6.3, 1.2, 1.2 | 6.5, 1.5, 1.3 |
+| its p99 | 35.6, 5.2, 4.2 | 39.4, 4.0, 4.1 |
+| append p99 in the wave | 422, 52.0, 55.0 | 43.8, 6.5, 5.5 |
+| its p99.9 | 819, 89, 106 | 73, 11, 10 |
+| the slowest | 1,917; 651; 242 | 140, 39, 27 |
+| B, the p99 after it | 166, 20.5, 13.8 | 9.3, 4.1, 3.4 |
+| delivery p99 in it | 901, 45.3, 57.3 | 49.9, 6.4, 5.2 |
+| appends per server CPU-second | 1,850; 1,824; 1,878 | 2,926; 2,759; 2,859 |
+| limits missed, of 13 | not reported | 3, 2, 1 |
+| failed | 0, 0, 0 | 0, 0, 0 |
+
+The four undisturbed runs of `759a8ae9` have a p99 of 5.5 to 7.2 in the wave, which is 0.1 to 1.4 over the limit of B + 2. The first release's only undisturbed run has 20.1, and the baseline has none.
+**The wave is slower**: 2,769 to 4,722 streams a second, against 6,178 in that run. An append costs two fifths less than in the first release, and a third less than at the baseline.
+
+`bench one-core --depth 0.05 --seconds 18` ran in the same way, on `hearthline.json` with its wave cut to 5% of the streams. No time was stolen, and every check held. The failures that the first release printed were refusals in the warm-up.
+
+| | `fc342921` | `759a8ae9` |
+|---|---|---|
+| append p99 before the wave | 23.4, 24.6, 27.0 | 11.7, 10.2, 10.4 |
+| in it, where the target is 15 | 60, 79, 224 | 59, 45, 30 |
+| its p99.9 | 114, 234, 438 | 185, 104, 94 |
+| p99 after it | 23.3, 22.1, 26.0 | 11.4, 12.2, 10.6 |
+| the busiest node's share of its core in it, where the target is 50% | 76, 80, 86 | 71, 71, 69 |
+| the wave, s | 24, 26, 26 | 32, 36, 52 |
+| failed | 7,027; 1,268; 1,264 | 0, 0, 0 |
 
 ## Against the baseline
 
@@ -40,7 +94,7 @@ One run of `c79d66c`, on another such machine whose p99 before the wave was only
 
 ## What the statuses and the limits cost
 
-`bin/streamlift bench` again, before and after [the statuses](statuses.md) and [the limits](../docs/limits.md) were added, in turn. The host was busy during the first three runs: the first two on the left, and the first on the right.
+`bin/streamlift bench` again, before and after [the statuses](statuses.md) and [the limits](../docs/reference/limits.md) were added, in turn. The host was busy during the first three runs: the first two on the left, and the first on the right.
 
 | | `4a5402f` | `0cc2cb9` |
 |---|---|---|
@@ -53,7 +107,7 @@ The runs differ more among themselves than the commits do. Appends per CPU-secon
 
 ## What the fixes of correctness cost
 
-`bin/streamlift bench` on a quiet 32-core machine, in turn. Most of the difference is presumably the [witnesses](../docs/architecture.md#witnesses-at-factor-1) of streams at factor 1. Times are in ms.
+`bin/streamlift bench` on a quiet 32-core machine, in turn. Most of the difference is presumably the [witnesses](../docs/design/disk-rollback.md#witnesses-at-factor-1) of streams at factor 1. Times are in ms.
 
 | | `90fe847` | `63a2d17` |
 |---|---|---|
@@ -83,6 +137,6 @@ Each [entry](bugs/README.md) gives its cost, and these are the largest:
 - A gRPC `Append` takes [two more round trips](bugs/cancelled-append-is-stored-in-part.md), and a change of limits [one more election](bugs/tighter-limit-lands-late.md).
 - A node keeps [more of its disk free](bugs/rewritten-states-fill-the-disk.md): 198 MiB instead of 87, with 127 MiB of states.
 - In a cluster of one node, each read [waits for the registry](bugs/displaced-lone-node-reads.md).
-- A recovery that has lost the ids of deleted events [waits](../docs/operations.md#when-something-fails) until four minutes after the loss.
+- A recovery that has lost the ids of deleted events [waits](../docs/operations/failures.md#when-something-fails) until four minutes after the loss.
 
 The wire's version went from 4 to 8, the format of a node's directory from 3 to 4, and that of a registry member's from 1 to 5. An older one is refused, and left untouched.

@@ -22,6 +22,6 @@ leaving an id on disk as too old, and freeing an event. They use `IntervalClock`
 in its state, so no stored format changes. The price is that after a stamp that is years ahead, that stream's events are all flagged, and each is read once more before it is freed.
 
 **Loading ids under a wrong clock.** To a leader that is a year slow, the whole history is recent, and would not fit. So the loader also adds up the gaps between the chunks' own stamps, and stops at 150 s. It counts
-at most 10 s for a gap, since that may be a step; this is where the limit of three steps in [guarantees.md](../docs/guarantees.md#limits) comes from.
+at most 10 s for a gap, since that may be a step; this is where the limit of three steps in [guarantees.md](../docs/reference/guarantees.md#limits) comes from.
 
 **The simulator** now boots nodes with clocks that are off by up to ten years. A wrong clock excuses only the streams on that node, only for the time that it was wrong, and for ages only by its own error (`WrongClocks`).

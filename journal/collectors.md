@@ -83,5 +83,4 @@ So fresh pages are the likely cause, but that is not proven.
 
 **G1 is the open question.** It was best here, since its huge pages are cheap to fault in and a row leaves it little to copy. It has not been run with rows on one core or at saturation, where it lost before, so ZGC stays.
 
-**Written, but not timed:** a thread that touches the heap up to its soft limit when load first arrives, a soft limit that does not rise with what is live, and `-XX:-ZProactive`, without which the collector may run before ordinary load has filled the heap.
-They are in [variants/loop-probes.patch](variants/loop-probes.patch), with the watchdog and the scripts.
+[The next search](loop-stalls.md) confirmed fresh pages as one of two causes, replaced the slow timer, and ran G1 again.

@@ -41,6 +41,37 @@ default cache would be just enough. That is reasoned, not measured. The cache gi
 
 One merge thread for history got through about 190 MB/s of chat. A node that takes chat faster than about a third of that, for long, gathers runs and slows its writers.
 
+## A whole node
+
+`HistoryBenchmark` filled one real node, with a 2 GiB heap, through the client: five chat events to an append, over the same 800,000 streams. It went at 18 to 41 MB/s, and the node refused some appends as overloaded, which were sent again.
+It was resident in 2.0 to 2.2 GiB meanwhile. Each column is one run on four cores of a machine that others were loading, the last two far more heavily, so only large differences in time mean anything. A page's reads here include its state.
+
+| payload; runs of history | 5 GB; 27 | 50 GB; 38 | 5 GB; 4 | 50 GB; 4 |
+|---|---|---|---|---|
+| On disk, GB | 2.07 | 15.1 | 1.87 | 13.2 |
+| Live heap; resident, MiB | 262; 1,261 | 420; 1,568 | 308; 1,096 | 308; 1,521 |
+| Start with an empty page cache after a stop; after a kill, s | 5.7; 4.1 | 5.4; 3.9 | 9.2; 4.8 | 8.3; 5.7 |
+| Appends at 1,550 a second: p50; p99, ms | 3.8; 33 (a) | 5.4; 11 | 7.2; 14 | 7.4; 13 |
+| A cold last page: p50; p99, ms | 3.9; 11 | 9.6; 25 | 9.1; 21 | 7.4; 15 |
+| Its reads; KB, with 134 MB for indexes | 2.3; 7 | 9.9; 53 | 1.5; 4 | 2.7; 13 |
+| With 17 MB | 4.3; 20 | 13.5; 77 | 2.6; 11 | 3.9; 20 |
+| With 1.3 MB | 10.3; 55 | 32.6; 153 | 5.2; 36 | 7.3; 64 |
+
+(a) Some of these appends created streams, which waits for the registry. The benchmark was changed to leave those out before the last two columns.
+
+Two changes came of it.
+
+- **An evicted filter is asked by reading 1 KiB of it**, and a head is read without its filter. The file has one checksum for both, so finer ones are taken at the first read and kept in memory, and the format stays.
+  At 5 GB with 21 runs and 1.3 MB, that alone took a page from 12.6 reads and 515 KB to 9.8 and 53.
+- **A scrub ends by merging at a growth of three.** At rest the 50 GB store had six runs of 1.8 GB, and small ones stranded between larger ones, none of which made a tenfold step. The last two columns are after that merge, which we
+  ran on the stopped node under a simulated clock, and a minute of appends. It left one run both times, which is its best case. It rewrote 12 GB in five minutes. Always merging at three would do without the wait, but would about
+  double the merges of a wave or of a saturated node.
+
+**So 8 reads and 100 KB with a hundredth of the cache is met after a scrub, and missed before one.** At 2 TB a scrub comes about once a week. Reading a page's parts [together](cold-loads.md) makes their number matter less.
+
+zstd takes 0.6% of the processor while random events are sealed. `StoreBenchmark` still spends 8.3, 8.9 and 8.7 µs on a seal, against 8.1, 7.6 and 7.3 at `fc342921`, alternately. We put that down to the smaller pieces of
+[even writes](even-writes.md), and did not time it apart.
+
 ## Deleting, the manifest and the scrub
 
 - **Deleting a small stream** from the 50 GB store read 53 to 119 KB, five times, with an empty cache or not. With many runs and an empty cache it also reads a head of each. Only the cut names are looked up, and garbage is counted for each table.

@@ -44,7 +44,7 @@ Each piece costs a wake-up and a flush. A C program wrote 32 MiB in pieces, 1.5 
 | 128 KiB, `sync_file_range`, one flush at the end | 1.0, 1.2 |
 | 128 KiB, direct, one flush at the end | 0.8, 0.9 |
 
-The last two would win back most of the cost. One needs a foreign call, and the other takes fresh tables out of the page cache. Neither was built.
+The last two would win back most of the cost. One needs a foreign call, and the other takes fresh tables out of the page cache. The first was [built later](journal-at-saturation.md).
 
 `StoreBenchmark` sealed 200,000 small streams a second for 20 s, with random events, on four shared cores, old and new alternately. Both kept up. A seal took 5.9 and 6.2 µs of processor before, and 7.6 and 6.9 with even writes and
 [the new tables](compressed-blocks.md) together. The store took 1,318 MB instead of 1,696.

@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 **Problem.** The simulator shares its author's idea of the system, and has no real disks, sockets or registry processes. The fault
-runs were written from the documents alone, to catch what it cannot. Results are in `docs/results/fault-runs.md`.
+runs were written from the documents alone, to catch what it cannot. Results are in `journal/runs/fault-runs.md`.
 
 **Choices**, reasoned and not measured against each other.
 
@@ -93,7 +93,7 @@ By someone who wrote neither the change nor those scenarios, and who compared th
 | `FiveStepsTest` grows a long stream, since a short one is no longer synced | As strict. The assertions are the same, and the short stream has a test of its own. |
 | `Move` counts a joint mark as the first sign of the joint step | Needed, since a lone owner asks for no votes. But it comes after the owner's promise is flushed, so a crash during that flush was no longer aimed at. Now it is, by the owner's counter. |
 | `CrashAtEachStepTest` has a short and a long origin at factor 1 | Every old case is kept. **But no case reached term 0 after a promotion**, because the owner always left, and none checked which path it had taken. Sixty more cases keep the owner, and crash each party at six moments on both paths. Every case now asserts its path. |
-| `ChangeInDoubtTest`: with the registry stopped in mid-change, appends had to go on; now they must wait if the change relies on the end | **Less strict, and not because the test was wrong about the promise.** While such a change may still land, taking an append breaks P1, as the model shows, so this design cannot pass the old form. Reads must still go on, and so must appends after a plain truncation. The wait is an exception to "settled streams need no registry", which `docs/guarantees.md` now states. |
+| `ChangeInDoubtTest`: with the registry stopped in mid-change, appends had to go on; now they must wait if the change relies on the end | **Less strict, and not because the test was wrong about the promise.** While such a change may still land, taking an append breaks P1, as the model shows, so this design cannot pass the old form. Reads must still go on, and so must appends after a plain truncation. The wait is an exception to "settled streams need no registry", which `docs/reference/guarantees.md` now states. |
 | `ChangeInDoubtTest`: an only node that restarted in mid-change had to serve with no registry; now only once that is back | **Less strict**, and a second such exception. It also asked nothing of the node meanwhile. Now an append must be held, and a read is judged by the checker. |
 
 Added as well: `UnopposedTest`, in which others are elected before the owner learns of its promotion, and a member that is behind takes over a joint ballot; three planted bugs, each caught as P1;
@@ -122,4 +122,47 @@ Of the eight local extended runs at 1dc18a0, the first copy changed no verdict, 
 **Two more checks seem wrong**, and have not been replaced. `Trim.mayHaveActed` takes a change that was answered "deleted" to have done nothing, though an earlier attempt may have (seeds 61, 64 and 65).
 And a conditional change's prompt "unknown" counts as an outage, where an append's does not (seed 63, once).
 
-[claims.md](../docs/claims.md) was held against the README and `docs/guarantees.md`. Six claims had no row, and eight rows were out of date. `guarantees.md` named only a conditional deletion as waiting for the registry, and now says what `retention.md` does.
+[claims.md](../testing/fault-run/claims.md) was held against the README and `docs/reference/guarantees.md`. Six claims had no row, and eight rows were out of date. `guarantees.md` named only a conditional deletion as waiting for the registry, and now says what `retention.md` does.
+
+## The first whole promise check, and episodes for the newer features
+
+All of this ran on five to nine cores of a machine that others kept busy, and mostly beside seeds or the hunt for planted bugs at the lowest priority. The rate was chosen beforehand: 300 requests a second, and 600 or 200 to the hot stream.
+
+| code | run | result |
+|---|---|---|
+| 70ac8b2b | Promise check, seed 810801, all 116 episodes, 71 minutes | No loss or wrong answer in 1.77 million acknowledged appends, and promise 55 held. Four documented carve-outs broke 29 and 57. One read was refused in `lossy_node` (28). 52 of 470,000 HTTP answers were late, while processes restarted (12, 34). Three waves of the hot stream took over a minute (40). |
+| 00ccc123 | Seed 810802, seven episodes, then ended by hand | **A rollout deleted the events of five streams whose owners had since been told that they keep everything** (51, 91). 1c797649 fixed it. 53 HTTP answers were late. The new upgrade episode was itself wrong twice: it used a switch that had been removed, and then waited for ever for its own tasks. |
+| 1e1be870 | Seed 810803, eight episodes | No loss or wrong answer. 46 HTTP answers were late, and three requests to one node waited or were refused in the upgrade (57, 92). Those that were looked at came in a new cluster's first seconds of load. |
+| c9dbe781 | Seed 810804, the rollout | It held. Six HTTP answers were late at the start. |
+| c9dbe781 | Extended fault run, seed 810805 | **No verdict.** It was ended after 12 minutes, since `--minutes` does not cut the first deck short, and a record that was not closed cannot be checked. The cluster took about two minutes to become healthy after three episodes. At 70ac8b2b the first of those took 114 s against 127, so the cores are the likely cause. |
+| 1ea18001 | Extended fault run, seed 810806, four episodes, untimed | Passed. |
+| 1ea18001 | The customer's 28 reproductions of classes F to I | All show their bugs gone. |
+| 4ef030a1 | Promise check, seed 810807, 52 episodes in 24 minutes on nine cores | No loss or wrong event in 542,000 acknowledged appends. No HTTP answer was late, and 55 held. Two documented carve-outs broke 29, and one read took 3.03 s in `lossy_node` (28). **Eight streams that served the Java client were listed as waiting** (46), which is a known issue. |
+| 4ef030a1 | 40 of the 42 reproductions of class A; none of B to E | 36 show their bugs gone. Three send changes with no condition, which are now refused, so they need adapted copies: `paused-node-runs-a-stale-delete`, `lifted-limit-lands-later-and-deletes`, and `slow-clock-acknowledges-events-that-vanish`, which says "still there" though it shows every acknowledged event. `two-recoveries-at-once-report-events-that-are-gone` failed in its set-up. |
+| 70ac8b2b | Seeds 81,000,001 to 81,003,000 | All passed. |
+| 1ea18001 | Seeds 82,000,001 to 82,004,000 | 82002230 failed, and is a known issue. |
+
+The model did not change, and its full check was not run. A seed now costs over half a second of a core, so 20,000 did not fit.
+
+**The three slow waves** moved a stream of over a million events at about the least pace. In two, the epochs show that repair had first moved one copy for its zone's sake, which the wave then made pointless. The check's minute was left as it is.
+
+**Seed 82002230.** The only owner is retired by force while it runs. 32 ms later it truthfully tells another node that it holds the stream, and that node frees its left copy. The events are on the retired disk, as they would be had the retirement come a moment later.
+That breaks the letter of promise 76, so the checker was not changed. Seeds 701793 and 707417, from another 9,000, were judged to be false alarms, the second by inference from the weather's longest delay. Their checks were left unchanged then.
+
+The first [has been fixed since](bugs/freed-on-a-retired-nodes-word.md), and the other two were traced. In 701793 a node stored the event 0.7 s after its retirement, so the registry never had its count. The guide says that such an event expires late by the node's downtime,
+but the checker ended that downtime when the machine joined under a new id. It now lasts until the recovery, for those events only. In 707417 a notice of a broken link arrived 7 s after the faults had ended, and 0.3 s before the status was sampled.
+The sample now waits until 1.2 s after such a notice, and is as exact as before. With only these two changes both seeds pass, and 82002230 still fails.
+
+**A backup is checked as a read.** What a restore brings back is recorded as one read of the original that lasted as long as the backup did. So the existing checks of freshness, atomicity, times and deletions apply, and nothing has to stand still for a comparison.
+
+**Planted bugs rot in silence.** Of the patches, which have no context, one that only inserted lines no longer compiled, and one had moved to another line with the same text and survived. `--check` passed both. It now refuses hunks that only insert.
+`no-tombstone` gets past its scenario, and now rests on the seeds. `read-with-record-in-doubt` survives: neither the tests of `ChangeInDoubtTest` that take no parameter, nor a scenario that stops the registry at each moment after the boot, showed it. 
+No other rule covers it. The scenario's only read came while the node still awaited testimony, and the lookup with which a node starts then won the race. `RetentionTest.norDoesItAnswerWhileTheRegistryIsDown` lets the witnesses testify first, and catches it.
+
+| test that its author changed | verdict |
+|---|---|
+| `WitnessesTest` starts the old disk first | **It lost the other orders.** Six are back as a test of their own. |
+| `RowsTest` waits 26 s a round where it waited 25 | Its timing was changed after it failed. It still asserts the same, but no longer meets a row that the patrol has unfolded. |
+| `RateControllerTest` has 64 senders that use their grants, where 16 sent a fixed amount | The rule changed, and the test follows it with the same tolerance. |
+| `RegistryOffThePathTest` admits those that needed no disk, beyond 8,192 | Still exact, and bounded by 8,300. |
+| `OverloadTest`, `SalvageTest`, `EveryBitTest`, `HandBackTest`, `ChangeInDoubtTest`, `EvenCopiesTest` | As strict. |

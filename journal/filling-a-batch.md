@@ -71,3 +71,71 @@ were 43%, 36% and 33% busy. The p99 followed the time that the hosts stole, and 
 That was one run, before witnesses were asked in parallel, so the default was not changed.
 
 **Writing straight to the socket** (`DirectWriter`) and turning off Netty's leak detector were not timed by themselves. A prototype of the first had saved 9% of a node's time.
+
+## Fewer packets
+
+**Problem.** On separate two-core machines a node had 18,000 packets a second. It sent 1,800 frames to peers, every second of which drew a bare acknowledgement, and 5,300 to clients, of which 3,400 were single deliveries.
+On 32 cores, where nothing was spaced, three nodes' loops spent over 70 µs on each of 100,000 appends a second.
+
+**Shared sockets.** A loop now answers on the socket that the peer's loop has dialled, if the caller gives the address that the registry has for it. Each direction still begins and ends by itself, so a closed link means what it did.
+When both dial at once, the higher id gives its socket up, and holds its frames until the other has read the last.
+**This was taken out again**, after the promise check's `one_way` failed, in which a node can make connections but takes none. Whether a loop then kept its link depended on which end had dialled, so a node could be
+[up for some loops and down for others](bugs/one-loops-cut-lists-all.md). With a socket for each direction, every pong shows that both nodes can be called. The code is in commit 287356ec, and its removal was not timed.
+That episode is the only test: a system test with proxies passed with and without the sharing, and was not kept.
+
+**Deliveries.** Packets that carry only a tail's events are kept eight turns apart on each connection, and 6 ms at most (`DeliverySpacing`). That was not timed by itself, and `bench` has too few tails to show it.
+
+**Busy loops** are now spaced on any machine, by 2 ms × (busy ÷ 0.5)⁴, and at most 0.4 ms for each loop of the node. This takes back part of the choice above.
+
+These are single runs on a quiet 32-core machine, with [probes](loop-stalls.md) running.
+
+| the load of `bench`, at factor 1 | p50, p99 in ms | loops' cores | appends a CPU-second |
+|---|---|---|---|
+| Before, in an earlier series | 1.6, 4.1 | 4.3 | 2,768 |
+| Shared sockets | 1.4, 4.0 | 4.0 | 2,885 |
+| That, and both kinds of spacing | 2.1, 4.7 | 3.0 | 3,413 |
+
+| 20,000 appends a second at factor 3, on five nodes of one loop | p50, p99 in ms | servers' cores |
+|---|---|---|
+| Before, with 1.7 cores stolen | 2.3, 7.7 | 4.7 |
+| With all three | 2.1, 4.6 | 3.9 |
+| The same | 2.1, 5.4 | 4.0 |
+
+A quarter of what is left is the journals, at 1.1 to 1.6 cores, and a flush alone has a p99 of 2.5 ms there. Nodes of several loops were not in these runs.
+
+## Busy loops are not spaced after all
+
+**Problem.** With those changes `bench` had a median 0.6 to 0.9 ms higher, a higher p99 after the wave (B), and twice the delivery p99. They had only been timed together.
+
+The variants took turns, 210 ms each, within each of three runs of `bench` with 170,000 streams on a quiet 32-core machine ([the patch](variants/spacing-and-long-turns.patch)).
+Under 0.4% was stolen, and the load's lag p99 was 0.6 to 1.9. Times are in ms. Lists are of the three runs, and single figures are their median.
+
+| | p50 at factor 1 | p99 in the wave | B | delivery p99 after it | servers' cores after it |
+|---|---|---|---|---|---|
+| As it was | 2.22 | 10.6, 6.3, 6.3 | 4.5, 4.3, 3.8 | 6.7 | 5.8 |
+| Deliveries not spaced | 2.26 | 8.0, 6.7, 6.3 | 5.1, 4.4, 3.8 | 4.2 | 6.0 |
+| **Busy loops not spaced** | 1.54 | 10.5, 6.4, 5.6 | 3.6, 3.6, 3.1 | 3.3 | 7.0 |
+| That, without `Spreader` | 1.56 | 10.0, 6.6, 5.3 | 3.7, 3.7, 2.9 | 3.5 | 7.0 |
+| That, with flushes not spaced | 1.53 | 10.6, 6.2, 5.3 | 3.4, 3.9, 3.2 | 3.2 | 7.0 |
+| That, with flushes 1 ms apart | 1.84 | 17.0, 7.4, 5.5 | 5.5, 3.6, 3.4 | 3.5 | 6.4 |
+| That, with new requests let in every 0.5 ms | 1.77 | 10.4, 7.5, 5.7 | 3.7, 3.6, 3.6 | 3.9 | 6.9 |
+| The same every 1 ms, with flushes not spaced | 1.97 | 9.0, 6.7, 5.4 | 3.9, 3.8, 3.7 | 3.7 | 6.7 |
+| Turns always 0.2 ms apart, deliveries not spaced | 1.83 | 10.8, 7.6, 6.0 | 3.7, 3.6, 3.3 | 3.6 | 6.7 |
+
+**Chosen:** the third row. Spacing busy loops cost 0.7 ms at the median and in B, to save a sixth of the processor on a machine that had twenty cores idle. It caused the late deliveries too, since their gap is eight of the loop's.
+So `DeliverySpacing` stays as it is. Four-core machines lose nothing: at full size the machine's own load kept their turns 0.6 ms apart or more, and this rule gave a lone loop 0.4 at most.
+
+**The price.** `bench` serves about 2,900 appends a CPU-second again. And B fell by more than the wave's p99 did, so the limit of B + 2 is missed by more.
+Nodes of several loops pay more. Three nodes of four loops each, with the two rules taking turns in one run at each rate, and under 2% stolen:
+
+| appends a second | busy loops spaced: p50, p99; cores | not spaced |
+|---|---|---|
+| 20,000 | 1.6, 11; 7.2 | 1.7, 11; 6.9 |
+| 150,000 | 7.0, 15; 6.5 | 2.3, 13; 11.2 |
+| 500,000 | 13, 115; 13.0 | 8.3, 68; 14.6 |
+
+Those cores were idle anyway, and the difference shrinks as the loops fill.
+
+**Wrong guess.** That holding only new requests would be the better trade, since an append would wait once and not four times. Every frame still wakes the loop, and at factor 3 it saved next to nothing.
+
+`Spreader` made no difference here. It stays because it does when the registry is what limits a wave, and answers in large batches.

@@ -40,7 +40,11 @@ No copied byte goes through the journal any more, a byte is written 1.8 to 2.2 t
 A profile found little in Java, so the rest is presumably in the kernel: a piece of 128 KiB wakes about eight threads on its way, and each piece on disk is flushed ([even-writes.md](even-writes.md)). Larger pieces should halve both, and
 would undo the evenness that they are for. All sixty streams were copied at once, so few had 1 MiB in a spill. Copying fewer at a time would let merges adopt the rest.
 
-Pieces travel uncompressed. The sender needs the events' times to tell their ages, and the target checks the events, so both would have to decompress them anyway.
+We later [stopped flushing each piece](journal-at-saturation.md), and that showed no gain here either: a like wave cost 26 ns before and 30 after, in one run each on a machine that was more overloaded still, counting what the nodes do at rest.
+A profile had a third in the loops, a fifth each in spills and the channel, and a tenth in reading, with no method over 2%. A wave of a gigabyte is only 8,000 pieces, so each probably meets cold caches and code that is hardly compiled.
+
+At first pieces travelled uncompressed, since both ends must look at the events anyway. Now a block that holds only that stream's chunks goes as it lies on disk, and the target stores those bytes (`ChunkTransfer`). It expands them to check them,
+which costs about half of the compressing that it is spared. Blocks that a piece's ends cut, or that several streams share, still go expanded. The gain in processor time was not measured.
 
 ## Wrong guesses
 

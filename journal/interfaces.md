@@ -32,8 +32,48 @@ The builds also differ in the nodes' replication and storage, and the changes we
 
 Only HTTP reads and the hot stream come near their targets. The gain for gRPC reads is within the noise. After a warm-up of 30 s on three cores, single appends reached 4,490 over HTTP and 4,350 over gRPC, in one run each, so the short warm-up probably understates those over HTTP.
 
+## With a longer warm-up
+
+The servers and the load shared three cores of a busy machine. The warm-up was 12 to 20 s. A range is of four runs, and a single figure of one.
+
+| for each CPU-second of the servers, unless said | target | measured | where the time goes |
+|---|---|---|---|
+| Events read over HTTP; over gRPC | 200,000; 250,000 | 210,000; 300,000 | |
+| Deliveries over HTTP | 60,000 | **24,700 to 29,400** | Each is one write to its own socket, which takes 17 µs in the kernel. That alone allows 58,000. Tails in sets reach 25,300, since the benchmark never has two events on their way to one connection. |
+| Deliveries over gRPC | 100,000 | **56,400 to 73,700** | Netty's HTTP/2 and its buffers take about 40%, with no single peak. |
+| Single appends over HTTP | 8,000 | **2,900 to 4,200** | Of 253 µs, the port and its workers take 92 and the node's own client 26. The rest is over twice what the Java client's appends cost, probably because the batches are smaller, and is itself beyond the target. |
+| Single appends over gRPC | 8,000 | **4,200 to 6,100** | The port takes a third. |
+| Appends a second to one stream by `BatchAppend`, from the benchmark's caller and not from Node.js | 8,000 | 10,400 | |
+| A loop's time for a 1 MB event, ms | 1.5 | **3.2, 3.8** | About a quarter is copying and zeroing, in many places, and a seventh the sockets. Its 300 appends of warm-up leave code uncompiled. |
+| `read` of a million events, a second, with its start | 150,000 | 152,000, 201,000, 214,000 | |
+
+## On a quiet 32-core machine
+
+These are three runs of `bin/time-clients` at 75512b47. A range is of five commands.
+
+| | target | first | second | third |
+|---|---|---|---|---|
+| Appends a second to one stream from Node.js, 192 at a time | 8,000 | 12,248 | 11,892 | 9,419 |
+| `append`, in seconds | 0.4 | 0.50 to 0.55 | 0.63 to 0.71 | 0.65 to 0.76 |
+| `read` | 0.4 | 0.60 to 0.66 | 0.62 to 0.78 | 0.76 to 0.83 |
+| `node list`, which saves no classes | 0.4 | 0.84 to 0.98 | 0.89 to 0.99 | 1.03 to 1.16 |
+
+On a busy machine, `--dir` cost a `read` a fifth of its processor time, and checking the sources for changes a twentieth. So an installation with `--connect` would probably still miss the target.
+
+## What did not help
+
+[One variant](variants/fewer-api-writes.patch) makes three changes, each for one path. Old and new ran alternately, three times each. The Java client's appends, which none of them touches, varied from 14,700 to 18,500 in the same runs.
+
+| change | figure | old | new |
+|---|---|---|---|
+| A small append is parsed on its connection's thread, with no worker. | appends over HTTP | 2,926, 3,486, 4,225 | 3,844, 3,350, 3,814 |
+| A chunk of server-sent events is one buffer, which passes the codec by. | deliveries over HTTP | 28,100, 29,400, 25,400 | 28,500, 29,800, 34,100 |
+| Small HTTP/2 frames are joined ahead of the socket. | deliveries over gRPC | 56,400, 65,400, 73,700 | 56,800, 67,000, 78,200 |
+| | appends over gRPC | 4,159, 4,761, 6,097 | 5,087, 4,304, 5,803 |
+
+No gain is clearly beyond the noise, so none was kept. [Spacing the port's turns by 2 ms](variants/spaced-api-turns.patch) as well gave 4,000 over HTTP and 5,900 over gRPC in one run, which would not pay for its latency.
+
 ## What is left
 
-- Each delivery to a single tail is one write to its own socket. Only a reader with many streams on one connection can share those.
-- An append over HTTP passes from the port's thread to a worker, to the client's thread, over the loopback to a loop, and back. Handing it straight to a loop of the same node would save several wake-ups.
+- An append over HTTP goes through the node's own client and over the loopback to a loop. Handing it straight to that loop would save a tenth or two.
 - The command line's start was not worked on. An ahead-of-time cache had taken it from 0.65 to 0.38 s in a trial, but each build and each installation would have to make one.

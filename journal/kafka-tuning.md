@@ -1,6 +1,6 @@
 # Being fair to Kafka
 
-**Problem.** A comparison is worth only as much as the other side's tuning. [docs/kafka.md](../docs/kafka.md) has the settings; this says where they came from.
+**Problem.** A comparison is worth only as much as the other side's tuning. [testing/kafka-comparison/README.md](../testing/kafka-comparison/README.md) has the settings; this says where they came from.
 
 **One driver.** Streamlift could have been run by `workload run` and Kafka by a second program. Then the sending threads, the stopping rule and the reading of CPU would all have
 differed. Instead both sit behind one small interface, and the driver borrows the runner's schedule, checker and histograms.

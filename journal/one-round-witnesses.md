@@ -62,7 +62,17 @@ Step 1 gained the tail and the cost, and step 2 the median. Step 2 gives back 7%
 A read causes no flush, but its answer does follow that of any write which was asked before it, so answering reads apart is the next thing to try.
 
 On separate four-core machines, in one run, the wait for witnesses was still 2.2 to 3.0 ms at the median, against 1.5 for followers on less loaded nodes. An append waits for the slower of two witnesses, but for the quicker of two followers,
-and with rounds of 3 ms the third witness is asked only after 9. Asking all three has not been tried there.
+and with rounds of 3 ms the third witness is asked only after 9.
+
+**So an append now asks all three.** If answers are late independently, the p99 of the slower of two is a single witness's p99.5, and that of the middle one of three is its p94. An earlier hedge would still add most of a round trip.
+The price is half as many frames again to witnesses. Reads still ask two. The first form also kept asking a witness with a slow disk, which piled 3 MB of statements ahead of that node's own journal, so one that is 20 ms behind is left out.
+The gain is reasoned: this step was not timed by itself on separate machines.
+
+**Going back to two was weighed at full size, and not done.** The figures are from one run on 140 four-core machines, of which 80 were read, before the wave. A typical node sent 10,300 packets a second, and 4,570 of them were frames to peers.
+It asked for 740 batches a second, so leaving out a witness would save about 1,480 packets, or 14%. But its p99 was set by late machines and not by its own cores, which were half idle, and the third witness is what hides one late machine.
+
+Nodes whose own flushes were prompt, and which waited only for witnesses, had 17% of the appends over 20 ms before the wave and 15% in it. That is about what replacing slow witnesses could gain, so it was not built.
+One owner whose host took over half of its time had 34% and 40%.
 
 **Cost.** A node that dies under load always boots unverified, and its streams at factor 1 wait for the hand-back: 0.5 to 1.9 s in four restarts on a busy machine, by a log that is written twice a second. They go on waiting if its witnesses reach the registry but not the node.
 The events are written on two more disks, and those whose flush spans several turns are sent several times.

@@ -6,7 +6,7 @@
 - It [sized its own window](client-overload.md) from refusals and late answers, and let the excess wait for half its deadline. At twice the ceiling the median append took 12.8 s.
 - Any node that answered pings was fit to lead. A node with a slow disk kept its streams, and a node that had just started was handed them back after 2 s.
 
-The final figures are in [performance.md](../docs/performance.md#a-node-that-dies-returns-slows-down-or-is-flooded). Those below are single runs on virtual machines of 8 cores, which differ by up to a factor of two.
+The final figures are in [performance.md](runs/performance-at-70ac8b2b.md#a-node-that-dies-returns-slows-down-or-is-flooded). Those below are single runs on virtual machines of 8 cores, which differ by up to a factor of two.
 
 ## The design
 
@@ -83,7 +83,7 @@ A node now refuses new copies by itself, at 90%. `BadTargetsTest` shows the refu
 
 ## The 58.6 million late deliveries
 
-They were at two runners that had hot streams, in [the full-size run](../docs/results/machines.md#faults-and-the-outage-at-full-size). A hot stream has 64,000 deliveries a second, so that is two streams whose tails were over 30 s behind for 460 s each.
+They were at two runners that had hot streams, in [the full-size run](runs/machines.md#faults-and-the-outage-at-full-size). A hot stream has 64,000 deliveries a second, so that is two streams whose tails were over 30 s behind for 460 s each.
 [Tails that waited behind streams that were down](bugs/upgraded-tails-go-silent.md) can explain how they fell behind, but not why they stayed there. Nor can the client's window, which that runner had set to 1 MiB.
 
 A tail that is behind reads sealed history, and had one read of 128 KiB out at a time. The stream grows by 1.8 MB a second, so the tail gains only if a read takes under 70 ms, including two turns of the loop.

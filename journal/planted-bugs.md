@@ -31,7 +31,7 @@ The scenarios for the canvass at factor 4 and for mending were each seen to fail
 | The damaged replica is made to lead | Fair, but one mended chunk of five would pass, with peers answering the rest. Now the stream is shrunk onto that copy and read again. |
 | KAFKA-14704 | Stricter than before: `commit-beyond-match` breaks P2 in it. |
 
-## Excuses that went beyond docs/guarantees.md
+## Excuses that went beyond docs/reference/guarantees.md
 
 Narrowed:
 

@@ -27,7 +27,7 @@ The one attack that failed met the one limit that evicted, [gRPC's memory](grpc.
 ## The decision
 
 One class, `Budget`, replaces the three kinds of accounting that HTTP, gRPC and the native port had, and gives the registry's
-ports their first. When it is full it evicts. [limits.md](../docs/limits.md) has the rule. These options were weighed by
+ports their first. When it is full it evicts. [limits.md](../docs/reference/limits.md) has the rule. These options were weighed by
 reasoning, not measured:
 
 - **Deadlines for headers and bodies.** They bound how long one request holds on, but an attacker just starts another, and a tight deadline

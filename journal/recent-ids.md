@@ -51,4 +51,17 @@ Remembering the last four minutes of an imported history, however old, would als
 | **The first node of the next quorum loads them once it has caught up** (`EarlyIds`) | Chosen. It needs no message, since a long stream already waits a second between catching up and going joint. At the handover only the ids since are read. |
 
 A scenario shows that the early load is used, and that every retry is known afterwards. Its gain on real machines has not been measured.
-A failover, and the handing back of a stream to its preferred leader, still load all ids while appends wait.
+
+## Keeping ids for a failover
+
+"Followers always keep ids" was turned down above because every follower would pay. But only one follower need, and only for a hot stream. That is the first member other than the leader: clients try it after a failure, and it is the one to which a stream is handed back.
+`EarlyIds` now begins there too, for a stream of 16 MiB that has had 128 events since its last seal, and adds to its table after every 512 more. It stops while a quarter of the node's memory for ids is in use, and ends after a minute with no step.
+
+Three nodes shared five cores of a busy machine. A stream was given 950,000 ids, and its leader was then killed under 4,000 appends a second. The builds ran in turn, and times are in ms.
+
+| | before | after |
+|---|---|---|
+| The slowest append | 864; 676; 1,122 | 100; 144; 126 |
+| p99 over the nine seconds around the kill | 778; 586; 1,036 | 18; 53; 38 |
+
+A generation's entries are now in pages of 48 KiB, and a hot stream's next generation starts with an index of full size. Before, each doubling copied up to 3 MB and hashed up to 65,000 ids on the loop. That was not timed by itself.

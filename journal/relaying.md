@@ -26,6 +26,8 @@ of appends into the cut as it began, took 1.6 and 0.99 s. Stolen processor time 
 
 On a saturated machine that test once took 2.19 s, and it was not only the load. Tails had fled to a follower that was cut off from the leader too, which held them for a second as it does after a failover.
 Taking only the tails back left 1.99 s, since that follower also holds appends and reads while it asks for pre-votes. The client now takes them all back when it reaches their leader through a relay (`PartialCutTest`).
+A tail that was taken back kept its room in that follower's window for a second, since no answer came to free it. Under one seed in some dozens it had to return there, and was 3 s late. The room is now freed at once (`RelayTest`), and 300 seeds pass.
+Letting a leader's redirect send a call back to a member that it had tried was the first guess. That made circles of redirects longer, and was not needed.
 
 One caller at factor 1, over TLS, took these medians in four alternating pairs. The machine was saturated and 29% of its processor time was stolen, so they show only that the relay adds no large cost.
 

@@ -13,6 +13,20 @@ We took Kafka's explicit command, and CockroachDB's rule that only senders and w
 
 A member can still go back between its answer and the commit. It then stops at that command, before it stores any of it, and the newer build starts on its directory. That costs a member for a while, and never a wrong state.
 
-**Testing before there is a second release.** A system property makes this build claim the next version. That tests the reports, the refusals and the runbook, but no format, since none differs. `RollingUpgradeTest` takes a directory of jars for the day that one does.
+## Testing before there is a second release
 
-**Left for the release that needs it.** Nothing tests the version yet, so a node only flushes it, and has no accessor for its loops. A member that is two releases ahead is not refused, though such a node is: that check belongs in the build that first drops a version.
+| the other build | why not, or why |
+|---|---|
+| This build, with a property that makes it claim the next version | It was the first test. It covered the reports, the refusals and the runbook, but no format, and it put a switch into the product that could ruin a cluster. |
+| An earlier commit | The messages between servers are free to change until the release, so no earlier commit speaks them. |
+| A whole Maven build of a patched copy | It would add a minute or two to every run, for the same classes. |
+| **A patch whose files are compiled over the class path** | It takes a few seconds. The files that name `ClusterVersion.CURRENT` are compiled too, since the compiler copies that constant. |
+
+The patch deflates every journal batch and peer frame from version 3 on. The test makes 18 restarts and finalizes, while 30 streams at factor 3 are appended to, read and tailed, and one capped wave takes 2,000 streams from factor 1 to 3.
+The way back is by SIGKILL, so that the older build replays the newer one's journal. No request failed. It took 178 s on three cores of a busy machine.
+
+To see that it can fail, we once let the patch ignore the version. The older nodes then closed their connections with "unknown peer message 255", and the test failed in its first roll.
+
+It found one fault, in the runbook: with streams at factor 1, `node safe-to-restart` never says yes without `--allow-unreplicated`.
+
+**Left for the release that needs it.** Nothing in the product tests the version yet, so a node only flushes it, and has no accessor for its loops. A member that is two releases ahead is not refused, though such a node is: that check belongs in the build that first drops a version.

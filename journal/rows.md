@@ -58,10 +58,38 @@ In the profile, sealing fell from 23% of the loop to 14%. On a quiet 32-core mac
 - **Walking the rows' chains side by side hides their misses.** The walk costs about what it saves, since most events lie in a few long chains.
 - **Old planted bugs go on being caught.** The scenario for an owner that asks no witness now ran on a row, and missed the bug in the leader. Each form now has its own.
 
+## The second round
+
+With a million streams in memory, an append cost 28 to 36 µs. The loop had 60% of that, storage's threads 30% and the collector 8%. Sealing was a quarter of the loop, half of it cache misses, and a third of all allocation.
+
+| change | why |
+|---|---|
+| A row's state is spliced (`StateSplicer`). | Decoding and sealing copied each event five times. It is a second writer of the format after all, so a test requires the same bytes from both, and any unusual case still takes the old way. |
+| A busy row's events lie together, and an arena has no object for a segment. | Each link of a chain cost three misses in a row. |
+| Open rows are found by a slot, and fetched before their bits are taken. | They had left the cache by the time of the answer. |
+| The index of rows and the sealer's queue grow in parts. | Each held the loop for milliseconds when it doubled. |
+
+These were timed together, on three one-core nodes of a busy machine, in one run each with three successive windows. The third ran under the profiler of allocation. Costs are in µs for an append.
+
+| | before | after |
+|---|---|---|
+| The loop | 18.7, 21.1, 20.4 | 16.8, 17.0, 20.1 |
+| All threads but the compiler's | 27.5, 31.9, 32.8 | 26.1, 27.1, 37.8 |
+| KB allocated | 11.9, 13.5, 13.6 | 10.0, 10.4, 12.2 |
+
+In the profile, sealing fell from 15.6% of a node to 8.1%. What remains is flat: no method has 3%.
+
+A stream with a tail used to be unfolded once a minute, to confirm its ballot. At Hearthline's rates that came in bursts of 0.26 rounds for each append. A commit on the row now counts instead.
+[Keeping idle rows](keeping-rows.md) and [a collapse under overload](bugs/slow-flush-taken-for-loss.md) have entries of their own.
+
+**Tried or weighed, and dropped.**
+
+- *Rows outside the heap, in huge pages.* As a bound on the gain, we ran G1 with and without huge pages. The loop cost 16.0 and 16.4, against 18.9 under ZGC, in one run each. So the collector's barriers matter more than the pages.
+- *Hot streams as rows, to lead 90% of appends that way.* In the profile, leaders took 0.29% of a node for each hundredth of the appends, and rows 0.55% with their seals. A hot leader batches, and is in the cache. Rows would raise the metric and save nothing, and a stream in mid-move cannot be one anyway. **That target stays missed.**
+
 ## What is left
 
-- An append still allocates 11 KB, two thirds of it copies of its bytes: in frames, journal batches and seals. Those buffers could be reused.
-- A stream that is loaded for one append still makes a replica and a leader, and is folded afterwards. It could be folded first.
-- A row's ids are still objects of their own, and are the loop's largest single miss.
-- Adding events to a state's bytes without decoding it would save about 3% of the loop, by the profile. That is not worth a second writer of the format.
-- Only elections and pre-votes have the narrow `LocalNode`. `LeaderTerm`, `Acceptor` and `Move` still take the whole shard, and moves are tested only in the simulator.
+- An append still allocates 10 KB, much of it copies of its bytes in frames and journal batches. Those buffers could be reused.
+- A stream that is loaded for one append still makes a replica and a leader, and is folded afterwards.
+- A row's ids are still objects of their own.
+- `LeaderTerm` and `Move` still take the whole shard, where elections and the `Acceptor` have narrow interfaces and unit tests.

@@ -30,3 +30,7 @@ So it exited 1 with everything saved, for a node whose streams had all moved awa
 | **The identity file has the node's id, and the nodes that were retired with nothing lost** | A witness asks for the cluster's status when it sees one of its nodes retired, and again for as long as streams stay lost. |
 
 A directory that the first release ran last has neither, and is judged as before.
+Its id is also narrowed down by the quorums of its replicas: three directories that can only be nodes 1, 2 and 3 are those nodes.
+
+Witnesses hear of a retirement up to a second late, and a cluster that died in that second asked for a directory that its operator had been told was no longer needed. The node that answers `node retire` now notes it first.
+A retirement of which no running node has heard is on no disk, so the salvage still exits 1, and says that this may be the reason.

@@ -29,7 +29,7 @@ native port, a kind of request that is not listed needs admin.
 
 The role is in the certificate and is checked in the handshake. Host names are not checked between our own parties: a node's key gives
 every stream wherever it is used, and addresses would make every move of a machine a new certificate. The first token needs some root, and an
-operator's certificate is that, at the price that it cannot be revoked. The change of authority in [the manual](../docs/security.md) was
+operator's certificate is that, at the price that it cannot be revoked. The change of authority in [the manual](../docs/operations/security.md) was
 carried out by hand on three nodes, with appends after each step, and so was securing a plain cluster.
 
 The client keeps having no dependencies. `SSLEngine` sits between its frames and its existing write queue, with buffers shared by a

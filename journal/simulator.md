@@ -53,7 +53,7 @@ numbers are good to about two. It was also mended between the columns.
 
 ## Review of the changed checks
 
-By someone who wrote none of them, against `docs/guarantees.md`.
+By someone who wrote none of them, against `docs/reference/guarantees.md`.
 
 - The fence and KIP-903 scenarios only gained a direct request each, and the first an assertion. Nothing was taken out or eased. The
   wait in the scenario of mended history still demands both messages, in order.

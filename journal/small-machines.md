@@ -3,7 +3,7 @@
 **Problem.** Everything had been measured on one 32-core machine. The customer may have one core a node.
 
 **How it was looked at.** Twelve nodes on one-core and twelve on two-core virtual machines, side by side, at a node's full share of Hearthline, with a sampler of
-`/proc` on each and async-profiler on some. [The runs](../docs/results/machines.md) are listed elsewhere. They were repeated as fixes came.
+`/proc` on each and async-profiler on some. [The runs](runs/machines.md) are listed elsewhere. They were repeated as fixes came.
 
 **Of one core the JVM got about 40%.** The hypervisor took 20%, and the kernel and the network's tunnel the rest, all in step with packets, flushes and wake-ups
 (20,000 to 30,000 context switches a second). Inside the JVM, in percent of a core, on an ordinary node at factor 1:

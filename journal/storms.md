@@ -44,3 +44,16 @@ A silent node is suspected after up to 850 ms, so a busy machine has only 150 ms
 
 A lasting excess of reads is refused after 10 s and not after one, so those reads can wait for seconds. One connection may have 1,024 reads unanswered, and not 8,192.
 Tails reopen more slowly on a node that is holding back appends. Neither effect on throughput was measured.
+
+## On a quiet machine
+
+These are single runs on a quiet 32-core machine, with the load's lag under 3 ms at p99. No operation or tail failed.
+
+| `bench storm --seconds 16`, in ms | target | measured |
+|---|--:|--:|
+| First append after the kill, p99 | 250 | 68 |
+| after the pause; after the cut | 1,000 | 860; 872 |
+| Slowest append of a stream with no faulted node | 2,000 | 1,081 |
+
+`bench repair --streams 250000 --seconds 48` killed one node of seven for good, under 12,500 appends a second and 300,000 tails. Its 108,081 replicas were replaced in 14.2 s, which is 1,270 a second for each survivor.
+The append p99 was 15 ms, the slowest append 252 ms, and the slowest delivery 410 ms. Among 140 nodes the busiest sender has about 89,000 of 800,000 replicas, which would take 70 s at that rate. The run had no long streams and no cap on its disk.

@@ -10,7 +10,7 @@
 | Any excused loss could forget the ids of deleted events | Only a forced recovery may, and only of events that its copy lacks or gives up. | `StreamHistoryTest` |
 | A stream could end inside an append | Checked in every run that is sent, on sampled disks, in recovered copies and in answers. It found [a bug](bugs/recovery-inside-an-append.md). | two planted bugs |
 | Salvage was not simulated | 1,190 of 10,000 seeds salvage, and there are three scenarios. | `salvage-acked-before-flush` |
-| Decoders without fuzzing | [23 targets](../docs/fuzzing.md). They found [one family of bugs](bugs/states-that-decode-and-do-not-seal.md). | its saved inputs; for HTTP and gRPC, a test that throws behind them |
+| Decoders without fuzzing | [23 targets](../testing/fuzzing.md). They found [one family of bugs](bugs/states-that-decode-and-do-not-seal.md). | its saved inputs; for HTTP and gRPC, a test that throws behind them |
 
 Seeds 1 to 20,000 passed, in three batches on successive versions of these checks; the last 5,000 on the final one.
 
@@ -19,7 +19,7 @@ fence, which is now `FencingTest`. With a voter patched to go on following the o
 
 **A scenario that was replaced.** As first written, `ChangeInDoubtTest` also demanded appends from a stream whose change was in doubt while the registry was down, and 9 cases failed on that. With the fix those cases
 demand reads, and that appends wait; an only node that restarts in doubt serves nothing. That is **less strict**. For a conditional deletion for good nothing else is possible, since an append could be taken by a change that was
-made. For the other kinds it is a choice. [retention.md](../docs/retention.md#limits) states it as a limit.
+made. For the other kinds it is a choice. [retention.md](../docs/guide/retention.md#limits) states it as a limit.
 
 **Jazzer in the build.** It instruments every class in its process, which is why two modules gave each class of tests a process of its own. With its hooks off an ordinary build instruments nothing, and only `bin/fuzz` searches.
 
@@ -60,7 +60,7 @@ A fifth came in seed 3094480. The operator wiped a disk 4 ms after it had asked 
 
 | check | what had been relaxed | now |
 |---|---|---|
-| `HalfUpgraded` | With a silent registry, streams that had moved off their slot were not checked at all. | They get one more second for each node that does not hold them, as [client.md](../docs/client.md) says. That held in 24 drills on 5 and 7 nodes with the wave aimed at fixed nodes. They now get that second once, and a tenth of a second for each such node. |
+| `HalfUpgraded` | With a silent registry, streams that had moved off their slot were not checked at all. | They get one more second for each node that does not hold them, as [java.md](../docs/guide/java.md) says. That held in 24 drills on 5 and 7 nodes with the wave aimed at fixed nodes. They now get that second once, and a tenth of a second for each such node. |
 | `Statuses.requireFailover` | It asked a sample of 400 streams. | It asks all, 400 at a time. |
 | `SimStream.recover` | Any plan that skipped past its best copy counted as skipping damage. | A damaged copy must reach that far. |
 | `SmallHeapTest` | The readers that never read were cut from 100 to 30. | 100. |

@@ -19,7 +19,7 @@ At this rate they save 2% of the processor, and the wave's p99 was 1 to 3 worse 
 
 ## Everything together
 
-[The performance page](../docs/performance.md#a-wave-of-200000-streams) has `609feb5a` against `4a236d43`, in `bench` and in `saturate.json`. The p99 in the wave fell by over half, and the wave takes nearly twice as long.
+[The performance page](runs/performance-at-70ac8b2b.md#a-wave-of-200000-streams) has `609feb5a` against `4a236d43`, in `bench` and in `saturate.json`. The p99 in the wave fell by over half, and the wave takes nearly twice as long.
 
 | the worst node in the wave, p99 and p99.9, at `609feb5a` | run 1 | run 2 | run 3 |
 |---|---|---|---|

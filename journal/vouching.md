@@ -41,3 +41,6 @@ The code refuses that, which the model had taken for mere caution. It is now a r
 If they dealt with it all the same, one of them could come back on an old disk and lose what only those two had stored. A [suspended member](bugs/suspended-member-returns-as-another-dies.md) is the same case in the registry.
 
 **Tests.** `VouchTest`, `ProvenDiskTest`, `PowerCutTest`, the model's "vouched" runs, and a quarter of the simulator's seeds.
+
+**Where the rest goes.** Two later runs on three busy cores took 6.9 and 5.9 s. In the second, Ratis took 0.8 to 0.9 s just to close, apparently because its log's thread polls once a second, and 0.5 s more to begin an election.
+Interrupting that thread would save half a second on average, but could close the log's file in the middle of a write. It was not tried.

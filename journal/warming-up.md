@@ -22,3 +22,18 @@ process now holds the simulator's classes. Sockets are not rehearsed: a node's f
 
 **Later.** On a loaded node of one core the rehearsal gave appends a p99 of 9 s. It now pauses while the node has work and the machine has no idle core (`SpareTime`), and no longer keeps the node from being ready.
 So a small node that is restarted under load may meet its next wave cold.
+
+## Classes
+
+The rehearsal leaves out the server's and the disk's classes, so a loop still read jars in a wave's first seconds. The warm-up now first loads and verifies every class of the four modules that a loop runs (`ClassPreloader`). That was not timed.
+
+**The command line's start** is mostly the loading of classes too. These are seconds of processor for one `append`, three runs each in turn, on a crowded machine:
+
+| | |
+|---|---|
+| The JDK's own archive | 1.26, 1.27, 1.28 |
+| An ahead-of-time cache | 0.79, 0.77, 0.80 |
+| A static archive of classes | 0.78, 0.70, 0.73 |
+| **A dynamic archive** | 0.81, 0.86, 0.86 |
+
+The first two need a training run against a cluster, and a step of 5 s. The JVM makes and renews the last by itself, so `append` and `read` use that. The parser's classes are of too old a format for the ahead-of-time cache.

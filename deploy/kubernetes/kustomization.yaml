@@ -1,4 +1,4 @@
-# docs/kubernetes.md has the steps. Set the image, the namespace and the number of nodes here.
+# docs/operations/kubernetes.md has the steps. Set the image, the namespace and the number of nodes here.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: streamlift

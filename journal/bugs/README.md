@@ -152,6 +152,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A revoked token kept working while it flooded the registry](revoked-token-floods-dry-runs.md)
 - [A node that was cut off from the registry honoured a revoked token](cut-off-node-honours-a-revoked-token.md)
 - [The system deleted sound copies, since it took "left out" for "held elsewhere"](left-out-was-taken-for-copied.md)
+- [A left copy was freed on the word of a node that had been retired](freed-on-a-retired-nodes-word.md)
 - [An owner on an old disk aborted its move, and with it events that three disks had acknowledged](owner-aborts-without-asking.md)
 - [Damaged history stayed damaged beside a sound copy](mends-that-never-came.md)
 - [A copy that had just left called a sound stream lost](left-copy-says-lost.md)
@@ -245,6 +246,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A clean stop without the registry was worse than a kill](unheard-farewell-loses-the-proof.md)
 - [A node that had been paused let in a token that was revoked meanwhile](paused-node-honours-a-revoked-token.md)
 - [The registry stops if a suspended member returns while another is down (open)](suspended-member-returns-as-another-dies.md)
+- [A second recovery calls a sound copy damaged (open)](second-recovery-calls-a-sound-copy-damaged.md)
 - [A caller that cannot reach a stream's leader is not served by the other members](caller-cut-off-from-the-leader-alone.md)
 - [A start that was killed before it heard of its boot made the next one count as a reboot](killed-start-counts-as-a-reboot.md)
 - [Two builds with different messages both called their protocol version 6](messages-changed-under-one-version.md)
@@ -289,3 +291,14 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A waiting tail stayed away from a home that had just returned](tail-outruns-its-homes-return.md)
 - [A copy that had been freed was counted for good](freed-copy-counted-for-good.md)
 - [A command with `--dir` reached another cluster](command-reaches-another-cluster.md)
+- [A wave's cap was known only to the nodes that had a share in it](cap-known-only-to-the-planner.md)
+- [A slow flush passed for a lost entry](slow-flush-taken-for-loss.md)
+- [A local cluster took a killed process for running, and did not start it](ended-process-runs-again.md)
+- [Streams beside a node that took no connections served, and were listed as waiting](one-loops-cut-lists-all.md)
+- [A silent member lifted a wave's cap](silent-member-lifts-the-cap.md)
+- [A wave's rate counted streams that it had not moved](wave-rate-counts-unmoved-streams.md)
+- [Repair copied a stream just before a wave moved it](zone-repair-before-a-wave.md)
+- [Overloaded disks kept appends waiting for 20 s](overloaded-disks.md)
+- [A node that its host stalled had a hot stream's appends refused](window-cut-for-stalls.md)
+- [A returning node was handed all its tails at once](tails-handed-back-at-once.md)
+- [A relay outran the direct path to a node that had restarted](relay-outruns-the-direct-path.md)

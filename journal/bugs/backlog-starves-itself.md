@@ -15,7 +15,7 @@ Those of one outage keep their order, and the outages take turns, both for token
 
 **Tests.** In `OverloadTest`, `theBacklogOfAnOutageAsLongAsTheDeadlineIsServed` and `aNewCallThatIsRefusedOnceDoesNotWaitForTheBacklogOfAnOutage`. Both fail without the fix.
 
-**What remained.** [The workload's next run](../../docs/results/fault-runs.md) killed a node with three times the traffic, and its slowest append still took 25 s. Two logged runs have since shown why.
+**What remained.** [The workload's next run](../runs/fault-runs.md) killed a node with three times the traffic, and its slowest append still took 25 s. Two logged runs have since shown why.
 Each sent 5,000 appends a second to one node's streams at factor 1, killed it for 30 s, and brought it back on a core that it shared with busy loops.
 
 - With two such loops, the cold node needed five seconds to keep up with new calls. It then served 11,000 to 26,000 old calls a second beside them, oldest first, and was done 14 s after its return.

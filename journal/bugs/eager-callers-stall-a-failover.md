@@ -24,7 +24,7 @@ Giving the simulator's input a bound, while its callers still queued without one
 
 **The simulator's stall was the simulator's.** It reads all of a node's input from one queue, at 55,000 tasks a second, and the test put 160,000 a second there. The peers' frames waited behind them for ever, whatever the node did.
 A real node reads peers and clients from different sockets. `ElectionQueueTest` has the same streams, seed, callers and 15 s, and its callers' unread requests queue apart from the peers' frames (`Door.apartFromPeers`).
-With only that change, the old code serves every stream in 1.5 s. So that test proves no fix, and the original stays as `MassFailoverIssues`, which still fails.
+With only that change, the old code serves every stream in 1.5 s. So that test proves no fix, and no product could pass the original, `MassFailoverIssues`, whose queue lay ahead of all product code. It was deleted, after someone else had checked that `ElectionQueueTest` is as strict.
 
 **The real nodes were short of processor time, and did not stall.** `bench stampede` repeats that run. No election failed, each stream was won exactly once, and the time is in proportion to the survivors' share of a core:
 8.4 s on a quarter, and 26.9 s on a twelfth. Both come to about 2.2 s of processor time on each survivor, which had just started and was still compiling.

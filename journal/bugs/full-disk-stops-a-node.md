@@ -14,6 +14,8 @@ drafts, unlisted tables and the segments that it does not need.
 **Not fixed.**
 - A member that is full and has fallen behind cannot stand in for one that dies, so that stream waits until one of the two is back with room.
   Later, repair was made to replace such a member after the grace period, as if it were down (`FullMemberTest`). Leaders report who lags, but not on which streams, so it leaves all that it shares with such a leader, until that has given it room. A death within the grace period still makes the stream wait (`FrozenStreamIssues`).
+  That wait is now in the fault model. The idea of reading without the mark, when the winner's whole log is known to be committed, fails on that very test: the restarted leader has 31 events and knows 30 to be committed.
+  Journalling the commit point would only shorten that window. Repairing at once would too, and would move every stream off a node that is full only during a merge. `FullMemberTest` shows what is served meanwhile, and that room ends the wait.
 
 **Tests.** `FullDiskTest` in the simulator; `aLongStreamIsMergedOnlyAsFarAsThereIsRoom` and `aMergeWhoseRoomIsTakenGivesBackWhatItHasWritten` in `UpkeepTest`; `StorageEngineTest.aStartOnAFullDiskFirstDeletesWhatNothingNeeds`.
 

@@ -42,7 +42,7 @@ Two virtual machines of 8 cores, whose speed varied by a third. Times are second
 | **All** | 8 | 7 to 9 | 9 to 14 | 14 to 21 | 0.47 s |
 
 A ninth restart of the last row is left out, since a second cluster was started on its machine by mistake. It was fast after 25 s, and a probe took 1.1 s. Failed elections at one node fell from 600 to 390
-with the niceness, and to 33 with the client's change; those are single restarts. The [30-minute runs](../../docs/results/fault-runs.md#after-the-restart-was-made-faster) of both seeds then passed. With more data to recover, they were slower than these: fast after 9 to 21 s.
+with the niceness, and to 33 with the client's change; those are single restarts. The [30-minute runs](../runs/fault-runs.md#after-the-restart-was-made-faster) of both seeds then passed. With more data to recover, they were slower than these: fast after 9 to 21 s.
 
 ## Wrong guesses, and roads not taken
 

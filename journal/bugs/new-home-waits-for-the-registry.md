@@ -1,7 +1,7 @@
 # A home with no record of a stream holds its append for three seconds
 
 **What.** Fault-run seed 582267 failed AVAILABILITY five times at 5ccd80d. In the example that the verdict shows, an HTTP append to a settled stream at factor 3 waited at one node until its 1.8 s ran out.
-That node's disk had been replaced 22 s earlier, and the whole registry had been killed 0.2 s earlier. An [earlier run](../../docs/results/fault-runs.md#the-first-extended-runs) had one such failure, which was never explained.
+That node's disk had been replaced 22 s earlier, and the whole registry had been killed 0.2 s earlier. An [earlier run](../runs/fault-runs.md#the-first-extended-runs) had one such failure, which was never explained.
 
 **Cause.** A node with a new disk inherits its predecessor's slots and none of its records. An append from a client with no cached route looks to it like the creation of a stream. `PendingLookups` refuses a creation after a second
 instead of sending it elsewhere, so that a slow registry does not scatter new streams, and keeps doing so until the registry counts as silent. That takes 3 s.

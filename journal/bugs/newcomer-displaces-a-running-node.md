@@ -8,7 +8,7 @@ and had the real node retired when that stood still for three seconds.
 **Cause.** The registry asked for silence only from a start with an older boot number, and a clone has the current one. A start that was told to wait asked again for ever, so it won at the holder's first pause.
 
 **Fix.** Every start now waits until the last boot has said farewell or fallen silent. At another address, the node's peers must have lost touch with it too, since a node that is cut off from the registry alone goes on serving. The registry
-notes the log position at which a newcomer first asked, and refuses it once a heartbeat shows that the holder has seen that position. That needs no clock, and a dead process's late heartbeat refuses nobody. See [registry.md](../../docs/registry.md#node-starts).
+notes the log position at which a newcomer first asked, and refuses it once a heartbeat shows that the holder has seen that position. That needs no clock, and a dead process's late heartbeat refuses nobody. See [registry.md](../../docs/design/registry.md#node-starts).
 
 **Test.** `DuplicateNodeGuardTest`. The model has one process for each node, so it does not cover this.
 

@@ -7,7 +7,7 @@ their positions got second winners, and the cluster called itself healthy. A sna
 
 **Cause.** The registry was the only witness of a journal's position, and heard of it twice a second at best.
 
-**Fix.** A stream at factor 1 commits an event only once [witnesses](../../docs/architecture.md#witnesses-at-factor-1) have flushed the journal's position, once for each batch. A boot hears enough of them
+**Fix.** A stream at factor 1 commits an event only once [witnesses](../../docs/design/disk-rollback.md#witnesses-at-factor-1) have flushed the journal's position, once for each batch. A boot hears enough of them
 to find that position, and each stops witnessing before it testifies, which fences the last process. The rule also covers joint ballots of a lone owner, and of a node that is to become one.
 A stream whose disk is exposed says "lost". Its events are gone unless some copy has them.
 

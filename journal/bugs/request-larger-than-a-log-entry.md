@@ -10,4 +10,4 @@ the caller gets its sentence at once, and megabytes never share a connection wit
 both an entry and the queue. Record changes are not measured, since they are the hot path and the limits keep each under 1 KiB.
 
 **What else could grow.** Ended waves were forgotten at five a second, and drains could be started and cancelled faster than that. And an admin of one prefix could take all 64 places
-for waves, and so keep an operator from draining a node. [limits.md](../../docs/limits.md#in-the-registry) lists the bounds.
+for waves, and so keep an operator from draining a node. [limits.md](../../docs/reference/limits.md#in-the-registry) lists the bounds.

@@ -8,7 +8,7 @@ It refused 40,000 requests a second, completed 27 appends, and flushed about onc
 
 It recovered when it was cut off from the clients for 20 s, and then carried the same load.
 
-**How found.** By [the faults at full size](../../docs/results/machines.md#faults-and-the-outage-at-full-size), at 5a50ba5. Another node, killed later in that run for 30 s, came back by itself, as did those at half size, with 96 client connections.
+**How found.** By [the faults at full size](../runs/machines.md#faults-and-the-outage-at-full-size), at 5a50ba5. Another node, killed later in that run for 30 s, came back by itself, as did those at half size, with 96 client connections.
 In the run before, a node that fell behind with no restart nearly doubled its connections, and got out after a minute.
 
 ## The cycle

@@ -3,7 +3,7 @@
 **How it showed.** In a cluster of two nodes, an event had expired and no longer showed. Its node booted with a clock that was 100 s slow, and showed it again. In the same cluster, one fast clock kept the space of expired events from ever being freed.
 The outside review found both, as promises that a documented limit took back.
 
-**Cause.** One wrong clock of three prevents an [agreement](../../docs/retention.md#time). A running node keeps the time that it has, but one that boots had nothing to go by but the slowest clock, and freed nothing.
+**Cause.** One wrong clock of three prevents an [agreement](../../docs/guide/retention.md#time). A running node keeps the time that it has, but one that boots had nothing to go by but the slowest clock, and freed nothing.
 
 **Fix.** Each node reports the agreed time that it goes by, and the registry stores it and carries it forward by its own clock, which ignores steps. A node that has no agreement judges and stamps by no earlier time.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The client repeats a request through another node when the first is silent, and the first copy stays in that node's socket. Most changes carried nothing by which the registry could tell a late copy, and a retirement named its node only by name.
 
-**Fix.** The client first gets a ticket for each change, and the registry applies changes once, in the order of their tickets, and to the node that bore the name when the ticket was given. See [registry.md](../../docs/registry.md#admin-changes).
+**Fix.** The client first gets a ticket for each change, and the registry applies changes once, in the order of their tickets, and to the node that bore the name when the ticket was given. See [registry.md](../../docs/design/registry.md#admin-changes).
 HTTP, the console and the command line all go through that client. A node is not involved, so it does not matter where a copy lies or for how long. An HTTP request gets its ticket only when a node reads it.
 
 **Tests.** `SequencerTest`, and `OutcomeTest.anAdminChangeIsRepeatedUnderTheTicketThatItWasGiven`. The model does not cover admin requests.

@@ -5,7 +5,7 @@ minutes, and they got almost nothing. Level 0 grew to 35-39 files, every page re
 That left still less for compaction. Forty seconds into the wave one node, on a host that was taking a third of its time, fell behind for good.
 Millions of operations failed. No answer was wrong.
 
-**How found.** By [a run](../../docs/results/machines.md) on twelve small machines at 95cd4ea. A profile showed the time in the iterator's seek, and
+**How found.** By [a run](../runs/machines.md) on twelve small machines at 95cd4ea. A profile showed the time in the iterator's seek, and
 RocksDB's log showed the files. On one large machine some core had always been free.
 
 **Fix.** The store that replaced RocksDB for history merges at ordinary priority, paced by what arrives. In the next run the readers took 4-6% of a core

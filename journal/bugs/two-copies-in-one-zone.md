@@ -6,7 +6,7 @@
 
 **Cause.** Zones counted only when a node was added to a quorum, and then only among the nodes that were up. They were no part of health, of repair or of a wave's goal, and a shrink kept the first members.
 
-**Fix.** A stream that spans fewer zones than it could is now degraded, keeps an upgrade from being done, and is mended by repair. A shrink keeps the zones, and a rebalance is refused while a zone is down. See [registry.md](../../docs/registry.md#placement).
+**Fix.** A stream that spans fewer zones than it could is now degraded, keeps an upgrade from being done, and is mended by repair. A shrink keeps the zones, and a rebalance is refused while a zone is down. See [registry.md](../../docs/design/registry.md#placement).
 
 **Test.** `ZonesTest`.
 

@@ -34,6 +34,6 @@ A shorter wait would send upgraded streams to the wrong queue whenever the regis
 | paused | up | 0.9 s | 1.16 s |
 | paused | paused | 0.8 s | 0.84 s |
 
-[client.md](../../docs/client.md#when-only-some-streams-can-fail-over) gives the limits that remain. `HalfUpgradedTest` and `RoutingTest` hold the cases, and the random seeds play the same drill. Theirs are small: 1,000 seeds did not catch the planted bug that its scenario does.
+[java.md](../../docs/guide/java.md#routing-and-retries) gives the limits that remain. `HalfUpgradedTest` and `RoutingTest` hold the cases, and the random seeds play the same drill. Theirs are small: 1,000 seeds did not catch the planted bug that its scenario does.
 
 **What it taught.** A queue that is meant for calls with a shared fate must be keyed by what is known, and not by a guess. And a fault that needs more calls than some bound admits is invisible to a simulator that never reaches the bound.

@@ -33,12 +33,11 @@
         <include>LICENSE</include>
         <include>deploy/**</include>
         <include>docs/**</include>
-        <include>examples/*</include>
+        <include>examples/**</include>
         <include>workloads/**</include>
       </includes>
       <excludes>
-        <exclude>docs/results/**</exclude>
-        <exclude>examples/node_modules</exclude>
+        <exclude>examples/**/node_modules/**</exclude>
       </excludes>
     </fileSet>
   </fileSets>

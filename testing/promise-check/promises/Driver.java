@@ -41,7 +41,8 @@ public class Driver {
             case "forward" -> answer(id, client.read(w[2], position(w[3]), Integer.parseInt(w[4])).thenApply(page -> "ok " + show(page)));
             case "backward" -> answer(id, client.readBackward(w[2], position(w[3]), Integer.parseInt(w[4])).thenApply(page -> "ok " + show(page)));
             case "change" -> {
-                Keeper keeper = w[5].equals("None") ? client.retention(w[2]) : client.retention(w[2]).expecting(Long.parseLong(w[5]));
+                Keeper keeper = w[5].equals("None") ? client.retention(w[2])
+                        : client.retention(w[2]).expecting(w[5].equals("exists") ? StreamliftClient.STREAM_EXISTS : Long.parseLong(w[5]));
                 answer(id, (switch (w[3]) {
                     case "truncate" -> keeper.truncateBefore(Long.parseLong(w[4]));
                     case "delete" -> keeper.delete();

@@ -7,6 +7,7 @@ import bisect, collections, itertools, json
 PROMPT = 3.0    # seconds that stand for "about a second at worst" (21, 28, 29, 44, 45)
 SLACK = 0.3     # added to each documented time, for the clients' own scheduling
 PLACE_IS_GONE = "nobody can tell whether"  # in the message of an "unknown" that no retry will change
+ALSO_JUDGES = {"api": 57, "saved": 87, "set": 93}  # an entry with such a field came over gRPC, out of a backup, or from a set of tails
 INFINITE = float("inf")
 ALLOWED = {"append": {"ok", "conflict", "refused", "unknown", "deleted", "lost"}, "read": {"ok", "no_such_stream", "refused", "unknown", "deleted", "lost"},
            "change": {"ok", "conflict", "refused", "unknown", "deleted", "lost"}, "describe": {"ok", "no_such_stream", "refused", "unknown", "deleted"},
@@ -50,12 +51,14 @@ class Verdict:
             self.absences[absence["who"]].append((absence["t0"], absence["t1"]))
         for finding in self.kinds["finding"]:
             self.hold(finding["promise"], finding["held"], finding["text"], at=finding["t0"])
+        for beside in self.kinds["tested"]:
+            self.tested.update({int(promise): count for promise, count in beside["counts"].items()})
         for name, history in streams.items():
             Stream(self, name, history).check()
 
     def hold(self, promises, held, what, *evidence, at=None):
         promises = promises if isinstance(promises, tuple) else (promises,)
-        for promise in {*promises, 57} if evidence and "api" in evidence[0] else promises:
+        for promise in {*promises, *(also for mark, also in ALSO_JUDGES.items() if evidence and mark in evidence[0])}:
             self.tested[promise] += 1
             if not held:
                 time = at or evidence[0]["t0"]
@@ -325,7 +328,7 @@ class Stream:
         """The Java client hides errors and takes longer. HTTP gives up after 2 s, so there it is an error long after the fault that counts."""
         failed = e["r"] in ("refused", "unknown") and e["t1"] < w["t1"]
         if e["t"] == "append" and e["r"] == "unknown" and (e.get("mixed") or (e["exp"] or 0) > self.length.before(e["t0"])):
-            failed = False  # client.md: after an attempt in doubt, "invalid" and a conflict beyond the end are reported, promptly, as unknown
+            failed = False  # guide/java.md: after an attempt in doubt, "invalid" and a conflict beyond the end are reported, promptly, as unknown
         seconds = self.verdict.took(e["t0"], min(e["t1"], w["t1"]))
         self.verdict.slowest["request", w["name"]] = max(self.verdict.slowest["request", w["name"]], seconds)
         waited = (failed or seconds > PROMPT) if e["via"] == "java" or "api" in e else failed and not any(e["t0"] - PROMPT < change < e["t1"] for change in w["changes"])

@@ -140,7 +140,7 @@ class Server(Host):
         env = os.environ | {"STREAMLIFT_JAVA_OPTS": f"-Xmx{self.heap_mib}m {c.java_options}", "LD_PRELOAD": f"{c.dir}/disks/shim.so",
                             "SHIM_CONTROL": f"{self.disk}.control", "SHIM_DISK": self.disk, "SHIM_UNDO": f"{self.disk}.undo"}
         with open(self.log, "a") as log:
-            self.child = subprocess.Popen([*self.enter, *machine, launcher(), self.kind, "run", "--name", self.name, "--data-dir", self.data,
+            self.child = subprocess.Popen([*self.enter, *machine, c.release, self.kind, "run", "--name", self.name, "--data-dir", self.data,
                                            "--listen", f"{self.ip}:{c.port}", "--http", f"{self.ip}:{c.port + 1}", "--registry", c.addresses(c.members), *flags],
                                           env=env, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         self.may_exit = False
@@ -317,7 +317,7 @@ class Cluster:
         self.nodes = [Server(self, f"n{i + 1}", (120 if beside else 21) + i) for i in range(nodes)]
         self.servers, self.java_host = self.members + self.nodes, Host("java", 2)
         self.named = {server.name: server for server in self.servers}
-        self.java_options = f"-XX:-UsePerfData -Djava.io.tmpdir={directory}/disks"
+        self.release, self.java_options = launcher(), f"-XX:-UsePerfData -Djava.io.tmpdir={directory}/disks"
         self.beside, self.rebooting, self.certs, self.tls, self.token = beside, False, None, None, None
         self.record(t="begin", t0=self.began)
         if beside:
@@ -375,10 +375,12 @@ class Cluster:
             raise SetUpFailed("the cluster did not become healthy")
 
     async def down(self):
+        """The record stays open."""
+        if not os.path.ismount(f"{self.dir}/disks"):
+            return
         for server in self.servers:
             await server.stop()
             await server.unplug()
-        self.file.close()
         await sh("umount", "-lR", f"{self.dir}/disks")
 
     async def cut(self, some, others, rule="drop"):
@@ -429,6 +431,10 @@ class Cluster:
         while not (answer := await condition()) and now() < deadline:
             await asyncio.sleep(every)
         return answer
+
+    async def offline(self, *words):
+        """Runs a command that needs no cluster, and returns its exit code and its text."""
+        return await run(launcher(), *words, seconds=120, env={"STREAMLIFT_JAVA_OPTS": f"-Xmx600m {self.java_options}"})
 
     async def command(self, *words, seconds=90):
         """Runs the command line, and returns its exit code and its lines of JSON, or else its text."""

@@ -46,7 +46,8 @@ LIES = [(1, "read", {"ev": ev((0, 64), (1, 128), (2, 129), (3, 448))}), (3, "fir
         (50, "after", {"ev": ev((0, 64), (1, 128), (2, 129), (3, 192))}), (51, "after", {"ev": ev((3, 192))}), (51, "truncate", {"r": "refused"}),
         (52, "truncate", {"exp": 3}), (52, "for good", {"exp": 4, "r": "unknown"}), (53, "gone", {"r": "ok"}), (53, "read", {"r": "deleted"}), (54, "truncate", {"next": 3}),
         (34, "for good", {"resent": [201.5], "t1": 212}), (34, "for good", {"resent": [211.5], "t1": 212}),
-        (9, "old retry", {"r": "unknown", "why": PLACE_IS_GONE}), (57, "loser", {"api": "grpc", "next": 3}), (57, "tail", {"api": "grpc", "r": "broken"})]
+        (9, "old retry", {"r": "unknown", "why": PLACE_IS_GONE}), (57, "loser", {"api": "grpc", "next": 3}), (57, "tail", {"api": "grpc", "r": "broken"}),
+        (87, "read", {"saved": True, "ev": ev((0, 64), (1, 128), (2, 129))})]
 
 
 def self_test():

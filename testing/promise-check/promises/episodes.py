@@ -24,7 +24,7 @@ class Operator:
         self.steady = load.streams["steady"] + load.streams["quiet"]
         self.waving, self.only_three, self.onto_allowed, self.upsets, self.repairing = True, False, True, 0, False
         self.goals, self.reached, self.ids, self.id_may_change, self.name, self.serial = {}, {}, {}, set(), "start", 0
-        self.slowest_post_seconds = 0
+        self.slowest_post_seconds, self.factors = 0, (1, 1, 1, 2, 3, 3, 3, 3, 5)
 
     # Waves
 
@@ -36,7 +36,7 @@ class Operator:
 
     async def keep_waving(self, group):
         while self.waving:
-            factor = 3 if self.only_three else self.random.choice((1, 1, 1, 2, 3, 3, 3, 3, 5))
+            factor = 3 if self.only_three else self.random.choice(self.factors)
             onto = self.random.sample(self.c.nodes, self.random.randint(factor, max(factor, 3))) if self.onto_allowed and self.random.random() < 0.7 else []
             await self.wave(group, factor, onto, meddle=self.random.random() < 0.15)
             await sleep(self.random.random())
@@ -186,11 +186,12 @@ class Operator:
             self.load.rate, self.load.hot_rate = rates
 
     @contextlib.asynccontextmanager
-    async def aside(self, nodes=3, members=1, secure=False, heap_mib=600):
+    async def aside(self, nodes=3, members=1, secure=False, heap_mib=600, java_options=""):
         """The operator of a second, small cluster, for what the first is too large for or would not survive."""
         self.serial += 1
         os.makedirs(directory := f"{self.c.dir}/{self.name}-{self.serial}")
         c = Cluster(directory, self.c.port, nodes, members, beside=self.c)
+        c.java_options += f" {java_options}"
         for node in c.nodes:
             node.heap_mib = heap_mib
         async with self.quietly():
@@ -201,6 +202,7 @@ class Operator:
                 yield Operator(c, Load(c, self.random, 0, 0), self.random)
             finally:
                 await c.down()
+                c.file.close()
 
     async def vouch(self, promise, *words, advised=False):
         """Says that no disk has been restored, which the episode must know to be true."""

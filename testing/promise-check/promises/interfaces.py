@@ -1,6 +1,7 @@
 """Odd input, the rest of gRPC, strange clusters, and the README."""
 import base64, glob, os, re, shutil
 from asyncio import gather, sleep
+from busy import recorded_aside
 from cluster import SetUpFailed, launcher, run
 from episodes import episode
 from load import path
@@ -122,3 +123,29 @@ async def readme(o):
         await helps()
     other = [name for top in (".", "tools", "testing") for name in glob.glob(f"{top}/*/src/main/**/*.*", recursive=True) if name.endswith((".c", ".cpp", ".rs", ".go", ".py", ".kt", ".scala"))]
     o.finding(62, not other, f"not written in Java: {other[:3]}")
+
+
+@episode
+async def changes_that_race_or_lack_the_registry(first):
+    async with recorded_aside(first) as o:
+        c, load, [member] = o.c, o.load, o.c.members
+        for _ in range(10):
+            await o.post("raced", "x")
+            words = [word for word, _ in await gather(*(load.call("change", "raced", "delete", None, "exists") for _ in range(4)))]
+            o.finding(82, words.count("ok") == 1 or ("ok" not in words and "unknown" in words), f"deletions that all expected the stream to exist got {words}")
+        code, lines = await c.command("stream", "delete", "raced", "--expect", 99)
+        o.finding(82, code == 3, f"a deletion that met a conflict exited with {code}: {lines}")
+
+        answers = [(await o.post("s$$", "x"))[0], *[(await load.call("append", "s$$", None, "64", grpc=via))[0] for via in (None, o.node().name)]]
+        o.finding(84, not {200, "ok"} & set(answers), f"appends to a name that ends in $$ got {answers} over HTTP, Java and gRPC")
+        for data in "abc":
+            await o.post("s", data)
+        if (answer := await load.call("metadata", "s", {"maxCount": 3}, grpc=o.node().name))[0] != "ok":
+            raise SetUpFailed(f"no metadata could be set: {answer}")
+        await member.stop()
+        await sleep(3)
+        word, _ = await load.call("metadata", "s", {"maxCount": 1}, grpc=o.node().name)
+        await o.settle()
+        await sleep(3)
+        events = await o.get("s")
+        o.finding(84, word != "ok" and events == list("abc"), f"a count that was set with the registry down got '{word}', and the stream reads {events}")

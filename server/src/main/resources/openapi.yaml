@@ -252,11 +252,18 @@ paths:
                         prefix: { type: string }
                         max_age_seconds: { $ref: "#/components/schemas/Count" }
                         max_count: { $ref: "#/components/schemas/Count" }
+                        rollout:
+                          type: object
+                          description: Present while existing streams are still being given these limits.
+                          required: [checked]
+                          properties:
+                            checked: { $ref: "#/components/schemas/Count", description: At least this many streams are done. }
+                            next: { type: string, description: The first stream that is not known to be done. }
         default: { $ref: "#/components/responses/Error" }
     put:
       operationId: setRetentionDefault
       tags: [streams]
-      summary: Set the limits of the streams that are created under a prefix from now on. No stream that exists is changed.
+      summary: Set the limits of the streams that are created under a prefix from now on, and optionally of those that exist.
       description: Needs the admin right on the prefix. A cluster takes 1,000 defaults, and 100 from one token that is not its admin.
       requestBody:
         required: true
@@ -270,6 +277,10 @@ paths:
                 expected_version: { $ref: "#/components/schemas/Count", description: It keeps a request that is delayed from undoing a later change. }
                 max_age_seconds: { type: integer, format: int64, minimum: 1 }
                 max_count: { type: integer, format: int64, minimum: 1 }
+                existing:
+                  type: boolean
+                  default: false
+                  description: Also replace the limits of existing streams, in the background. Any later change of this default stops that.
       responses: &defaultChanged
         "200":
           description: Done.
@@ -663,7 +674,7 @@ components:
       required: [id, state, selected, upgraded, lost, counted, obstacle, kind, prefix, selection, factor, onto, cap_bytes_per_second, started]
       properties:
         id: { type: integer }
-        state: { enum: [running, paused, cancelled, done] }
+        state: { enum: [running, paused, cancelled, done, overruled] }
         selected: { $ref: "#/components/schemas/Count" }
         upgraded: { $ref: "#/components/schemas/Count" }
         lost: { $ref: "#/components/schemas/Count", description: Selected streams that are lost and were left out. }
@@ -753,6 +764,7 @@ components:
               p50_ms: { type: number }
               p99_ms: { type: number, description: Measured at the leaders. 0 if there were no appends. }
               upgraded: { type: object, description: By the id of each running wave., additionalProperties: { type: integer } }
+              moved: { type: object, description: How many of those the wave moved itself. The first and the last point may lack it., additionalProperties: { type: integer } }
         nodes:
           type: array
           items:

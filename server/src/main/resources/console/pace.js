@@ -9,14 +9,16 @@ export const isActive = (wave) => wave.state === "running" || wave.state === "pa
 
 export const shareDone = (wave) => (wave.selected > 0 ? wave.upgraded / wave.selected : Number(wave.state === "done"));
 
-/** Streams a second and the seconds left, each null if unknown. Only the time since the last pause counts. */
+/** Streams moved a second and the seconds left, each null if unknown. Only the time since the last pause counts. */
 export function paceOf(wave, recent) {
-  const run = recent.points.slice(recent.points.findLastIndex((point) => !(wave.id in point.upgraded)) + 1);
+  const run = recent.points
+    .slice(recent.points.findLastIndex((point) => !(wave.id in point.upgraded)) + 1)
+    .filter((point) => wave.id in point.moved);
   if (wave.state !== "running" || run.length < 2) return { rate: null, secondsLeft: null, stalled: false };
   const last = run.at(-1);
   const secondsSince = (point) => (last.time - point.time) / 1000;
-  const rate = Math.max(0, last.upgraded[wave.id] - run[0].upgraded[wave.id]) / secondsSince(run[0]);
-  const stalled = secondsSince(run.find((point) => point.upgraded[wave.id] >= last.upgraded[wave.id])) >= STALL_SECONDS;
+  const rate = Math.max(0, last.moved[wave.id] - run[0].moved[wave.id]) / secondsSince(run[0]);
+  const stalled = secondsSince(run.find((point) => point.moved[wave.id] >= last.moved[wave.id])) >= STALL_SECONDS;
   const remaining = wave.selected - wave.upgraded - wave.lost;
   return { rate, stalled, secondsLeft: rate > 0 && !stalled && !wave.obstacle ? remaining / rate : null };
 }

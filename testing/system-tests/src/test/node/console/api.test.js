@@ -43,7 +43,14 @@ test("defaults for retention", async () => {
   await call(`PUT ${path}`, { body: { ...wanted, expected_version: version }, status: 409 });
   assert.deepEqual(await call(`GET ${path}`), { version: version + 1, defaults: [wanted] });
   assert.deepEqual((await call(`GET ${path}`, { token: READER_TOKEN })).defaults, []);
-  await call(`DELETE ${path}`, { query: { prefix: "brief/", expected_version: version + 1 } });
+  for (const data of [1, 2])
+    await call("POST /v1/streams/{name}/events", { subject: "brief/old", body: { events: [{ data }] } });
+  await call(`PUT ${path}`, {
+    body: { prefix: "brief/", max_count: 1, existing: true, expected_version: version + 1 },
+  });
+  while ((await call(`GET ${path}`)).defaults[0].rollout) await new Promise((resolve) => setTimeout(resolve, 50));
+  assert.equal((await call("GET /v1/streams/{name}/retention", { subject: "brief/old" })).first_position, 1);
+  await call(`DELETE ${path}`, { query: { prefix: "brief/", expected_version: version + 2 } });
   assert.deepEqual((await call(`GET ${path}`)).defaults, []);
 });
 

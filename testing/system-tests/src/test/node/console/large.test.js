@@ -68,7 +68,9 @@ function activity({ cluster, upgraded, p99 }, seconds) {
     turned_away: 0,
     p50_ms: 1.5,
     p99_ms: p99(ago),
-    upgraded: ago < WAVE_SECONDS ? { 7: upgraded(ago) } : {},
+    // A thousand streams a second are created at the goal, which is no progress of the wave's.
+    upgraded: ago < WAVE_SECONDS ? { 7: Math.max(0, upgraded(ago) - 1_000 * ago) } : {},
+    moved: ago < WAVE_SECONDS ? { 7: upgraded(ago) } : {},
   });
   return {
     time: new Date(NOW).toISOString(),

@@ -36,7 +36,7 @@ test("someone who comes in mid-wave sees its past and what holds it up, and can 
   const wave = await api("POST", "/v1/waves", { prefix: "chat/", factor: 3 });
   await eventually("the wave has a past", async () => {
     const { points } = await api("GET", "/v1/cluster/activity");
-    return points.filter((point) => point.upgraded[wave.id] > 0).length >= 2;
+    return points.filter((point) => point.moved[wave.id] > 0).length >= 2;
   });
 
   const page = await open(t, "");

@@ -51,7 +51,7 @@ test("in mid-wave, the metrics are well formed, name no stream, and have all tha
   assert.ok(total("streamlift_append_duration_seconds_sum") > 0);
   assert.equal(total("streamlift_registry_connected"), nodes.length);
 
-  const written = [`${EXAMPLES}/alerts.yml`, `${ROOT}docs/monitoring.md`]
+  const written = [`${EXAMPLES}/alerts.yml`, `${ROOT}docs/operations/monitoring.md`]
     .map((file) => readFileSync(file, "utf8"))
     .join();
   for (const name of new Set(written.match(/streamlift_\w+/g))) {

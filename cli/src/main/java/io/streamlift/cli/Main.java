@@ -25,6 +25,7 @@ import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.net.Addresses;
 import io.streamlift.server.ThreadPriorities;
+import io.streamlift.server.memory.HeapPager;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -88,6 +89,7 @@ public final class Main {
             // A load generator's wait for a core counts as latency. Its main thread, "java" to the kernel, starts each
             // arrival.
             ThreadPriorities.keep(List.of("java", "streamlift-clie"));
+            HeapPager.start();
         }
         Addresses.shortenJvmCache();
         // Building every command's parser takes a third of a second, which a server's start would wait for.

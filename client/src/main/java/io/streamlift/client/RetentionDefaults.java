@@ -3,13 +3,15 @@ package io.streamlift.client;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest.ListRetentionDefaults;
 import io.streamlift.protocol.registry.AdminRequest.SetRetentionDefault;
+import io.streamlift.protocol.registry.AdminRequest.SetRetentionDefault.Action;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RetentionDefault;
+import io.streamlift.protocol.registry.RetentionRollout;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The limits with which new streams are created, by the longest prefix of their names. Changing one changes no stream that exists.
+ * The limits with which new streams are created, by the longest prefix of their names. Only {@link #setForAll} changes streams that exist.
  * It needs the admin right on the prefix, and fails as any call of {@link Admin} does.
  */
 public final class RetentionDefaults {
@@ -27,16 +29,30 @@ public final class RetentionDefaults {
 
     /** Each limit is {@link Retention#UNLIMITED} for none. With neither, the prefix is exempt from the default of a shorter one. */
     public CompletableFuture<Void> set(String prefix, long maxAgeMillis, long maxCount) {
-        return change(new RetentionDefault(prefix, maxAgeMillis, maxCount, 0), false);
+        return change(new RetentionDefault(prefix, maxAgeMillis, maxCount, 0), Action.SET);
+    }
+
+    /**
+     * The same, and the cluster then gives these limits to every stream under the prefix that no longer prefix's default covers. It
+     * completes once that rollout has begun. Any later change of this default stops it.
+     */
+    public CompletableFuture<Void> setForAll(String prefix, long maxAgeMillis, long maxCount) {
+        return change(new RetentionDefault(prefix, maxAgeMillis, maxCount, 0), Action.SET_FOR_ALL);
+    }
+
+    /** Those of the present defaults, finished or not. */
+    public CompletableFuture<List<RetentionRollout>> rollouts() {
+        return admin.send(new ListRetentionDefaults(), RegistryReply.RetentionDefaults.class)
+                .thenApply(RegistryReply.RetentionDefaults::rollouts);
     }
 
     public CompletableFuture<Void> remove(String prefix) {
-        return change(new RetentionDefault(prefix, Retention.UNLIMITED, Retention.UNLIMITED, 0), true);
+        return change(new RetentionDefault(prefix, Retention.UNLIMITED, Retention.UNLIMITED, 0), Action.REMOVE);
     }
 
-    private CompletableFuture<Void> change(RetentionDefault wanted, boolean remove) {
+    private CompletableFuture<Void> change(RetentionDefault wanted, Action action) {
         return admin.send(
-                        new SetRetentionDefault(wanted, remove, SetRetentionDefault.ANY_VERSION),
+                        new SetRetentionDefault(wanted, action, SetRetentionDefault.ANY_VERSION),
                         RegistryReply.RetentionDefaults.class)
                 .thenAccept(done -> {});
     }

@@ -12,10 +12,12 @@ import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ViewChange;
 import io.streamlift.protocol.cluster.ViewHistory;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -125,7 +127,17 @@ public final class ClientSession {
                 caller.send(new Response.Failure(sync.id(), ErrorCode.INVALID, "this node checks no tokens"));
             case Request.Deadline _ -> caller.send(new Response.Clock(clockMillis));
             case Request.FetchView fetch -> caller.send(answer(fetch, context.membership.views()));
-            case Request.Administer administer -> shard.forward(caller, administer);
+            case Request.Administer administer -> shard.forward(administer, reply -> passOn(caller, administer, reply));
+        }
+    }
+
+    private void passOn(Caller caller, Request.Administer request, RegistryReply reply) {
+        Runnable send = () -> caller.send(new Response.Administered(request.id(), reply));
+        if (request.request().unwrapped() instanceof AdminRequest.Retire retire
+                && reply instanceof RegistryReply.Done) {
+            Objects.requireNonNull(node.get()).agent().noteRetirementOf(retire.node(), send);
+        } else {
+            send.run();
         }
     }
 

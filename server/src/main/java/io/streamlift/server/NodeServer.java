@@ -30,6 +30,8 @@ import io.streamlift.server.http.HttpApi;
 import io.streamlift.server.loop.Halt;
 import io.streamlift.server.loop.Loop;
 import io.streamlift.server.loop.MachineLoad;
+import io.streamlift.server.memory.HeapSizer;
+import io.streamlift.server.memory.IdleGc;
 import io.streamlift.server.metrics.NodeMetrics;
 import io.streamlift.server.metrics.Warnings;
 import io.streamlift.server.net.Endpoint;
@@ -109,10 +111,10 @@ public final class NodeServer {
                 volume -> faults.map(switched -> switched.wrap(volume)).orElse(volume),
                 failure -> Halt.now("storage failed; check the disk under " + options.dataDir(), failure));
 
-        acceptor.repeat(MachineLoad.MEASURE_MILLIS, machine::measure);
         loops = IntStream.range(0, options.loops())
                 .mapToObj(index -> new Loop("shard-" + index, machine::spacingNanos))
                 .toList();
+        acceptor.repeat(MachineLoad.MEASURE_MILLIS, machine::measure);
         registry = new RegistryLink(
                 options.registry(),
                 options.tls(),
@@ -201,6 +203,8 @@ public final class NodeServer {
                 machine::idleCores);
         Thread thread = Thread.ofPlatform().name("warm-up").daemon().unstarted(() -> {
             try {
+                List.of(NodeInfo.class, DiskStorage.class, Node.class, NodeServer.class)
+                        .forEach(member -> ClassPreloader.loadJarOf(member, spareTime::await));
                 task.accept(spareTime::await);
             } catch (RuntimeException | AssertionError e) {
                 LOG.warn("The warm-up failed. That is a bug, but costs this node only speed", e);

@@ -3,7 +3,10 @@ package io.streamlift.server;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -15,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * <p>A loop that wakes on a core where the collector or a merge is running would wait out that thread's time slice, some
  * milliseconds, even while other cores are idle. So the threads that serve ask for short slices, which lets them go first
  * (from Linux 6.12 on), and background threads give up going first. Neither changes anybody's share of a full machine.
- * See journal/thread-priorities.md.
+ * See journal/thread-priorities.md. They also keep off a core that is busy with interrupts ({@link InterruptLoad}).
  *
  * <p>The optimizing compiler does get a smaller share. For half a minute after a start its threads never rest, just when
  * the loops have a backlog. The quick compiler keeps its share, since what waits for it is interpreted. See
@@ -30,16 +33,22 @@ public final class ThreadPriorities {
 
     private static final long CHECK_MILLIS = 2_000;
     private static final Path THREADS = Path.of("/proc/self/task");
+    private static final Path INTERRUPTS = Path.of("/proc/interrupts");
     private static final String OPTIMIZER = "C2 Compiler";
 
     /** The kernel keeps the first 15 characters of a name. */
     private static final List<String> SERVING =
-            List.of("shard-", "storage-journal", "storage-witness", "storage-reader");
+            List.of("shard-", "storage-journal", "storage-witness", "storage-loader", "storage-reader");
 
     private static final List<String> BACKGROUND =
-            List.of("C1 Compiler", OPTIMIZER, "ZWorker", "storage-", "history", "warm-up");
+            List.of("C1 Compiler", OPTIMIZER, "ZWorker", "storage-", "history", "warm-up", "heap-pager");
 
     private final List<String> serving;
+    private final InterruptLoad interrupts = new InterruptLoad();
+
+    /** The threads that keep away from interrupts, and the cores that each now avoids. */
+    private final Map<Path, BitSet> avoiding = new HashMap<>();
+
     private Set<Path> seen = Set.of();
 
     ThreadPriorities() {
@@ -65,6 +74,7 @@ public final class ThreadPriorities {
                 ThreadPriorities priorities = new ThreadPriorities(serving);
                 while (true) {
                     priorities.applyToNewThreads();
+                    priorities.avoidInterrupts();
                     Thread.sleep(CHECK_MILLIS);
                 }
             } catch (IOException | UnsupportedOperationException failure) {
@@ -85,15 +95,55 @@ public final class ThreadPriorities {
         }
         for (Path thread : present) {
             if (!seen.contains(thread)) {
-                apply(Integer.parseInt(thread.getFileName().toString()), nameOf(thread));
+                String name = nameOf(thread);
+                apply(idOf(thread), name);
+                // The main thread counts the cores, and the processes that it starts inherit its own.
+                if (serves(name) && !name.strip().equals("java")) {
+                    avoiding.put(thread, new BitSet());
+                }
             }
         }
         seen = present;
+        avoiding.keySet().retainAll(present);
+    }
+
+    private void avoidInterrupts() throws IOException {
+        BitSet allowed = LinuxScheduler.coresOf((int) ProcessHandle.current().pid());
+        if (allowed.cardinality() < InterruptLoad.CORES_PER_AVOIDED
+                || avoiding.isEmpty()
+                || !Files.isReadable(INTERRUPTS)) {
+            return;
+        }
+        // Some containers are shown an empty file.
+        List<String> lines = Files.readAllLines(INTERRUPTS);
+        if (!lines.isEmpty()) {
+            interrupts.update(lines, System.nanoTime());
+            confine(allowed, interrupts.calmOf(allowed));
+        }
+    }
+
+    void confine(BitSet allowed, BitSet calm) {
+        BitSet avoided = (BitSet) allowed.clone();
+        avoided.andNot(calm);
+        avoiding.replaceAll((thread, before) -> {
+            if (!before.equals(avoided)) {
+                LinuxScheduler.setCores(idOf(thread), calm);
+            }
+            return avoided;
+        });
+    }
+
+    private boolean serves(String name) {
+        return serving.stream().anyMatch(name::startsWith);
+    }
+
+    private static int idOf(Path thread) {
+        return Integer.parseInt(thread.getFileName().toString());
     }
 
     /** A thread inherits from the one that started it, so the others are set back. */
     private void apply(int thread, String name) {
-        if (serving.stream().anyMatch(name::startsWith)) {
+        if (serves(name)) {
             LinuxScheduler.set(thread, LinuxScheduler.NORMAL, 0, SERVING_SLICE_NANOS);
         } else if (BACKGROUND.stream().anyMatch(name::startsWith)) {
             // A busy loop leaves none of a lone core over, and would run slow code for minutes.

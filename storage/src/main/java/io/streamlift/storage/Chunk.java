@@ -1,13 +1,23 @@
 package io.streamlift.storage;
 
 import io.streamlift.protocol.stream.EventBlock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A run of committed events, never empty, stored and checksummed as one.
  *
  * @param label a few bytes that storage keeps with the events and does not interpret
+ * @param begins the block that this chunk and those after it were read from, if that is known
  */
-public record Chunk(long firstPosition, byte[] label, EventBlock events) {
+public record Chunk(
+        long firstPosition,
+        byte[] label,
+        EventBlock events,
+        @Nullable CompressedBlock begins) {
+    public Chunk(long firstPosition, byte[] label, EventBlock events) {
+        this(firstPosition, label, events, null);
+    }
+
     public long endPosition() {
         return firstPosition + events.count();
     }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param nothingToTrim true only while no node runs on the directory, and no replica in it has limits left to apply
  * @param clockMillis a reading of the node's age clock in that boot, or 0
  * @param node the node's id, for a salvage with no registry. It is {@link NodeList#NOBODY} until the first boot under this release
- * @param vacated for the same: of the nodes that this one has been a witness of, those that were retired with no stream lost
+ * @param vacated for the same: nodes that it knows to have been retired with no stream lost
  * @param clusterVersion the highest that the node has heard of, or 0. Nothing of a later version is in the directory
  */
 public record Identity(

@@ -63,6 +63,12 @@ public interface ShardStorage {
      */
     void load(List<StreamName> streams, Consumer<List<byte @Nullable []>> loaded);
 
+    /**
+     * Gives a sealed state at once, or null if the stream has none. An empty array means that this would have had to wait, or that the
+     * state is large or damaged. It is then left for {@link #load}.
+     */
+    byte @Nullable [] loadIfCached(StreamName stream);
+
     /** Fetches the states of the first streams, whatever their size, until it has {@link SealedState#PAGE_BYTES}. */
     void loadLarge(List<StreamName> streams, Consumer<List<byte @Nullable []>> loaded);
 

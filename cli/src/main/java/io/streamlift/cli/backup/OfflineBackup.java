@@ -59,7 +59,7 @@ final class OfflineBackup {
                         workers.start(() -> writer.writeSegment(number, segment -> save(streams, segment)));
                     });
         }
-        reportMissingNodes();
+        new UnaccountedNodes(nodes).reportTo(progress);
     }
 
     private Optional<Found> next() {
@@ -180,18 +180,5 @@ final class OfflineBackup {
                 && !record.isMoving()
                 && state.copyEpoch() == record.epoch()
                 && !state.log().last().equals(Point.START);
-    }
-
-    /** A node has witnesses if it has led a stream at factor 1, which no other directory would show. */
-    private void reportMissingNodes() {
-        nodes.stream()
-                .flatMap(StoppedNode::witnessed)
-                .filter(id -> !presentIds.contains(id))
-                .distinct()
-                .filter(id -> nodes.stream().noneMatch(node -> node.knowsVacated(id)))
-                .sorted()
-                .forEach(id -> progress.streamFailed(
-                        "the node with id " + id,
-                        "no directory is known to be its own. Any streams that it held alone are missing"));
     }
 }

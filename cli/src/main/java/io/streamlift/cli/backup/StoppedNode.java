@@ -10,10 +10,12 @@ import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.Identity;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,10 @@ final class StoppedNode {
     private final Progress progress;
     private final NavigableSet<StreamName> ahead = new TreeSet<>();
     private final int id;
+
+    /** The nodes that every replica in use lists, or null if there is none or the id was not searched for. */
+    private @Nullable NodeList listedByAll;
+
     private @Nullable StreamName lastListed;
     private boolean moreToList;
     private boolean listingIsDamaged;
@@ -44,6 +50,32 @@ final class StoppedNode {
     /** The node's id, or {@link NodeList#NOBODY} if its identity is damaged or the first release's, and it was the last to lead none of its streams. */
     int id() {
         return id;
+    }
+
+    /** The node's id is one of these. The list is empty if nothing shows which it may be. */
+    NodeList possibleIds() {
+        if (id != NodeList.NOBODY) {
+            return NodeList.of(id);
+        }
+        return listedByAll == null
+                ? NodeList.EMPTY
+                : listedByAll.filter(node -> witnessed().noneMatch(other -> other == node));
+    }
+
+    /** What copies of one directory share. It is empty if the identity is damaged. */
+    Optional<UUID> token() {
+        return directory.identity().map(Identity::token);
+    }
+
+    Path path() {
+        return directory.path();
+    }
+
+    boolean isOfFirstRelease() {
+        return directory
+                .identity()
+                .filter(identity -> identity.node() == NodeList.NOBODY)
+                .isPresent();
     }
 
     Salvage salvage() {
@@ -108,7 +140,17 @@ final class StoppedNode {
             if (state != null && state.ownNode() != NodeList.NOBODY) {
                 return state.ownNode();
             }
+            if (state != null && hasVotedUnderItsRecord(state)) {
+                NodeList listed = state.record().quorum().union(state.record().next());
+                listedByAll = listedByAll == null ? listed : listedByAll.filter(listed::contains);
+            }
         }
         return NodeList.NOBODY;
+    }
+
+    private static boolean hasVotedUnderItsRecord(ReplicaState state) {
+        return !state.hasLeft()
+                && state.promised().node() != NodeList.NOBODY
+                && state.promised().epoch() == state.record().epoch();
     }
 }

@@ -5,6 +5,7 @@ import io.streamlift.protocol.tls.Tls;
 import io.streamlift.server.NodeOptions;
 import io.streamlift.server.NodeServer;
 import io.streamlift.server.ThreadPriorities;
+import io.streamlift.server.memory.HeapPager;
 import io.streamlift.sim.rehearsal.Rehearsal;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -107,6 +108,7 @@ public final class RunNodeCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--zone is empty; name the zone, or leave the option out");
         }
         ThreadPriorities.keep();
+        HeapPager.start();
         String advertised = options.advertised(listen);
         HttpAddress httpAddress = HttpAddress.of(listen, advertised, http, advertiseHttp);
         String httpListen = httpAddress.listen();

@@ -11,6 +11,7 @@ import io.streamlift.server.ThreadPriorities;
 import io.streamlift.server.access.CertificateWatch;
 import io.streamlift.server.fault.FaultSwitch;
 import io.streamlift.server.loop.Halt;
+import io.streamlift.server.memory.HeapPager;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -77,6 +78,7 @@ public final class RunRegistryCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         ThreadPriorities.keep();
+        HeapPager.start();
         Tls tls = security.load(Role.REGISTRY, listen, http);
         RegistrySettings settings = RegistrySettings.of(
                         options.name, options.dataDir, listen, options.advertised(listen), options.registry, create)

@@ -23,7 +23,7 @@ public record RegistrySession(RegistryLink link, Duration deadline) implements A
         long dueNanos = System.nanoTime() + deadline.toNanos();
         Ticket ticket = Ticket.NONE;
         boolean inDoubt = false;
-        String problem = "it gave only tickets";
+        String problem = "the registry gave only tickets";
         while (System.nanoTime() - dueNanos < 0) {
             RegistryReply reply =
                     link.ask(new AdminRequest.Ordered(ticket, change)).join();
@@ -43,7 +43,7 @@ public record RegistrySession(RegistryLink link, Duration deadline) implements A
                 }
             }
         }
-        throw failure("the registry did not answer: " + problem, inDoubt);
+        throw failure("time ran out: " + problem, inDoubt);
     }
 
     @Override

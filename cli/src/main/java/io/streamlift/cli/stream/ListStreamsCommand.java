@@ -49,6 +49,8 @@ final class ListStreamsCommand implements Runnable {
             description = "They cannot serve until some node returns or is retired, or are unreachable; says which.")
     boolean waiting;
 
+    // A filter, off so that the list is whole. Turn it on to find the streams behind a partition. The gain was not
+    // measured. See journal/statuses.md.
     @Option(names = "--unreachable", description = "Their nodes are silent: dead, or on the far side of a partition.")
     boolean unreachable;
 

@@ -3,6 +3,7 @@ package io.streamlift.cli.trial;
 import static io.streamlift.cli.trial.BenchTrials.DEFAULT;
 
 import io.streamlift.cli.trial.BenchTrials.TrialCommand;
+import io.streamlift.workload.trial.Repair;
 import io.streamlift.workload.trial.Stampede;
 import io.streamlift.workload.trial.Storm;
 import io.streamlift.workload.trial.Trial;
@@ -12,6 +13,30 @@ import picocli.CommandLine.Option;
 /** The subcommands of {@code bench} in which very many callers want the same thing at once. */
 final class StormTrials {
     private StormTrials() {}
+
+    @Command(name = "repair", header = "Kill a node for good under load, and time the repair of its streams.")
+    static final class OfRepair extends TrialCommand {
+        @Option(names = "--streams", paramLabel = "N", description = "At factor 3, on seven nodes." + DEFAULT)
+        int streams = 930_000;
+
+        @Option(names = "--tails", paramLabel = "N", description = "Over all streams." + DEFAULT)
+        int tails = 300_000;
+
+        @Option(names = "--rate", paramLabel = "N", description = "Appends a second." + DEFAULT)
+        int rate = 12_500;
+
+        @Option(names = "--seconds", paramLabel = "S", description = "Of load after the kill." + DEFAULT)
+        int seconds = 130;
+
+        @Override
+        Trial trial() {
+            return new Repair(
+                    positive("--streams", streams),
+                    positive("--tails", tails),
+                    positive("--rate", rate),
+                    positive("--seconds", seconds));
+        }
+    }
 
     @Command(name = "storm", header = "Reconnect all tails, then pause, cut off and kill a node, each during a wave.")
     static final class OfStorm extends TrialCommand {

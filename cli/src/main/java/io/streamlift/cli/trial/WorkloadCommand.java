@@ -36,7 +36,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "workload",
         header = "Run a file of traffic, waves and faults, and check every answer.",
-        description = "workloads/FORMAT.md describes the files, and docs/workloads.md the runs and their reports.")
+        description = "workloads/FORMAT.md describes the files, and workloads/README.md the runs and their reports.")
 public final class WorkloadCommand {
     @Spec
     CommandSpec command;

@@ -4,9 +4,11 @@ import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.WaveStatus;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Map;
 import picocli.CommandLine.Option;
 
 /** Gives a command that starts or shows a wave {@code --watch}. */
@@ -20,7 +22,7 @@ public final class Watch {
     @Option(names = "--watch", description = "Show progress until the wave ends. Interrupting leaves it running.")
     boolean enabled;
 
-    private record Sample(long nanos, long upgraded) {}
+    private record Sample(long nanos, long moved) {}
 
     public boolean isEnabled() {
         return enabled;
@@ -32,20 +34,27 @@ public final class Watch {
             WaveStatus wave = session.wave(request);
             Deque<Sample> recent = new ArrayDeque<>();
             while (enabled && !wave.hasEnded()) {
-                WaveView view = WaveView.of(wave, rate(recent, new Sample(System.nanoTime(), wave.upgraded())));
+                Long moved = movedByWave(session).get(wave.id());
+                WaveView view = WaveView.of(
+                        wave, moved, moved == null ? 0 : rate(recent, new Sample(System.nanoTime(), moved)));
                 output.progress(view, view.line());
                 Thread.sleep(POLL_MILLIS);
                 wave = session.wave(new AdminRequest.GetWave(wave.id()));
             }
-            WaveView view = WaveView.of(wave);
+            WaveView view = WaveView.of(wave, movedByWave(session).get(wave.id()));
             output.print(view, view.line());
             return !enabled || (wave.state() == WaveStatus.State.DONE && wave.lost() == 0) ? 0 : 1;
         }
     }
 
+    static Map<Long, Long> movedByWave(Session session) {
+        return session.ask(new AdminRequest.CountMoves(), RegistryReply.Moves.class)
+                .byWave();
+    }
+
     private static double rate(Deque<Sample> recent, Sample now) {
         recent.addLast(now);
         Sample then = recent.size() > POLLS_IN_RATE ? recent.removeFirst() : recent.getFirst();
-        return Math.max(0, now.upgraded - then.upgraded) * 1e9 / Math.max(1, now.nanos - then.nanos);
+        return Math.max(0, now.moved - then.moved) * 1e9 / Math.max(1, now.nanos - then.nanos);
     }
 }

@@ -10,6 +10,7 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveEstimate;
 import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -127,9 +128,15 @@ public final class WaveCommand {
 
     @Command(header = "List waves, oldest first.")
     void list(@Mixin Target target, @Mixin Output output) {
-        List<WaveView> waves = target.ask(new AdminRequest.ListWaves(), RegistryReply.Waves.class).waves().stream()
-                .map(WaveView::of)
-                .toList();
+        List<WaveView> waves;
+        try (Session session = target.connect()) {
+            List<WaveStatus> listed = session.ask(new AdminRequest.ListWaves(), RegistryReply.Waves.class)
+                    .waves();
+            Map<Long, Long> moved = Watch.movedByWave(session);
+            waves = listed.stream()
+                    .map(wave -> WaveView.of(wave, moved.get(wave.id())))
+                    .toList();
+        }
         output.print(
                 Map.of("waves", waves),
                 Output.table(

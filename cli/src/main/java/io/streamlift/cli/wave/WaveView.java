@@ -6,7 +6,12 @@ import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** A wave as it is shown. The rate is its average so far, or the recent one while it is being watched. */
+/**
+ * A wave as it is shown.
+ *
+ * @param moved how many of the {@code upgraded} it moved itself; null, like the rate, if it began under the first release
+ * @param streamsPerSecond the average rate of those moves, or the recent one while it is being watched
+ */
 record WaveView(
         long id,
         String kind,
@@ -17,18 +22,19 @@ record WaveView(
         long capBytesPerSecond,
         long selected,
         long upgraded,
+        @Nullable Long moved,
         long lost,
         double seconds,
-        double streamsPerSecond,
+        @Nullable Double streamsPerSecond,
         @Nullable Long secondsLeft,
         String obstacle) {
     private static final int BAR_WIDTH = 30;
 
-    static WaveView of(WaveStatus wave) {
-        return of(wave, wave.upgraded() / Math.max(0.001, secondsOf(wave)));
+    static WaveView of(WaveStatus wave, @Nullable Long moved) {
+        return of(wave, moved, moved == null ? 0 : moved / Math.max(0.001, secondsOf(wave)));
     }
 
-    static WaveView of(WaveStatus wave, double streamsPerSecond) {
+    static WaveView of(WaveStatus wave, @Nullable Long moved, double streamsPerSecond) {
         boolean foreseeable = wave.state() == WaveStatus.State.RUNNING && wave.counted() && streamsPerSecond > 0;
         long remaining = wave.selected() - wave.upgraded() - wave.lost();
         return new WaveView(
@@ -41,9 +47,10 @@ record WaveView(
                 wave.spec().capBytesPerSecond(),
                 wave.selected(),
                 wave.upgraded(),
+                moved,
                 wave.lost(),
                 secondsOf(wave),
-                streamsPerSecond,
+                moved == null ? null : streamsPerSecond,
                 foreseeable ? (long) Math.ceil(remaining / streamsPerSecond) : null,
                 wave.obstacle());
     }
@@ -53,14 +60,14 @@ record WaveView(
         int full = Math.clamp(filled, 0, BAR_WIDTH);
         return String.format(
                         Locale.ROOT,
-                        "wave %d %s [%s%s] %,d of %,d streams, %,.0f/s",
+                        "wave %d %s [%s%s] %,d of %,d streams",
                         id,
                         state,
                         "#".repeat(full),
                         "-".repeat(BAR_WIDTH - full),
                         upgraded,
-                        selected,
-                        streamsPerSecond)
+                        selected)
+                + (streamsPerSecond == null ? "" : String.format(Locale.ROOT, ", %,.0f/s", streamsPerSecond))
                 + (secondsLeft == null ? "" : ", " + Output.duration(secondsLeft) + " left")
                 + (lost == 0 ? "" : ", " + lost + " lost")
                 + (obstacle.isEmpty() ? "" : " (" + obstacle + ")");

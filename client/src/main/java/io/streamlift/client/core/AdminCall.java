@@ -63,7 +63,7 @@ final class AdminCall extends NodeCall {
         dispatcher.noteRegistryAnswer(link.node, !(administered.reply() instanceof RegistryReply.Unavailable));
         if (administered.reply() instanceof RegistryReply.Unavailable unavailable) {
             inDoubt = true;
-            dispatcher.retryAfterPause(this, "the registry did not answer: " + unavailable.reason());
+            dispatcher.retryAfterPause(this, unavailable.reason());
         } else if (administered.reply() instanceof RegistryReply.Ticketed ticketed) {
             if (ticketed.replaces() == ticket.number()) {
                 take(ticketed.ticket());

@@ -32,6 +32,9 @@ abstract class Call {
     /** Whether it has waited out an outage or a refusal, and so draws on the retry budget. */
     boolean hasWaited;
 
+    /** Whether it has been taken from a slow node's queue. Elsewhere it is a new call, and at a slow node a retry. */
+    boolean wasDiverted;
+
     /** When its latest wait began. That is its place in a {@link Backlog}. */
     long waitingSinceMillis;
 

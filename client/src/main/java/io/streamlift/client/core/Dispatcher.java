@@ -3,7 +3,6 @@ package io.streamlift.client.core;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.protocol.client.ErrorCode;
-import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
@@ -18,27 +17,15 @@ import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Carries each call from attempt to attempt: what an answer means, when to try again, and when to stop. */
+/** Carries each call from attempt to attempt: where it waits, when it tries again, and when it stops. */
 final class Dispatcher {
     static final long TICK_MILLIS = 50;
-    private static final String NO_LEADER = "no leader was reached";
-    private static final long VIEW_TIMEOUT_MILLIS = 2_000;
-    private static final long MILLIS_BETWEEN_VIEWS = 200;
-
-    /**
-     * A refusal is usually overload. Insisting elsewhere would spread it, and scatter new streams away from their
-     * home, so the other nodes are asked only after about a second of refusals.
-     */
-    private static final int SETBACKS_BEFORE_DETOUR = 12;
 
     /** Enough to ask three members and an outsider. A turn from {@link RetryBudgets} pays for that many attempts. */
     private static final int ATTEMPTS_IN_A_ROUND = 4;
 
     /** Nodes that were all away come back when the registry does, and so within about this long of each other. */
     private static final long GATHERING_MILLIS = 1_000;
-
-    /** How long a tail waits for the connection to a home that has just returned. */
-    private static final long HOMECOMING_MILLIS = 500;
 
     private final Transport transport;
     private final Links links;
@@ -49,13 +36,13 @@ final class Dispatcher {
     private final RetryBudgets rations = new RetryBudgets(this::dispatch);
     private final Searches searches = new Searches(this::dispatch);
     private final Backoff backoff;
+    private final ResponseHandler responses;
     /** Calls with no node to go to. They cost nothing until a connection opens or a view arrives. */
     private final List<Call> parked = new ArrayList<>();
 
     private final Queue<Call> shed = new ArrayDeque<>();
 
     private long nextTickMillis = Long.MIN_VALUE;
-    private long nextViewMillis = Long.MIN_VALUE;
     private long holdOffUntilMillis = Long.MIN_VALUE;
     private boolean holdingOff;
     private long gatheringUntilMillis;
@@ -70,6 +57,7 @@ final class Dispatcher {
         this.links = new Links(transport, this, firstTurn);
         this.chooser = new NodeChooser(links, random);
         this.router = new Router(routes, links);
+        this.responses = new ResponseHandler(this, links, router, rations, backoff);
         this.seeds = new Seeds(transport, seedAddresses, firstTurn, this::adopt, this::denied);
     }
 
@@ -127,19 +115,7 @@ final class Dispatcher {
 
     void answered(Call call, Response response, Link link) {
         attemptEnded(call);
-        if (response instanceof Response.Redirect redirect && call instanceof StreamCall streamCall) {
-            detach(call);
-            redirected(streamCall, redirect, link.node);
-        } else if (response instanceof Response.Failure failure) {
-            detach(call);
-            failed(call, failure, link.node);
-        } else {
-            if (call instanceof StreamCall streamCall) {
-                router.served(streamCall, link.node, response);
-                rations.succeeded(streamCall);
-            }
-            call.answered(response, link, this);
-        }
+        responses.answered(call, response, link);
     }
 
     /** The caller is told at the next poll, so that one which retries from its callback does not recurse. */
@@ -170,15 +146,14 @@ final class Dispatcher {
         if (call instanceof AdminCall) {
             chooser.noteRegistryAnswer(node, false);
         }
-        passOver(call, node);
+        ResponseHandler.passOver(call, node);
         pause(call, links.nameOf(node) + " did not answer", true);
     }
 
     /** The call has not been sent to this node, which is slow. If no other can serve it, it comes back as a retry. */
     void divert(StreamCall call, int node) {
         counters.count(Counters.Of.DIVERTED_CALLS);
-        markWaited(call);
-
+        call.wasDiverted = true;
         Router.passOver(call, node);
         retry(call, links.nameOf(node) + " is slow");
     }
@@ -201,7 +176,7 @@ final class Dispatcher {
         pause(call, problem, !walking && (call.setbacks + 1) % ATTEMPTS_IN_A_ROUND == 0);
     }
 
-    private void pause(Call call, String problem, boolean rationed) {
+    void pause(Call call, String problem, boolean rationed) {
         call.setbacks++;
         call.lastProblem = problem;
         backoff.add(call, rationed, transport.nowMillis());
@@ -235,7 +210,7 @@ final class Dispatcher {
 
     void heardOfView(long version, int node) {
         if (version > requireNonNull(links.view()).version()) {
-            refreshView(node);
+            responses.refreshView(node);
         }
     }
 
@@ -325,9 +300,19 @@ final class Dispatcher {
         }
     }
 
-    private void markWaited(Call call) {
+    void markWaited(Call call) {
         call.hasWaited = true;
         call.waitingSinceMillis = transport.nowMillis();
+    }
+
+    /** The node that the call would be given to next, if that would refuse it as overloaded. */
+    private int refuserOf(StreamCall call, long nowMillis) {
+        if (call.foundUnavailable) {
+            return NodeList.NOBODY;
+        }
+        int leader = firstChoice(call);
+        NodeList next = leader == NodeList.NOBODY ? call.route.quorum() : NodeList.of(leader);
+        return next.first(node -> links.wouldRefuse(node, call, nowMillis));
     }
 
     private boolean needsTurnToSearch(StreamCall call) {
@@ -376,6 +361,11 @@ final class Dispatcher {
             unpark();
         }
         links.tick(now);
+        if (links.isAnyOverloaded(now)) {
+            // They would only be refused when their turns came, and those come slowly while nothing succeeds.
+            rations.withdraw(call -> refuserOf(call, now) != NodeList.NOBODY)
+                    .forEach(call -> shed(call, refuserOf(call, now)));
+        }
         rations.tick(now);
         searches.tick(now);
         removeAll(parked, call -> call.isDone() || call.isOverdue(now)).forEach(this::dispatch);
@@ -388,101 +378,12 @@ final class Dispatcher {
         }
     }
 
-    private void redirected(StreamCall call, Response.Redirect redirect, int from) {
-        counters.count(Counters.Of.REDIRECTS);
-        call.inDoubt |= redirect.maybeStored();
-        if (call instanceof RetainCall retain && redirect.made() != null) {
-            retain.made = redirect.made();
-        }
-        if (Router.isStale(call, redirect)) {
-            counters.count(Counters.Of.STALE_REDIRECTS);
-            call.unlocated = true;
-            Router.passOver(call, from);
-            noteAvailability(call);
-            retry(call, links.nameOf(from) + " knows only an old epoch");
-            return;
-        }
-        int known = requireNonNull(links.view()).nodes().size();
-        if (redirect.leader() > known || !redirect.record().quorum().all(node -> node <= known)) {
-            refreshView(from);
-        }
-        if (redirect.leader() != from && redirect.record().quorum().contains(from)) {
-            links.heardOfByPeer(redirect.leader(), from);
-        }
-        boolean onward = router.follow(call, from, redirect);
-        call.unlocated = !redirect.record().exists() && redirect.leader() == NodeList.NOBODY && !call.awaitsCreation;
-        noteAvailability(call);
-        if (onward) {
-            dispatch(call);
-        } else if (isSentBackHome(call, redirect, from)) {
-            // Its peers can hear of a node's return before this client does. Asking elsewhere would leave the tail away
-            // from home.
-            call.setbacks++;
-            links.reconnect(redirect.leader());
-            backoff.addUntil(call, false, transport.nowMillis() + HOMECOMING_MILLIS);
-        } else if (redirect.record().exists() && call.foundUnavailable && call.setbacks >= Router.TRUSTED_REDIRECTS) {
-            // Asking yet more nodes would only have each of them ask the registry.
-            pause(call, NO_LEADER, true);
-        } else {
-            retry(call, NO_LEADER);
-        }
-    }
-
-    /** Whether a tail that has waited elsewhere for its stream to be created is being told that the stream's home is up. */
-    private static boolean isSentBackHome(StreamCall call, Response.Redirect redirect, int from) {
-        return call instanceof Tail
-                && call.setbacks == 0
-                && !redirect.record().exists()
-                && redirect.leader() != NodeList.NOBODY
-                && redirect.leader() != from;
-    }
-
-    private void noteAvailability(StreamCall call) {
-        boolean down = router.seemsDown(call);
-        if (down && !call.foundUnavailable) {
-            // If it drew on a ration, that was one of calls that wait for an answer, and it has had one.
-            rations.succeeded(call);
-        }
-        call.foundUnavailable = down || call.route.quorum().isEmpty();
-    }
-
-    private void failed(Call call, Response.Failure failure, int node) {
-        boolean unknown = failure.code() == ErrorCode.UNKNOWN;
-        if (unknown ? failure.isUnknownForGood() : failure.code() != ErrorCode.REFUSED) {
-            call.rejected(failure, this);
-            return;
-        }
-        counters.count(unknown ? Counters.Of.UNKNOWN_ANSWERS : Counters.Of.REFUSALS);
-        call.inDoubt |= unknown;
-        if (!unknown && !call.wasRefused) {
-            call.wasRefused = true;
-            call.refusedMillis = transport.nowMillis();
-        }
-        if (unknown || call.setbacks >= SETBACKS_BEFORE_DETOUR) {
-            passOver(call, node);
-        }
-        pause(call, failure.message(), true);
-    }
-
-    private void detach(Call call) {
-        if (call instanceof Tail tail) {
-            tail.interrupted(earliestSendMillis());
-        }
-        call.detached(false);
-    }
-
-    private static void passOver(Call call, int node) {
-        if (call instanceof StreamCall streamCall) {
-            Router.passOver(streamCall, node);
-        }
-    }
-
     private void missDeadline(Call call) {
         counters.count(Counters.Of.MISSED_DEADLINES);
         String problem = links.view() == null ? seeds.lastProblem() : call.lastProblem;
         if (call instanceof StreamCall streamCall) {
             router.forget(streamCall.stream);
-            if (problem.equals(NO_LEADER)) {
+            if (problem.equals(ResponseHandler.NO_LEADER)) {
                 problem += " among "
                         + streamCall.route.quorum().stream()
                                 .mapToObj(links::nameOf)
@@ -490,20 +391,5 @@ final class Dispatcher {
             }
         }
         call.fail(ErrorCode.REFUSED, "time ran out: " + problem);
-    }
-
-    /** Asks the node that showed it knows more. The answer may be large, so one is fetched at a time. */
-    private void refreshView(int node) {
-        long now = transport.nowMillis();
-        if (now >= nextViewMillis) {
-            nextViewMillis = Long.MAX_VALUE;
-            dispatch(new NodeCall(
-                    node,
-                    (link, id) -> new Request.FetchView(
-                            id,
-                            link.sendsViewChanges ? requireNonNull(links.view()).version() : 0),
-                    now + VIEW_TIMEOUT_MILLIS,
-                    answer -> nextViewMillis = transport.nowMillis() + MILLIS_BETWEEN_VIEWS));
-        }
     }
 }

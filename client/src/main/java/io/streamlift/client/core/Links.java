@@ -16,11 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster as this client sees it: the newest view, and a link to each node that it has had a use for. */
 final class Links {
-    /** For this long after a node is lost or found, a queue is taken for the backlog of that, and not for overload. */
-    private static final long RECOVERY_MILLIS = 30_000;
-
-    /** The same after a node has become slow. It leaves no backlog of an outage, so the others need less time. */
-    private static final long HANDOVER_MILLIS = 10_000;
+    final Incidents incidents = new Incidents();
 
     private final Transport transport;
     private final Dispatcher dispatcher;
@@ -33,9 +29,6 @@ final class Links {
 
     private @Nullable Link[] byNode = new Link[0];
     private @Nullable ClusterView view;
-    private long recoveringUntilMillis = Long.MIN_VALUE;
-    private long slowedUntilMillis = Long.MIN_VALUE;
-    private int slowedNode = NodeList.NOBODY;
 
     Links(Transport transport, Dispatcher dispatcher, int firstRelayTurn) {
         this.firstRelayTurn = firstRelayTurn;
@@ -128,18 +121,26 @@ final class Links {
         all.forEach(Link::probeSoon);
     }
 
-    void nodeLostOrFound() {
-        recoveringUntilMillis = transport.nowMillis() + RECOVERY_MILLIS;
+    /** Whether the stream's every majority has a slow node, so that another leader would serve it no better. */
+    boolean areMostMembersSlow(StreamCall call) {
+        NodeList quorum = call.route.quorum();
+        // A stream that had one copy may have been given more, most likely on its slot.
+        return (quorum.size() > 1 ? quorum : requireNonNull(view).slotOf(call.stream)).majority(this::isSlow);
     }
 
-    /** Its streams are about to move to other nodes, as if it had been lost. */
-    void nodeSlowed(int node) {
-        slowedNode = node;
-        slowedUntilMillis = transport.nowMillis() + HANDOVER_MILLIS;
+    private boolean isSlow(int node) {
+        Link link = existing(node);
+        return link != null && link.unsent.isSlow();
     }
 
-    boolean isRecovering(int node, long nowMillis) {
-        return nowMillis < recoveringUntilMillis || (node != slowedNode && nowMillis < slowedUntilMillis);
+    boolean isAnyOverloaded(long nowMillis) {
+        return all.stream().anyMatch(link -> link.unsent.isOverloaded(nowMillis));
+    }
+
+    /** Whether the node is so overloaded that the call would be refused if it were given to it now. */
+    boolean wouldRefuse(int node, Call call, long nowMillis) {
+        Link link = existing(node);
+        return link != null && !link.isDown() && link.unsent.refuses(call, nowMillis);
     }
 
     /** As {@link #isUsable}, for the node that a call needs. If it is not, a way to it through a relay is looked for. */

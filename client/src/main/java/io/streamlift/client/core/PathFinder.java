@@ -46,6 +46,7 @@ final class PathFinder {
     private int stayTicks = FIRST_STAY_TICKS;
     private int recommended = NodeList.NOBODY;
     private int turn;
+    private boolean wasLastRelayed;
 
     /** {@code firstTurn} spreads different clients over different relays. */
     PathFinder(Link link, Links links, int firstTurn) {
@@ -75,7 +76,8 @@ final class PathFinder {
     /** The node answers on that connection, which is now the link's. */
     void found(Connection connection) {
         stop();
-        if (connection.isRelayed()) {
+        wasLastRelayed = connection.isRelayed();
+        if (wasLastRelayed) {
             stayTicks = Math.min(
                     MAX_STAY_TICKS, 2 * (tick - lastRelayedTick > MAX_STAY_TICKS ? FIRST_STAY_TICKS : stayTicks));
             nextDirectTick = tick + stayTicks;
@@ -108,9 +110,12 @@ final class PathFinder {
         }
     }
 
-    /** Whether {@link #takeProven} has a connection to give. */
+    /**
+     * Whether {@link #takeProven} has a connection to give. A relay waits for a direct greeting that is on its way, unless the direct
+     * path has failed before. Leaving the relay again would make every tail subscribe anew, all at once.
+     */
     boolean hasProven() {
-        return !probes.isEmpty() && probes.get(0).proven;
+        return !probes.isEmpty() && probes.get(0).proven && (wasLastRelayed || !link.expectsGreeting());
     }
 
     Probe takeProven() {

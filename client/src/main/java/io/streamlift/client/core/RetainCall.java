@@ -2,6 +2,7 @@ package io.streamlift.client.core;
 
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Request.Retain.Intent;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -21,17 +22,11 @@ import org.jspecify.annotations.Nullable;
 final class RetainCall extends StreamCall {
     private static final Response.Retained ABSENT = new Response.Retained(0, StreamRecord.NONE, 0, 0);
 
-    /** No record has this epoch, so a proposal for it changes nothing. But like any proposal it creates the stream. */
-    private static final int ONLY_CREATE = Request.Retain.ASK_BEFORE_CHANGING - 1;
-
     private final long expected;
     private RetentionChange change;
 
     /** How the stream stood for the current proposal, or null before the first. */
     private Response.@Nullable Retained basis;
-
-    /** Whether the stream was found not to exist, and is being created before anything is proposed. */
-    private boolean creating;
 
     /** What a leader has said that this call made, before it lost the stream. Its successor cannot tell whose change that was. */
     Response.@Nullable Retained made;
@@ -45,9 +40,7 @@ final class RetainCall extends StreamCall {
 
     @Override
     Request attempt(Link link, long id) {
-        int ask = change.onlyAsks()
-                ? Request.Retain.ONLY_ASK
-                : creating ? ONLY_CREATE : Request.Retain.ASK_BEFORE_CHANGING;
+        int ask = change.onlyAsks() ? Request.Retain.ONLY_ASK : Request.Retain.ASK_BEFORE_CHANGING;
         return basis == null
                 ? new Request.Retain(id, stream, route.epoch(), insist, ask, expected, Retention.EVERYTHING)
                 : new Request.Retain(
@@ -59,7 +52,8 @@ final class RetainCall extends StreamCall {
                         expected,
                         wanted(basis),
                         change.isExclusive(),
-                        change.metadata());
+                        change.metadata(),
+                        change.limits() == null ? Intent.KEEPS_LIMITS : Intent.SETS_LIMITS);
     }
 
     @Override
@@ -91,6 +85,8 @@ final class RetainCall extends StreamCall {
             begin(now, dispatcher);
         } else if (epochOf(now) > epochOf(basis) && isDoneIn(now)) {
             finish(now);
+        } else if (isHarmlessToRepeat(basis, now)) {
+            proposeAgain(now, dispatcher);
         } else if (inDoubt
                 && epochOf(now) > epochOf(basis)
                 && change.isMetBy(now.record().retention())) {
@@ -129,24 +125,13 @@ final class RetainCall extends StreamCall {
 
     @Override
     void rejected(Response.Failure failure, Dispatcher dispatcher) {
-        if (failure.code() == ErrorCode.NO_SUCH_STREAM && basis == null && mustSeeItCreated()) {
-            creating = true;
-            dispatcher.dispatch(this);
-        } else if (failure.code() == ErrorCode.NO_SUCH_STREAM && basis == null) {
+        if (failure.code() == ErrorCode.NO_SUCH_STREAM && basis == null) {
             begin(ABSENT, dispatcher);
         } else if (failure.code() == ErrorCode.DELETED && made != null && !hasOnlyEndedAMove(made)) {
             finish(made);
         } else {
             super.rejected(failure, dispatcher);
         }
-    }
-
-    /** A stream is created with the default limits of its prefix, and a change that is to leave its limits alone must know them. */
-    private boolean mustSeeItCreated() {
-        boolean goesAhead = change.before() <= 0
-                && Request.isAsExpected(expected, Retention.EVERYTHING, 0)
-                && (!change.isExclusive() || change.onlyInEpoch() == 1);
-        return goesAhead && !creating && !change.onlyAsks() && !change.forGood() && change.limits() == null;
     }
 
     /**
@@ -156,9 +141,26 @@ final class RetainCall extends StreamCall {
     private boolean isDoneIn(Response.Retained now) {
         return now.made()
                 || (!change.forGood()
+                        && !restatesLimits()
                         && !change.isExclusive()
                         && change.isMetBy(now.record().retention())
                         && (expected == Request.ANY_POSITION || expected == now.nextPosition()));
+    }
+
+    private boolean isHarmlessToRepeat(Response.Retained before, Response.Retained now) {
+        return restatesLimits()
+                && !change.isExclusive()
+                && change.metadata() == null
+                && expected == Request.ANY_POSITION
+                && change.isMetBy(before.record().retention())
+                && change.isMetBy(now.record().retention());
+    }
+
+    /** The registry must hear of such a change, or a rollout of the prefix's limits would undo it. */
+    private boolean restatesLimits() {
+        return change.limits() != null
+                && basis != null
+                && wanted(basis).hasLimitsOf(basis.record().retention());
     }
 
     private void begin(Response.Retained now, Dispatcher dispatcher) {

@@ -1,8 +1,10 @@
 package io.streamlift.client.core;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** A token bucket with a queue of calls. Each call that leaves the queue takes a turn, unless its time has run out. */
 final class RetryBudget {
@@ -50,8 +52,13 @@ final class RetryBudget {
     }
 
     void dispatchAll() {
-        late.addAll(Dispatcher.removeAll(waiting, call -> true));
-        Dispatcher.removeAll(late, call -> true).forEach(dispatch);
+        withdraw(call -> true).forEach(dispatch);
+    }
+
+    List<StreamCall> withdraw(Predicate<StreamCall> test) {
+        List<StreamCall> calls = Dispatcher.removeAll(late, test);
+        calls.addAll(Dispatcher.removeAll(waiting, test));
+        return calls;
     }
 
     private static boolean isOver(Call call, long nowMillis) {

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The retry budgets, which bound how often calls are repeated, taken together. Pauses cannot: while a node is in trouble
@@ -57,6 +58,13 @@ final class RetryBudgets {
     void tick(long nowMillis) {
         List.copyOf(byGroup.values()).forEach(ration -> ration.tick(nowMillis));
         byGroup.values().removeIf(RetryBudget::isUnused);
+    }
+
+    /** Takes the matching calls out, for the caller to end. */
+    List<StreamCall> withdraw(Predicate<StreamCall> test) {
+        return byGroup.values().stream()
+                .flatMap(ration -> ration.withdraw(test).stream())
+                .toList();
     }
 
     void dispatchAll() {

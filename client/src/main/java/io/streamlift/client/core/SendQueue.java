@@ -42,11 +42,12 @@ final class SendQueue {
             return call instanceof ReadCall ? READ : NEW;
         }
 
-        private int roomIn(Response.Window window) {
+        private int roomIn(Response.Window window, boolean overloaded) {
             return switch (this) {
                 case NEW, SEARCH -> window.requests();
                 case READ -> window.requests() / 8;
-                case RETRY -> window.requests() / 4;
+                // Under overload only those that cannot be refused are left, and new calls must not starve them.
+                case RETRY -> overloaded ? window.requests() : window.requests() / 4;
                 case TAIL, TAIL_SEARCH -> window.subscriptions();
             };
         }
@@ -68,8 +69,8 @@ final class SendQueue {
         this.takenByTick = new int[kind.ticksOfRoom];
     }
 
-    boolean maySend(Response.Window window) {
-        return !waiting.isEmpty() && taken + refusedThisTick < Math.max(1, kind.roomIn(window));
+    boolean maySend(Response.Window window, boolean overloaded) {
+        return !waiting.isEmpty() && taken + refusedThisTick < Math.max(1, kind.roomIn(window, overloaded));
     }
 
     void sent(Call call) {

@@ -1,5 +1,6 @@
 package io.streamlift.client.core;
 
+import io.streamlift.client.core.Incidents.Excuse;
 import java.util.Queue;
 
 /**
@@ -15,6 +16,9 @@ final class Shedding {
     private static final long READS_STANDING_MILLIS = 10_000;
 
     private static final long LONG_MILLIS = 250;
+
+    /** This leaves a call time to be answered within two seconds. */
+    private static final long LONG_AFTER_SLOWDOWN_MILLIS = 1_500;
 
     /** Under overload, the queue is kept to about this. */
     private static final long WANTED_MILLIS = 50;
@@ -45,13 +49,12 @@ final class Shedding {
      * Must be called regularly.
      *
      * @param slow whether the node says that it is. Its queue is then kept short by other means, so it is enough that it stands
-     * @param recovering whether an outage, or trouble on another node, may explain a queue
+     * @param excuse what else may explain a queue. Nothing explains an overload that began before it
      */
-    void judge(long nowMillis, boolean slow, boolean recovering) {
-        boolean standing = nowMillis - shortMillis > standingMillis && (slow || waitMillis(nowMillis) > LONG_MILLIS);
-        if (recovering) {
-            overloadedUntilMillis = Long.MIN_VALUE;
-        } else if (isBackedUp(nowMillis) && (standing || isOverloaded(nowMillis))) {
+    void judge(long nowMillis, boolean slow, Excuse excuse) {
+        long longMillis = excuse == Excuse.SLOWDOWN ? LONG_AFTER_SLOWDOWN_MILLIS : LONG_MILLIS;
+        boolean standing = nowMillis - shortMillis > standingMillis && (slow || waitMillis(nowMillis) > longMillis);
+        if (isBackedUp(nowMillis) && ((standing && excuse != Excuse.OUTAGE) || isOverloaded(nowMillis))) {
             overloadedUntilMillis = nowMillis + RELIEF_MILLIS;
         }
     }
@@ -66,7 +69,7 @@ final class Shedding {
     }
 
     boolean refusesOnArrival(Call call, long nowMillis) {
-        return isOverloaded(nowMillis) && call.isSheddable() && (call.setbacks > 0 || isBackedUp(nowMillis));
+        return isOverloaded(nowMillis) && call.isSheddable() && (call.hasWaited || isBackedUp(nowMillis));
     }
 
     /** Whether a call that is in the queue has waited too long, for an overloaded node or for its own deadline. */

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLException;
+import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
 /** One connection: the greeting, then frames each way. Any trouble at all breaks it, and the core takes it from there. */
@@ -152,6 +153,7 @@ final class Socket implements Transport.Channel {
 
     private void read() throws IOException {
         ByteBuffer input = shared.input;
+        delayAck();
         for (int i = 0; i < READS_PER_TURN && !closed; i++) {
             input.clear();
             if (tls != null) {
@@ -171,6 +173,17 @@ final class Socket implements Transport.Channel {
             if (input.limit() < input.capacity()) {
                 return;
             }
+        }
+    }
+
+    /**
+     * Linux acknowledges each small segment as soon as it is read, unless replies usually follow. Delaying that saves a quarter
+     * of the packets that a client sends. The kernel forgets the setting, so it is repeated. See journal/rehearsal.md.
+     */
+    private void delayAck() throws IOException {
+        SocketChannel open = requireNonNull(channel);
+        if (open.supportedOptions().contains(ExtendedSocketOptions.TCP_QUICKACK)) {
+            open.setOption(ExtendedSocketOptions.TCP_QUICKACK, false);
         }
     }
 

@@ -54,6 +54,22 @@ class OutcomeTest {
                 });
     }
 
+    @Test
+    void anAdminRequestThatIsPutOffGivesTheReasonAndBlamesNoSilence() {
+        String reason = "the revocation is recorded, but has reached only 1 of 3 nodes";
+        for (int id = 1; id <= 3; id++) {
+            cluster.node(id)
+                    .answers(request -> new Response.Administered(request.id(), new RegistryReply.Unavailable(reason)));
+        }
+        List<Response> answers = new ArrayList<>();
+
+        cluster.client.administer(new AdminRequest.Status(), ScriptedCluster.TIMEOUT_MILLIS, answers::add);
+
+        assertThat(((Response.Failure) cluster.await(answers)).message())
+                .endsWith(reason)
+                .doesNotContain("did not answer");
+    }
+
     /** The client has open connections only to the others, and prefers those. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5})

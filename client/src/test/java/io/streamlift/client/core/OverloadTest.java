@@ -91,6 +91,19 @@ class OverloadTest {
     }
 
     @Test
+    void anOverloadIsStillRefusedPromptlyWhenAnotherNodeIsLostMeanwhile() {
+        cluster.client.inspect(2, ScriptedCluster.STREAM, 100, answer -> {});
+        cluster.node(1).grants(256, false);
+        offer(2 * SERVED_PER_MILLI, 1_500);
+        slowestMillis = 0;
+
+        cluster.node(2).kill();
+        offer(2 * SERVED_PER_MILLI, 3_000);
+
+        assertThat(slowestMillis).isLessThan(250);
+    }
+
+    @Test
     void aBurstAndAPatientCallerAreNotRefused() {
         cluster.node(1).grants(256, false);
         offer(4_000, 1);

@@ -96,6 +96,23 @@ class RelayTest {
         assertThat(heard).hasSize(1);
     }
 
+    @Test
+    void aTailThatIsRecalledFromAMemberLeavesItsRoomThere() {
+        var replicated = new StreamRecord(2, NodeList.of(1, 2, 3), NodeList.EMPTY);
+        cluster.node(2).window = new Response.Window(Response.Window.MOST, 1, false);
+        cluster.node(2).saysNothing();
+        owner.answers(request -> new Response.Subscribed(request.id(), 0, replicated));
+        cluster.client.subscribe(STREAM, 0, true, 1_000, 10_000, heard -> {});
+        cluster.run(2_000);
+        cluster.seen.clear();
+
+        owner.cutFromClient = true;
+        owner.redirects(2, 2, 1, 2, 3);
+        cluster.run(1_300);
+
+        assertThat(cluster.takePath()).containsExactly("2!", "1!", "2!");
+    }
+
     private List<Response> tailOfASilentNode() {
         owner.answers(request -> new Response.Subscribed(request.id(), 0, ALONE));
         List<Response> heard = new ArrayList<>();

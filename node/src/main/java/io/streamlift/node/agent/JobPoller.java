@@ -1,5 +1,6 @@
 package io.streamlift.node.agent;
 
+import io.streamlift.node.pacing.WaveOutlook;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.shard.Shards;
 import io.streamlift.protocol.cluster.NodeList;
@@ -38,6 +39,7 @@ final class JobPoller {
 
         boolean asking;
         boolean atEnd;
+        boolean firstPass = true;
         boolean listed = true;
         int pagesOut;
 
@@ -62,8 +64,17 @@ final class JobPoller {
                         done.run();
                     },
                     () -> findAmong(busy.stream().sorted().limit(PAGE).toList(), items -> {
-                        share(items, true, again);
-                        taken.run();
+                        // A repair's short streams would delay the last steps of these. They wait for seconds at most.
+                        boolean othersWait = job.kind() == Job.Kind.REPAIR;
+                        share(items, true, () -> {
+                            again.run();
+                            if (othersWait) {
+                                taken.run();
+                            }
+                        });
+                        if (!othersWait) {
+                            taken.run();
+                        }
                     }));
         }
 
@@ -73,7 +84,7 @@ final class JobPoller {
                 return;
             }
             home.host.ask(
-                    new NodeRequest.FindWork(home.self(), job.id(), null, PAGE, avoided, streams),
+                    new NodeRequest.FindWork(home.self(), job.id(), null, PAGE, avoided, streams, firstPass),
                     reply -> found.accept(
                             listed && reply instanceof RegistryReply.Work work ? work.items() : List.of()));
         }
@@ -85,7 +96,8 @@ final class JobPoller {
             } else if (listed && !asking && !atEnd) {
                 asking = true;
                 home.host.ask(
-                        new NodeRequest.FindWork(home.self(), job.id(), after, PAGE, avoided, List.of()), this::take);
+                        new NodeRequest.FindWork(home.self(), job.id(), after, PAGE, avoided, List.of(), firstPass),
+                        this::take);
             }
         }
 
@@ -96,6 +108,7 @@ final class JobPoller {
             }
             after = work.resumeAfter();
             atEnd = after == null;
+            firstPass &= !atEnd;
             pagesOut++;
             share(work.items(), false, () -> {
                 pagesOut--;
@@ -130,9 +143,11 @@ final class JobPoller {
     private final Shards shards;
     private final ShardContext home;
     private final Map<Long, Puller> pullers = new LinkedHashMap<>();
+    private final WaveSchedule schedule = new WaveSchedule();
     private NodeList avoided = NodeList.EMPTY;
     private List<Job> limits = List.of();
     private boolean hadWaves;
+    private boolean hadRepairs;
 
     JobPoller(Shards shards) {
         this.shards = shards;
@@ -144,13 +159,16 @@ final class JobPoller {
             if (jobs.stream().noneMatch(job -> job.id() == puller.job.id() && job.kind() == puller.job.kind())) {
                 puller.listed = false;
                 pullers.remove(puller.job.id());
-                if (puller.job.kind() == Job.Kind.WAVE) {
-                    shards.tell(shard -> shard.moveScheduler().cancelWaiting());
-                }
+                shards.tell(shard -> shard.moveScheduler().cancelWaiting(puller.job));
             }
         }
         limit(jobs);
         hurry(jobs);
+        boolean hasRepairs = jobs.stream().anyMatch(job -> job.kind() == Job.Kind.REPAIR);
+        if (hasRepairs != hadRepairs) {
+            hadRepairs = hasRepairs;
+            shards.tell(shard -> shard.context().pacer.setRepairing(hasRepairs));
+        }
         if (!jobs.isEmpty()) {
             gatherAvoided(() -> {});
         }
@@ -181,14 +199,8 @@ final class JobPoller {
                 jobs.stream().filter(job -> job.kind() == Job.Kind.WAVE).toList();
         if (hadWaves || !waves.isEmpty()) {
             hadWaves = !waves.isEmpty();
-            List<Job> due = waves.stream().filter(job -> job.millisLeft() > 0).toList();
-            double streams = waves.stream().mapToDouble(Job::streamsLeft).sum();
-            double streamsPerSecond = due.stream()
-                    .mapToDouble(job -> job.streamsLeft() * 1e3 / job.millisLeft())
-                    .sum();
-            long millis = due.stream().mapToLong(Job::millisLeft).min().orElse(0);
-            shards.tell(shard ->
-                    shard.context().pacer.expect(streams / shards.count(), streamsPerSecond / shards.count(), millis));
+            WaveOutlook outlook = schedule.outlook(waves, shards.count(), home.nowMillis());
+            shards.tell(shard -> shard.context().pacer.expect(outlook));
         }
     }
 

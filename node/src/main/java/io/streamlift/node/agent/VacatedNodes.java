@@ -10,14 +10,16 @@ import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.storage.NodeStorage;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Notes which of the nodes that this one has been a witness of were retired with no stream lost. A salvage with no registry asks for the
+ * Notes which nodes were retired with no stream lost. A salvage with no registry asks for the
  * directory of every node that has had a witness, since it may hold streams alone, unless one of the others has this note.
  *
- * <p>A retired node is never given a stream, so a note stays true. Only witnesses ask, which are a few for each node.
+ * <p>A retired node is never given a stream, so a note stays true. Only a few nodes ask: its witnesses, and the one that
+ * answers the operator.
  */
 final class VacatedNodes {
     private static final Logger LOG = LoggerFactory.getLogger(VacatedNodes.class);
@@ -61,18 +63,27 @@ final class VacatedNodes {
         }
         nextQuestionMillis = home.nowMillis() + pauseMillis;
         pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
-        home.host.ask(new AdminRequest.Status(), reply -> {
-            if (reply instanceof RegistryReply.Cluster(var status)) {
-                note(retired.filter(node -> !vacated.contains(node) && lostNothing(node, status)));
-            }
-        });
+        ask(node -> retired.contains(node.id()), () -> {});
     }
 
-    private static boolean lostNothing(int node, ClusterStatus status) {
-        return status.nodes().stream()
-                .anyMatch(each -> each.info().id() == node
-                        && each.info().state() == NodeInfo.State.RETIRED
-                        && (each.replicas() == 0 || status.lost() == 0));
+    /** The operator may discard the directory as soon as the retirement is answered, before any witness has heard of it. */
+    void noteRetirementOf(String name, Runnable done) {
+        ask(node -> node.name().equals(name), done);
+    }
+
+    private void ask(Predicate<NodeInfo> concerned, Runnable done) {
+        home.host.ask(new AdminRequest.Status(), reply -> {
+            if (reply instanceof RegistryReply.Cluster(var status)) {
+                note(NodeList.of(status.nodes().stream()
+                        .filter(node -> node.replicas() == 0 || status.lost() == 0)
+                        .map(ClusterStatus.NodeStatus::info)
+                        .filter(node -> node.state() == NodeInfo.State.RETIRED && concerned.test(node))
+                        .mapToInt(NodeInfo::id)
+                        .filter(node -> !vacated.contains(node))
+                        .toArray()));
+            }
+            done.run();
+        });
     }
 
     private void note(NodeList nodes) {

@@ -39,9 +39,11 @@ public final class MoveScheduler {
     /** Once this many wait for a node that lags, later ones are left for the next pass, and make room for other nodes' streams. */
     private static final int MAX_BEHIND_LAGGARD = 256;
 
-    private static final int PLAN_ATTEMPTS = 3;
-
     private record Task(WorkItem item, Job job, long order, Runnable done) {
+        boolean ahead() {
+            return order == 0;
+        }
+
         boolean urgent() {
             return job.kind() == Job.Kind.REPAIR;
         }
@@ -69,6 +71,8 @@ public final class MoveScheduler {
     private final ShardContext shard;
     private final Leaders leaders;
     private final ReplicaGc replicaGc;
+    private final CapLookup capLookup;
+    private final Planner planner;
     private final Map<Route, ArrayDeque<Task>> queues = new LinkedHashMap<>();
     private final Set<Route> awaitingPacer = new HashSet<>();
     private final Map<Long, Integer> waitingByJob = new HashMap<>();
@@ -80,6 +84,8 @@ public final class MoveScheduler {
         this.shard = shard;
         this.leaders = leaders;
         this.replicaGc = replicaGc;
+        capLookup = new CapLookup(shard);
+        planner = new Planner(shard);
     }
 
     /**
@@ -107,10 +113,12 @@ public final class MoveScheduler {
         }
     }
 
-    /** Forgets the moves of waves that have not begun. Any that is still wanted comes again in the next pass. */
-    public void cancelWaiting() {
+    /** Forgets the job's moves that have not begun. */
+    public void cancelWaiting(Job job) {
+        shard.pacer.cancelStarts(job.id());
         for (Route route : List.copyOf(queues.keySet())) {
-            if (!route.urgent()) {
+            if (route.cappedBy() == job.id()) {
+                awaitingPacer.remove(route);
                 for (Task task : requireNonNull(queues.remove(route))) {
                     dequeued(task);
                     task.done().run();
@@ -152,6 +160,9 @@ public final class MoveScheduler {
     }
 
     public void recordChanged(Replica replica) {
+        if (replica.record().isMoving()) {
+            replica.noteUseByMove();
+        }
         Open move = open.isEmpty() ? null : open.get(replica.stream());
         if (move != null
                 && !replica.record().isMoving()
@@ -168,6 +179,8 @@ public final class MoveScheduler {
     }
 
     public void tick() {
+        capLookup.tick();
+        planner.tick();
         long openedBefore = shard.nowMillis() - PLACE_MILLIS;
         while (!open.isEmpty() && open.firstEntry().getValue().sinceMillis() < openedBefore) {
             close(open.firstEntry().getValue().task());
@@ -208,6 +221,9 @@ public final class MoveScheduler {
         } else {
             start(task);
         }
+        if (queues.isEmpty() || task.ahead()) {
+            planner.flush();
+        }
         requestStart(route);
     }
 
@@ -227,30 +243,8 @@ public final class MoveScheduler {
                 }
             });
         } else {
-            shard.stats.count(Stat.MOVES_PLANNED);
-            plan(task, item.record(), PLAN_ATTEMPTS);
+            planner.add(item, task.wave(), record -> drive(task, record));
         }
-    }
-
-    /** A task may have waited for minutes, and the record of a stream that is truncated often is never that old. */
-    private void plan(Task task, StreamRecord basis, int attempts) {
-        WorkItem item = task.item();
-        shard.registryClient.change(
-                new RecordChange.Plan(item.stream(), basis.epoch(), item.target(), task.wave()), record -> {
-                    if (record != null && attempts > 1 && hasOnlyChangedRetention(basis, record)) {
-                        plan(task, record, attempts - 1);
-                    } else {
-                        drive(task, record);
-                    }
-                });
-    }
-
-    /** A change to the same retention looks like a move that was aborted, after which it is as right to plan. */
-    private static boolean hasOnlyChangedRetention(StreamRecord before, StreamRecord now) {
-        return now.epoch() > before.epoch()
-                && !now.isMoving()
-                && now.quorum().equals(before.quorum())
-                && now.recovery().equals(before.recovery());
     }
 
     private boolean mayPlan(WorkItem item) {
@@ -286,8 +280,10 @@ public final class MoveScheduler {
         }
         shard.cache.with(task.item().stream(), replica -> {
             replica.setMoveHasDeadline(task.due());
-            boolean begins = !task.item().record().isMoving();
-            replica.setMoveJob(begins ? task.cappedBy() : shard.pacer.caps.looser(replica.moveJob(), task.cappedBy()));
+            if (!task.item().record().isMoving()
+                    && record.next().equals(task.item().target())) {
+                replica.setMoveJob(record.epoch(), task.cappedBy());
+            }
             shard.replicas.learn(replica, record);
             leaders.attend(replica, false);
             if (!replica.record().isMoving()) {

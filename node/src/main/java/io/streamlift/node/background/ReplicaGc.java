@@ -2,6 +2,7 @@ package io.streamlift.node.background;
 
 import io.streamlift.node.leader.Leaders;
 import io.streamlift.node.log.ReplicaState;
+import io.streamlift.node.outbox.RegistryClient;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
@@ -14,11 +15,13 @@ import io.streamlift.protocol.stream.StreamName;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Frees the copies that records have left out. An epoch without this node shows that it is no member any more, but not
  * that anybody else can still read the events. So a copy that has left only stops voting, and is freed once a majority of
- * the present quorum has said that it holds a later epoch's log, durably, and has read its history back.
+ * the present quorum has said that it holds a later epoch's log, durably, and has read its history back, and the
+ * registry has said after that that the stream needs no recovery.
  *
  * <p>The quorum is asked when the registry orders it, which is after some slack and never for a lost stream, or when a
  * new plan needs this node to copy the stream afresh.
@@ -39,6 +42,8 @@ public final class ReplicaGc {
         final Map<Integer, Integer> holders = new HashMap<>(4);
 
         long askedMillis = Long.MIN_VALUE / 2;
+
+        boolean askingRegistry;
 
         /** The leader that waits to send a new copy, if any. */
         int leader = NodeList.NOBODY;
@@ -68,6 +73,7 @@ public final class ReplicaGc {
     /** Takes an item of the registry's list of copies to drop. See {@link WorkItem#target}. */
     public void take(WorkItem item, Runnable done) {
         shard.cache.with(item.stream(), replica -> {
+            replica.noteUseByMove();
             shard.replicas.learn(replica, item.record());
             shard.replicas.fenceIfBlank(replica);
             int epoch = item.record().epoch();
@@ -93,6 +99,7 @@ public final class ReplicaGc {
 
     /** Answers another node whose copy has left, unless this one cannot yet stand in for it. */
     public void answer(Replica replica, int from, int copyEpoch) {
+        replica.noteUseByMove();
         if (!supersedes(replica, copyEpoch)) {
             // A crash can come between a promise and its mark, and an idle stream would then never write one.
             leaders.attend(replica, false);
@@ -122,11 +129,50 @@ public final class ReplicaGc {
             return;
         }
         question.holders.put(holder.node(), holder.boot());
-        StreamRecord record = replica.record();
-        if (!record.quorum().majority(node -> holds(question, node))
-                || shard.membership.view().needsRecovery(record)) {
-            return;
+        if (!question.askingRegistry && isHeld(replica, question) && !shard.registryClient.isOverloaded()) {
+            askRegistry(replica.stream(), question);
         }
+    }
+
+    /** A recovery is reading the copy, and may go on with it. No answer that is on its way may free it now. */
+    public void keep(StreamName stream) {
+        questions.remove(stream);
+    }
+
+    /** A node that has been retired by force runs on until it hears of that, and this node's view may be as old as its own. */
+    private void askRegistry(StreamName stream, Question question) {
+        question.askingRegistry = true;
+        shard.registryClient.changeInBatch(new RecordChange.MayFree(stream), new RegistryClient.Outcome() {
+            @Override
+            public void accept(@Nullable StreamRecord record) {
+                question.askingRegistry = false;
+                if (record != null) {
+                    shard.cache.with(stream, replica -> {
+                        shard.replicas.learn(replica, record);
+                        if (questions.get(stream) == question && isHeld(replica, question)) {
+                            free(replica, question);
+                        }
+                    });
+                }
+            }
+
+            @Override
+            public void unmade(StreamRecord record) {
+                question.askingRegistry = false;
+            }
+        });
+    }
+
+    private boolean isHeld(Replica replica, Question question) {
+        return replica.state().hasLeft()
+                && replica.state().copyEpoch() == question.copyEpoch
+                && replica.record().quorum().majority(node -> holds(question, node))
+                && !shard.membership.view().needsRecovery(replica.record());
+    }
+
+    private void free(Replica replica, Question question) {
+        StreamRecord record = replica.record();
+        replica.noteUseByMove();
         questions.remove(replica.stream());
         shard.replicas.free(replica);
         if (record.lists(shard.self()) && question.leader != NodeList.NOBODY) {

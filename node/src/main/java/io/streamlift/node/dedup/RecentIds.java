@@ -9,7 +9,6 @@ import io.streamlift.storage.SealedIds;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,124 +31,9 @@ public final class RecentIds implements RowRole {
 
     static final long GENERATION_MILLIS = Limits.ID_MEMORY_MILLIS / 2;
 
-    /** Growing a larger table would hold up the loop. */
-    private static final int ORDINAL_BITS = 18;
-
-    private static final int MAX_GENERATION_IDS = 1 << (ORDINAL_BITS - 1);
-    private static final int ORDINAL_MASK = (1 << ORDINAL_BITS) - 1;
-
-    /** Up to this many ids are searched one by one. */
-    private static final int UNINDEXED_IDS = 16;
-
-    private static final int ENTRY_LONGS = 3;
-    private static final int ENTRY_BYTES = ENTRY_LONGS * Long.BYTES + 2 * Integer.BYTES;
-    private static final int[] NO_INDEX = new int[0];
-
-    private static final class Generation {
-        final long firstExpiryMillis;
-        final long salt;
-        long expiryMillis;
-
-        /** For each id its high half, its low half and its position. */
-        long[] entries = new long[2 * ENTRY_LONGS];
-
-        /**
-         * Open addressing. A slot holds an id's ordinal plus one, and above that some bits of its hash, so that a new
-         * id is turned away without a look at {@link #entries}.
-         */
-        int[] index = NO_INDEX;
-
-        int count;
-
-        @Nullable
-        Generation previous;
-
-        Generation(long expiryMillis, long salt, @Nullable Generation previous) {
-            this.salt = salt;
-            this.firstExpiryMillis = expiryMillis;
-            this.expiryMillis = expiryMillis;
-            this.previous = previous;
-        }
-
-        void add(long high, long low, long position) {
-            int at = ENTRY_LONGS * count;
-            if (at == entries.length) {
-                grow();
-            }
-            entries[at] = high;
-            entries[at + 1] = low;
-            entries[at + 2] = position;
-            enter(count++);
-        }
-
-        long find(long high, long low, long hash) {
-            if (index.length == 0) {
-                for (int at = 0; at < ENTRY_LONGS * count; at += ENTRY_LONGS) {
-                    if (entries[at] == high && entries[at + 1] == low) {
-                        return entries[at + 2];
-                    }
-                }
-                return ABSENT;
-            }
-            for (int slot = slotOf(hash); index[slot] != 0; slot = (slot + 1) & (index.length - 1)) {
-                if (holds(slot, high, low, hash)) {
-                    return entries[entryOf(slot) + 2];
-                }
-            }
-            return ABSENT;
-        }
-
-        private boolean holds(int slot, long high, long low, long hash) {
-            int at = entryOf(slot);
-            return (index[slot] & ~ORDINAL_MASK) == tagOf(hash) && entries[at] == high && entries[at + 1] == low;
-        }
-
-        private int entryOf(int slot) {
-            return ENTRY_LONGS * ((index[slot] & ORDINAL_MASK) - 1);
-        }
-
-        long sizeBytes() {
-            return 64 + 8L * entries.length + 4L * index.length;
-        }
-
-        private void grow() {
-            int capacity = 2 * count;
-            entries = Arrays.copyOf(entries, ENTRY_LONGS * capacity);
-            if (capacity > UNINDEXED_IDS) {
-                index = new int[2 * capacity];
-                for (int i = 0; i < count; i++) {
-                    enter(i);
-                }
-            }
-        }
-
-        private void enter(int ordinal) {
-            if (index.length > 0) {
-                long hash = hash(entries[ENTRY_LONGS * ordinal], entries[ENTRY_LONGS * ordinal + 1], salt);
-                int slot = slotOf(hash);
-                while (index[slot] != 0) {
-                    // An import may repeat one id any number of times, and only the first would ever be found.
-                    if (holds(slot, entries[ENTRY_LONGS * ordinal], entries[ENTRY_LONGS * ordinal + 1], hash)) {
-                        return;
-                    }
-                    slot = (slot + 1) & (index.length - 1);
-                }
-                index[slot] = tagOf(hash) | (ordinal + 1);
-            }
-        }
-
-        private int slotOf(long hash) {
-            return (int) (hash >>> Integer.SIZE) & (index.length - 1);
-        }
-
-        private static int tagOf(long hash) {
-            return (int) (hash >>> Integer.SIZE) & ~ORDINAL_MASK;
-        }
-    }
-
     private final IdBudget budget;
     private final long salt;
-    private @Nullable Generation current;
+    private @Nullable IdGeneration current;
     private @Nullable BulkIds bulk;
     private long previousBytes;
     private long latestTimeMillis;
@@ -210,10 +94,10 @@ public final class RecentIds implements RowRole {
         }
     }
 
-    /** Remembers the appends that were read from the log, up to a position. */
-    void addAll(SealedIds ids, long endPosition, long expiryMillis) {
+    /** Remembers the appends that were read from the log, between two positions at which appends end. */
+    void addAll(SealedIds ids, long fromPosition, long endPosition, long expiryMillis) {
         int end = (int) Math.min(ids.count(), endPosition - ids.firstPosition());
-        for (int start = end - 1; start >= 0; start--) {
+        for (int start = end - 1; start >= 0 && ids.firstPosition() + end > fromPosition; start--) {
             if (start == 0 || !ids.continued()[start - 1]) {
                 addAppend(ids, start, end, expiryMillis, true);
                 end = start;
@@ -259,7 +143,7 @@ public final class RecentIds implements RowRole {
             current = current.previous;
         }
         previousBytes = 0;
-        for (Generation generation = current; generation != null; generation = generation.previous) {
+        for (IdGeneration generation = current; generation != null; generation = generation.previous) {
             while (generation.previous != null && generation.previous.expiryMillis < nowMillis) {
                 generation.previous = generation.previous.previous;
             }
@@ -272,6 +156,17 @@ public final class RecentIds implements RowRole {
         return sizeBytes();
     }
 
+    @Override
+    public long touch(int depth) {
+        return current == null
+                ? 0
+                : switch (depth) {
+                    case 0 -> latestTimeMillis;
+                    case 1 -> current.count;
+                    default -> current.touch();
+                };
+    }
+
     public long sizeBytes() {
         return previousBytes + (current == null ? 0 : current.sizeBytes()) + (bulk == null ? 0 : bulk.sizeBytes());
     }
@@ -279,9 +174,9 @@ public final class RecentIds implements RowRole {
     private void addAppend(SealedIds ids, int start, int end, long expiryMillis, boolean stored) {
         long[] halves = ids.halves();
         int count = end - start;
-        boolean verbatim =
-                count <= SMALL_APPEND_EVENTS || sizeBytes() + (long) count * ENTRY_BYTES <= budget.verbatimBytes();
-        Generation generation = generationFor(verbatim ? count : 3, expiryMillis);
+        boolean verbatim = count <= SMALL_APPEND_EVENTS
+                || sizeBytes() + (long) count * IdGeneration.ENTRY_BYTES <= budget.verbatimBytes();
+        IdGeneration generation = generationFor(verbatim ? count : 3, expiryMillis);
         for (int i = start; i < end; i += verbatim ? 1 : count - 1) {
             generation.add(halves[2 * i], halves[2 * i + 1], ids.firstPosition() + i);
         }
@@ -294,13 +189,13 @@ public final class RecentIds implements RowRole {
     }
 
     /** An append lies in one generation, so that it is never half forgotten. */
-    private Generation generationFor(int entries, long expiryMillis) {
-        Generation generation = current;
+    private IdGeneration generationFor(int entries, long expiryMillis) {
+        IdGeneration generation = current;
         if (generation == null
-                || generation.count + entries > MAX_GENERATION_IDS
+                || generation.count + entries > IdGeneration.MAX_IDS
                 || Math.abs(expiryMillis - generation.firstExpiryMillis) > GENERATION_MILLIS) {
             previousBytes += generation == null ? 0 : generation.sizeBytes();
-            generation = new Generation(expiryMillis, salt, generation);
+            generation = new IdGeneration(expiryMillis, salt, generation);
             current = generation;
         }
         generation.expiryMillis = Math.max(generation.expiryMillis, expiryMillis);
@@ -309,7 +204,7 @@ public final class RecentIds implements RowRole {
 
     public long find(long high, long low) {
         long hash = hash(high, low, salt);
-        for (Generation generation = current; generation != null; generation = generation.previous) {
+        for (IdGeneration generation = current; generation != null; generation = generation.previous) {
             long position = generation.find(high, low, hash);
             if (position != ABSENT) {
                 return position;

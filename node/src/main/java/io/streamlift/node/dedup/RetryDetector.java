@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.streamlift.node.call.Call;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
@@ -47,13 +48,15 @@ public final class RetryDetector {
         if (loader != null) {
             return null;
         }
-        IdLoader begun =
-                new IdLoader(shard, replica, replica.log().last().position(), early == null ? null : early.take());
+        IdLoader earlier = early == null ? null : early.take();
+        shard.stats.add(Stat.IDS_LOADED_EARLY, earlier == null ? 0 : 1);
+        IdLoader begun = new IdLoader(shard, replica, replica.log().last().position(), earlier);
         early = null;
         if (begun.isComplete()) {
             ids = begun.ids();
             return ids;
         }
+        shard.stats.count(Stat.IDS_LOADED);
         loader = begun;
         begun.start(
                 () -> {

@@ -11,6 +11,11 @@ public interface ClientLink {
     /** False while the client is not taking what it was sent. */
     boolean isWritable();
 
+    /** The identities under which a node calls itself. */
+    enum Own {
+        RETENTION_ROLLOUT
+    }
+
     /** Whom to charge for the connection's subscriptions. Equal identities are one caller. */
     default Object identity() {
         return ClientLink.class;

@@ -24,10 +24,11 @@ import java.util.function.Consumer;
  * decides when an election begins, and never its outcome. See journal/bugs/eager-callers-stall-a-failover.md.
  */
 public final class ElectionQueue {
-    private static final int MAX_ELECTIONS = 512;
+    /** On a busy loop an election takes 0.1 s, so 512 held a failover up. See journal/failover-at-the-peak.md. */
+    private static final int MAX_ELECTIONS = 4_096;
 
     /** Reads and tails leave the rest of the room to appends. */
-    private static final int MAX_ELECTIONS_FOR_READERS = MAX_ELECTIONS / 2;
+    private static final int MAX_ELECTIONS_FOR_READERS = 256;
 
     /** An election takes up room for no longer than this, so that streams which cannot elect do not block those that can. */
     private static final long ROOM_MILLIS = 500;

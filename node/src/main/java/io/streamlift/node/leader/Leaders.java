@@ -8,7 +8,7 @@ import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.replication.LeaderTerm;
 import io.streamlift.node.replication.LocalNode;
 import io.streamlift.node.replication.ShardNode;
-import io.streamlift.node.stats.Stat;
+import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import java.util.ArrayList;
@@ -17,19 +17,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides, on demand, who leads each of a shard's streams, and gives time to those leaders that need it. */
 public final class Leaders {
-    private static final int HANDOVERS_PER_TICK = 100;
 
     private final ShardContext shard;
     private final TickQueue tickQueue = new TickQueue();
     private final List<Leader> toReview = new ArrayList<>();
     public final RowLeaders rows;
+    public final Handovers handovers;
     final LocalNode node;
     final LeadershipCheck leadershipCheck;
-    private int handoversLeft;
 
     public Leaders(ShardContext shard) {
         this.shard = shard;
         rows = new RowLeaders(shard, this);
+        handovers = new Handovers(shard);
         node = new ShardNode(shard);
         leadershipCheck = new LeadershipCheck(shard);
     }
@@ -71,38 +71,30 @@ public final class Leaders {
         int likely = likelyLeader(replica);
         // The other members of a new stream have yet to hear of it.
         boolean isNew = replica.state().promised().node() == NodeList.NOBODY;
-        int standIn = isNew || shard.peers.isFit(likely)
+        int standIn = isNew || shard.peers.health.isFit(likely)
                 ? NodeList.NOBODY
-                : replica.record().quorum().first(shard.peers::isFit);
+                : replica.record().quorum().first(shard.peers.health::isFit);
         if (standIn == NodeList.NOBODY && !isNew) {
-            standIn = replica.record().quorum().first(node -> shard.peers.shouldRelieve(likely, node));
+            standIn = replica.record().quorum().first(node -> shard.peers.health.shouldRelieve(likely, node));
         }
         return standIn == NodeList.NOBODY ? likely : standIn;
     }
 
-    /** A slow or lossy node gives each stream that is asked for to a fit member, as fast as those can be expected to take them. */
-    public void handOverIfSlow(Leader leader) {
-        if (shard.load.isStruggling() && handoversLeft > 0 && leader.handOverToFitMember()) {
-            handoversLeft--;
-            shard.stats.count(Stat.HANDOVERS_WHEN_SLOW);
-        }
-    }
-
-    /** Whether {@link #handOverIfSlow} might find a member to give such a stream to. */
-    boolean wouldHandOverAsSlow(StreamRecord record) {
-        return shard.load.isStruggling()
-                && handoversLeft > 0
-                && Successors.fitter(shard, record, member -> member != shard.self()) != NodeList.NOBODY;
-    }
-
     /** Sets out to lead, asking the quorum first, and serves the call if there is one. */
     public void volunteer(Replica replica, @Nullable Call call) {
+        if (call != null
+                && call.request() instanceof Request.Append
+                && Successors.areNeededForRoom(shard, replica.record())) {
+            // A full member would win the election only to pass the stream on.
+            call.redirect(replica.record(), Successors.withRoom(shard, replica.record(), _ -> true));
+            return;
+        }
         if (canReachMajority(replica.record())) {
             Leader leader = new Leader(shard, this, replica);
             if (call != null) {
                 leader.enqueue(call);
             }
-            leader.preVote();
+            leader.candidacy().preVote();
             return;
         }
         shard.records.refresh(replica.stream());
@@ -119,7 +111,9 @@ public final class Leaders {
                         .promised()
                         .isAbove(ballot.max(Ballot.floorOf(replica.record().epoch())))) {
             Leader leader = of(replica);
-            (leader == null ? new Leader(shard, this, replica) : leader).takeOver(ballot);
+            (leader == null ? new Leader(shard, this, replica) : leader)
+                    .candidacy()
+                    .takeOver(ballot);
         }
     }
 
@@ -129,7 +123,7 @@ public final class Leaders {
             // One of our own, which the disk has forgotten.
             Leader leader = of(replica);
             if (leader != null && promised.isAbove(replica.state().promised())) {
-                leader.takeOver(promised);
+                leader.candidacy().takeOver(promised);
             }
         } else if (replica.record().lists(shard.self())) {
             shard.replicas.promise(replica, promised);
@@ -139,7 +133,7 @@ public final class Leaders {
     public void canvassed(Replica replica, int candidate) {
         Leader leader = current(replica);
         if (leader != null) {
-            handOverIfSlow(leader);
+            handovers.ifSlow(leader);
             leader = of(replica);
         }
         int last = replica.state().promised().node();
@@ -152,7 +146,7 @@ public final class Leaders {
                 && last != candidate
                 && replica.record().quorum().contains(last)
                 && shard.peers.isInBoot(last, replica.state().promised().boot())
-                && !shard.peers.shouldRelieve(last, candidate)) {
+                && !shard.peers.health.shouldRelieve(last, candidate)) {
             // A slow leader may take seconds just to load the replica, so a fit candidate need not hear from it.
             live = last;
         }
@@ -187,7 +181,7 @@ public final class Leaders {
     }
 
     public void tick() {
-        handoversLeft = HANDOVERS_PER_TICK;
+        handovers.tick();
         rows.tick();
         long now = shard.nowMillis();
         for (Leader leader = tickQueue.nextDue(now); leader != null; leader = tickQueue.nextDue(now)) {

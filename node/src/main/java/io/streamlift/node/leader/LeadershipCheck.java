@@ -31,7 +31,7 @@ final class LeadershipCheck {
     interface Tailed {
         boolean hasTails();
 
-        /** When it last asked for a round. */
+        /** When it last asked for a round, or sent an entry that has been committed. */
         long confirmedMillis();
 
         /** Makes sure of the ballot with a round. */

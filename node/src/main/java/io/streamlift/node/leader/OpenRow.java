@@ -18,7 +18,6 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.Arrays;
-import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +36,9 @@ final class OpenRow {
 
     /** Well within a call's deadline, which only a leader keeps. */
     private static final long PATIENCE_MILLIS = 800;
+
+    /** When no call is left. */
+    private static final long UNHURRIED_PATIENCE_MILLIS = 3_000;
 
     /** An append, and the receipt for its entry. It is run when this node's own copy of it counts. */
     final class Append extends Receipt implements Runnable {
@@ -61,6 +63,11 @@ final class OpenRow {
             }
         }
 
+        @Override
+        public int touch() {
+            return closed ? 0 : shard.rows.openSlot(row) + (int) (held[0] + sent[0]);
+        }
+
         /** Says whether the row was still there to take the member's answer. */
         boolean landed(int member) {
             if (!closed) {
@@ -74,7 +81,7 @@ final class OpenRow {
     }
 
     private final ShardContext shard;
-    private final Consumer<OpenRow> onClosed;
+    private final OpenRows open;
     final int row;
     final StreamName stream;
     private final Group group;
@@ -105,15 +112,15 @@ final class OpenRow {
     private @Nullable LeaderTerm successor;
 
     /** The row's log must be committed to its end. */
-    OpenRow(ShardContext shard, int row, StreamName stream, Voters voters, Consumer<OpenRow> onClosed) {
+    OpenRow(ShardContext shard, int row, StreamName stream, Voters voters, OpenRows open) {
         this.shard = shard;
         this.row = row;
         this.stream = stream;
-        this.onClosed = onClosed;
+        this.open = open;
         group = shard.rows.group(row);
         quorum = group.record().quorum();
         this.voters = voters;
-        shard.rows.pin(row, 1);
+
         end = shard.rows.end(row);
         committed = end;
         held = new long[quorum.size()];
@@ -154,7 +161,9 @@ final class OpenRow {
     boolean isOverdue(long nowMillis) {
         long sentMillis = requireNonNull(first).sentMillis;
         long waitedMillis = nowMillis - sentMillis;
-        if (waitedMillis >= PATIENCE_MILLIS || !quorum.majority(shard.peers::isAlive)) {
+        if (waitedMillis >= UNHURRIED_PATIENCE_MILLIS
+                || (uncommitted != null && nowMillis - uncommitted.sentMillis >= PATIENCE_MILLIS)
+                || !quorum.majority(shard.peers::isAlive)) {
             return true;
         }
         for (int i = 0;
@@ -193,9 +202,10 @@ final class OpenRow {
     }
 
     private void advance() {
+        long point = committed == end ? end : voters.commitPoint(held, committed);
         // P5: the row was proven when it was folded, and only a retirement can have changed that.
-        if (!shard.membership.view().needsRetiredDisk(group.record())) {
-            committed = voters.commitPoint(held, committed);
+        if (point > committed && !shard.membership.view().needsRetiredDisk(group.record())) {
+            committed = point;
             shard.rows.commit(row, committed);
         }
         for (; uncommitted != null && uncommitted.end <= committed; uncommitted = uncommitted.next) {
@@ -207,7 +217,10 @@ final class OpenRow {
             if (shard.rows.role(row) instanceof RowTails tails) {
                 shard.stats.count(Stat.APPENDS_DELIVERED_BY_ROWS);
                 tails.deliver(
-                        uncommitted.position, events, group.record().retention().firstKept(committed));
+                        uncommitted.position,
+                        events,
+                        group.record().retention().firstKept(committed),
+                        uncommitted.sentMillis);
             }
         }
         long settled = committed;
@@ -233,7 +246,6 @@ final class OpenRow {
             Entry notice = entryOf(EventBlock.EMPTY);
             send(notice, new Receipt(notice));
         }
-        shard.rows.pin(row, -1);
-        onClosed.accept(this);
+        open.remove(this);
     }
 }

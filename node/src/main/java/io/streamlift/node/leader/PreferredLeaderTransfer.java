@@ -7,10 +7,12 @@ import io.streamlift.protocol.cluster.NodeList;
 /** Returns a stream to its preferred leader, where clients look first, once that is fit. */
 final class PreferredLeaderTransfer {
     private final ShardContext shard;
+    private final Handovers handovers;
     private final Leader leader;
     private boolean awaitingPacer;
 
-    PreferredLeaderTransfer(ShardContext shard, Leader leader) {
+    PreferredLeaderTransfer(ShardContext shard, Handovers handovers, Leader leader) {
+        this.handovers = handovers;
         this.shard = shard;
         this.leader = leader;
     }
@@ -20,13 +22,18 @@ final class PreferredLeaderTransfer {
         if (!leader.mayHandBack()) {
             return false;
         }
-        if (!Successors.isPreferredReady(shard, leader.record())) {
+        if (!isPreferredReady()) {
             return true;
         }
         if (!awaitingPacer) {
             // A node that returns is owed a third of its peers' streams, and is at its slowest.
             awaitingPacer = true;
-            shard.pacer.admitStart(NodeList.of(preferred()), false, RateLimits.EXEMPT, 0, this::handOver);
+            shard.pacer.admitStart(
+                    NodeList.of(preferred()),
+                    false,
+                    RateLimits.EXEMPT,
+                    0,
+                    () -> handovers.tailPace.admit(leader.tailCount(), this::handOver));
         }
         return false;
     }
@@ -36,11 +43,15 @@ final class PreferredLeaderTransfer {
         if (leader.isOver() || !leader.mayHandBack()) {
             return;
         }
-        if (Successors.isPreferredReady(shard, leader.record())) {
+        if (isPreferredReady()) {
             leader.handOver(preferred());
         } else {
             leader.attend();
         }
+    }
+
+    private boolean isPreferredReady() {
+        return Successors.isPreferredReady(shard, leader.record()) && !handovers.isPreferredTooJittery(leader);
     }
 
     private int preferred() {

@@ -99,6 +99,10 @@ final class Requests {
         return !appends.isEmpty() || !reads.isEmpty();
     }
 
+    int tailCount() {
+        return tails == null ? 0 : tails.count();
+    }
+
     boolean hasTails() {
         return tails != null && !tails.isEmpty();
     }

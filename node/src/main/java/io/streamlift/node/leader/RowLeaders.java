@@ -18,7 +18,6 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class RowLeaders {
     private final ShardContext shard;
     private final Leaders leaders;
-    private final Map<Integer, OpenRow> open = new LinkedHashMap<>();
+    private final OpenRows open;
 
     /** For the groups that were used since the last tick. No row's member needs another, so they can be shared. */
     private final Map<Group, Voters> voters = new HashMap<>();
@@ -38,6 +37,7 @@ public final class RowLeaders {
     RowLeaders(ShardContext shard, Leaders leaders) {
         this.shard = shard;
         this.leaders = leaders;
+        open = new OpenRows(shard.rows);
         shard.folder.onUnfolded(this::unfolded);
     }
 
@@ -65,11 +65,10 @@ public final class RowLeaders {
             EventBlock events = Appends.stamp(shard, call, append, known, end);
             rows.idsGrew(idBytes, known.sizeBytes());
             shard.stats.count(Stat.APPENDS_ON_ROWS);
-            OpenRow opened = open.get(row);
+            OpenRow opened = open.of(row);
             if (opened == null) {
-                opened = new OpenRow(
-                        shard, row, append.stream(), votersOf(rows.group(row)), closed -> open.remove(closed.row));
-                open.put(row, opened);
+                opened = new OpenRow(shard, row, append.stream(), votersOf(rows.group(row)), open);
+                open.add(opened);
             }
             opened.append(call, events);
         }
@@ -104,7 +103,7 @@ public final class RowLeaders {
     }
 
     private void unfold(Predicate<OpenRow> test) {
-        open.values().stream().filter(test).toList().forEach(row -> shard.cache.get(row.stream));
+        open.select(test).forEach(row -> shard.cache.get(row.stream));
     }
 
     /** Whether a leader would neither refuse appends, nor hold them back, nor give the stream to another member. */
@@ -120,7 +119,7 @@ public final class RowLeaders {
                 && !shard.membership.view().needsRecovery(record)
                 && Appends.overload(shard, record) == null
                 && !Successors.isPreferredReady(shard, record)
-                && !leaders.wouldHandOverAsSlow(record);
+                && !leaders.handovers.wouldAsSlow(record);
     }
 
     private void unfolded(int row, Replica replica, @Nullable RowRole role) {
@@ -128,7 +127,7 @@ public final class RowLeaders {
         if (ids != null) {
             replica.setRole(new QuiescedLeader(shard, replica, ids));
         }
-        OpenRow opened = open.isEmpty() ? null : open.remove(row);
+        OpenRow opened = open.of(row);
         RowTails tails = role instanceof RowTails some && some.hasTails() ? some : null;
         if (opened == null && tails == null) {
             return;
@@ -138,6 +137,7 @@ public final class RowLeaders {
             leader.resume();
         } else {
             shard.stats.count(Stat.ROWS_TAKEN_UP);
+            open.remove(opened);
             leader.takeUp(opened);
         }
         if (tails != null) {

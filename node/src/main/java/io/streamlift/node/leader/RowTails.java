@@ -23,7 +23,7 @@ final class RowTails implements RowRole, Subscription.Source, LeadershipCheck.Ta
     private final StreamName stream;
     final List<Subscription> subscriptions;
     final LeadershipCheck.Patrol patrol;
-    private final long confirmedMillis;
+    private long confirmedMillis;
 
     /** Null if they have yet to be gathered. */
     @Nullable
@@ -55,8 +55,10 @@ final class RowTails implements RowRole, Subscription.Source, LeadershipCheck.Ta
      * Delivers an append that has just been committed. It is younger than any tail, so no age limit hides it.
      *
      * @param firstKept the stream's, by every other rule
+     * @param sentMillis when its entry left. A majority has accepted the ballot since, which is all that a round would show
      */
-    void deliver(long position, EventBlock events, long firstKept) {
+    void deliver(long position, EventBlock events, long firstKept, long sentMillis) {
+        confirmedMillis = Math.max(confirmedMillis, sentMillis);
         boolean behind = false;
         for (Subscription subscription : subscriptions) {
             if (subscription.next() == position
@@ -99,6 +101,14 @@ final class RowTails implements RowRole, Subscription.Source, LeadershipCheck.Ta
     @Override
     public long idBytes() {
         return ids == null ? 0 : ids.sizeBytes();
+    }
+
+    @Override
+    public long touch(int depth) {
+        return (ids == null ? 0 : ids.touch(depth))
+                + (depth == 0 || subscriptions.isEmpty()
+                        ? 0
+                        : subscriptions.getFirst().next());
     }
 
     @Override

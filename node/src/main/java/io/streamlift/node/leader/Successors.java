@@ -29,7 +29,7 @@ final class Successors {
     /** Only the registry can end a move, so one whose leader cannot reach it goes to a member that can. */
     static int nearRegistry(ShardContext shard, StreamRecord record, IntPredicate canSucceed) {
         return shard.registryClient.isLongOutOfTouch()
-                ? record.quorum().first(node -> canSucceed.test(node) && shard.peers.reachesRegistry(node))
+                ? record.quorum().first(node -> canSucceed.test(node) && shard.peers.health.reachesRegistry(node))
                 : NodeList.NOBODY;
     }
 
@@ -40,16 +40,16 @@ final class Successors {
     }
 
     /** A full member would only pass the stream on again. */
-    private static boolean isReadyToLead(ShardContext shard, int member) {
-        return shard.peers.isFit(member) && !shard.peers.isFull(member);
+    static boolean isReadyToLead(ShardContext shard, int member) {
+        return shard.peers.health.isFit(member) && !shard.peers.health.isFull(member);
     }
 
     private static boolean isReadyToRelieve(ShardContext shard, int member) {
         return isReadyToLead(shard, member)
-                || (shard.peers.shouldRelieve(shard.self(), member) && !shard.peers.isFull(member));
+                || (shard.peers.health.shouldRelieve(shard.self(), member) && !shard.peers.health.isFull(member));
     }
 
     private static boolean isPeerWithRoom(ShardContext shard, int node) {
-        return node != shard.self() && shard.peers.isAlive(node) && !shard.peers.isFull(node);
+        return node != shard.self() && shard.peers.isAlive(node) && !shard.peers.health.isFull(node);
     }
 }

@@ -211,8 +211,12 @@ final class Tails implements Subscription.Source {
         }
     }
 
+    int count() {
+        return subscriptions.size() - ended;
+    }
+
     boolean isEmpty() {
-        return subscriptions.size() == ended;
+        return count() == 0;
     }
 
     long sizeBytes() {

@@ -19,6 +19,9 @@ public final class Group {
     private final Ballot ballot;
     private final int hash;
 
+    /** 0 until it is needed. Threads that race to set it write the same value. */
+    private int encodedBytes;
+
     private Group(StreamRecord record, Ballot ballot) {
         this.record = record;
         this.ballot = ballot;
@@ -46,6 +49,18 @@ public final class Group {
     public void write(WireWriter out) {
         record.write(out);
         ballot.write(out, Ballot.NONE);
+    }
+
+    /** The size of what {@link #write} writes, with which the state of each of its replicas begins too. */
+    int encodedBytes() {
+        int known = encodedBytes;
+        if (known == 0) {
+            WireWriter out = new WireWriter();
+            write(out);
+            known = out.size();
+            encodedBytes = known;
+        }
+        return known;
     }
 
     public StreamRecord record() {

@@ -4,6 +4,7 @@ import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.storage.sealed.ChunkTransfer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,15 +21,10 @@ public record LogSlice(Point after, List<Run> runs, Point committed) {
         List<Run> runs = new ArrayList<>(Math.min(count, 16));
         Ballot ballot = after.ballot();
         long position = after.position() + (count == 0 ? 0 : in.varlong());
-        if (position < 0) {
-            throw new MalformedException("a gap beyond the last position");
-        }
         for (int i = 0; i < count; i++) {
             Ballot next = Ballot.read(in, ballot);
             Run run = new Run(next, position, EventBlock.read(in));
-            if (run.endPosition() < position || new Point(ballot, position).isAfter(run.end())) {
-                throw new MalformedException("a log that goes backward");
-            }
+            requireForward(ballot, run);
             runs.add(run);
             ballot = next;
             position = run.endPosition();
@@ -49,6 +45,34 @@ public record LogSlice(Point after, List<Run> runs, Point committed) {
             ballot = run.ballot();
         }
         committed.write(out, ballot);
+    }
+
+    public static LogSlice readAsChunks(WireReader in, Ballot previous) {
+        Point after = Point.read(in, previous);
+        List<Run> runs = ChunkTransfer.read(in, after.position() + in.varlong()).stream()
+                .map(Run::of)
+                .toList();
+        Ballot ballot = after.ballot();
+        for (Run run : runs) {
+            requireForward(ballot, run);
+            ballot = run.ballot();
+        }
+        return new LogSlice(after, runs, Point.read(in, previous));
+    }
+
+    /** The form for sealed history, in which what storage had compressed stays so. */
+    public void writeAsChunks(WireWriter out, Ballot previous) {
+        after.write(out, previous);
+        out.varint(gap());
+        ChunkTransfer.write(runs.stream().map(Run::toChunk).toList(), out);
+        committed.write(out, previous);
+    }
+
+    private static void requireForward(Ballot before, Run run) {
+        long position = run.firstPosition();
+        if (position < 0 || run.endPosition() < position || new Point(before, position).isAfter(run.end())) {
+            throw new MalformedException("a log that goes backward");
+        }
     }
 
     /** How many events are left out before the first run. */

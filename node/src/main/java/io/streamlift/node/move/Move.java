@@ -46,7 +46,7 @@ public final class Move {
      */
     private static final int OWN_FLUSHES = 3;
 
-    /** A long stream goes joint no sooner than this after its sync nodes first caught up, by when they have stored what they were sent. */
+    /** A long stream goes joint no sooner than this after its sync nodes first caught up, by when they have stored what they were sent. A repair does not wait. */
     private static final long LONG_STEADY_MILLIS = 1_000;
 
     /** How long a joint ballot may take when nobody is waiting. */
@@ -161,7 +161,7 @@ public final class Move {
         if (phase == Phase.SYNCING) {
             if (!term.equals(syncingIn)) {
                 syncingIn = term;
-                term.addSyncNodes(isRepair());
+                term.addSyncNodes(isCopyUrgent());
                 plan.next().stream()
                         .forEach(node -> chases.put(
                                 node, new CatchUpMonitor(replica.log().last().position())));
@@ -190,7 +190,7 @@ public final class Move {
         long jointMillis = phase == Phase.JOINT ? shard.nowMillis() - jointSinceMillis : 0;
         if (phase == Phase.SYNCING && term != null) {
             // A member may die after the move has begun.
-            term.setSyncUrgent(isRepair());
+            term.setSyncUrgent(isCopyUrgent());
             askToVerify(term);
             dismiss(node -> term.members().stalledMillis(node) >= SYNC_STALL_MILLIS, " took nothing for a long time");
             dismiss(node -> isFallingBehind(node, term), " could not keep up with its appends");
@@ -283,7 +283,7 @@ public final class Move {
         long now = shard.nowMillis();
         boolean synced = plan.next().all(node -> term.members().isSynced(node) && shard.peers.isAlive(node));
         firstSyncedMillis = synced ? Math.min(firstSyncedMillis, now) : firstSyncedMillis;
-        return synced && (!isLong() || now - firstSyncedMillis >= LONG_STEADY_MILLIS);
+        return synced && (!isLong() || isRepair() || now - firstSyncedMillis >= LONG_STEADY_MILLIS);
     }
 
     /** After a setback the sync nodes must show that they work before appends depend on them. */
@@ -418,7 +418,7 @@ public final class Move {
     }
 
     private boolean mayWaitForBatch() {
-        return replica.log().last().position() == beganPosition && !isRepair();
+        return replica.log().last().position() == beganPosition;
     }
 
     private void witnessed(boolean done) {
@@ -451,6 +451,11 @@ public final class Move {
     private void pause() {
         asking = false;
         askAgainMillis = shard.nowMillis() + RETRY_MILLIS;
+    }
+
+    /** A member that is silent may only be restarting, so it takes the registry's word that the stream needs repair to lift a cap. */
+    private boolean isCopyUrgent() {
+        return isRepair() && !shard.pacer.caps.mayBind(replica.moveJob());
     }
 
     /** A move away from a member that is down restores safety, and so goes ahead of waves. */

@@ -37,6 +37,6 @@ final class Probation {
     }
 
     boolean hasFailed(int node) {
-        return late.contains(node) && shard.peers.isSlow(node);
+        return late.contains(node) && shard.peers.health.isSlow(node);
     }
 }

@@ -17,6 +17,7 @@ public final class Flights {
     private static final long KEEP_MILLIS = 30_000;
     private static final int MEMORY_BYTES_PER_ENTRY = 2 << 10;
     private static final int MIN_ENTRIES = 16 << 10;
+    private static final int PREFETCHED_ENTRIES = 32;
 
     /** One flight, whose receipts are added while its frame is gathered. */
     static final class Sent {
@@ -40,6 +41,9 @@ public final class Flights {
     private final LinkedHashMap<Long, Sent> open = new LinkedHashMap<>();
     private long lastNumber;
     private long entries;
+
+    /** Kept only so that the compiler cannot leave the reading out. */
+    int touched;
 
     public Flights(int boot, Turn turn, int shard, long memoryBytes) {
         this.boot = boot;
@@ -67,9 +71,14 @@ public final class Flights {
             return;
         }
         BitSet bits = landed.entries();
+        int fetchedBelow = 0;
         for (int bit = bits.nextSetBit(0);
                 bit >= 0 && bit < sent.receipts.size() - landed.first();
                 bit = bits.nextSetBit(bit + 1)) {
+            if (bit >= fetchedBelow) {
+                fetchedBelow = Math.min(bit + PREFETCHED_ENTRIES, bits.length());
+                prefetch(sent, landed.first() + bit, landed.first() + fetchedBelow);
+            }
             Receipt receipt = sent.receipts.set(landed.first() + bit, null);
             if (receipt != null) {
                 sent.unanswered--;
@@ -89,6 +98,13 @@ public final class Flights {
                 return;
             }
             forget(oldest);
+        }
+    }
+
+    private void prefetch(Sent sent, int from, int toExclusive) {
+        for (int i = from; i < Math.min(toExclusive, sent.receipts.size()); i++) {
+            Receipt receipt = sent.receipts.get(i);
+            touched += receipt == null ? 0 : receipt.touch();
         }
     }
 

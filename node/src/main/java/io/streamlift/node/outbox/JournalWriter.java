@@ -146,7 +146,8 @@ public final class JournalWriter {
         return lastWaitNanos / 1_000_000;
     }
 
-    private long waitNanos() {
+    /** How long the oldest batch that is not yet durable has waited for the disk. */
+    public long waitNanos() {
         return flushing.isEmpty() ? 0 : host.nanoTime() - flushing.getFirst().submittedNanos;
     }
 }

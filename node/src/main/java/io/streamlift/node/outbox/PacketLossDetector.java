@@ -8,7 +8,7 @@ import io.streamlift.node.peer.Connectivity;
  * this node only if the peer has a clean link elsewhere. Neither one bad link nor a network that is bad for all makes a node lossy.
  */
 final class PacketLossDetector {
-    /** One link, as {@link Peers} sees it. */
+    /** One link, as the {@link FailureDetector} sees it. */
     interface Link {
         Stalls stalls();
 

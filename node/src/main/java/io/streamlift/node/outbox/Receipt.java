@@ -21,6 +21,11 @@ public class Receipt {
         round = entry.round();
     }
 
+    /** For prefetching: reads what its landing will use. The result means nothing. */
+    public int touch() {
+        return 0;
+    }
+
     /** What the bit means. */
     public final StreamMessage.Ack toAck() {
         return new StreamMessage.Ack(ballot, round, new Point(ballot, end), NodeList.EMPTY);

@@ -1,7 +1,9 @@
 package io.streamlift.node.outbox;
 
 import io.streamlift.node.host.Host;
+import io.streamlift.node.loop.Spreader;
 import io.streamlift.node.loop.Turn;
+import io.streamlift.node.pacing.RegistryWindow;
 import io.streamlift.node.peer.RollbackDetector;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -45,7 +47,7 @@ public final class RegistryClient {
 
     /** Is given the stream's record, or null if the registry did not answer and the outcome is unknown. */
     public interface Outcome extends Consumer<@Nullable StreamRecord> {
-        /** The answer to a change of retention that found the record so. If it was sent twice, the first may have made it. */
+        /** A refusal to free a copy, or the answer to a change of retention that found the record so. If it was sent twice, the first may have made it. */
         default void unmade(StreamRecord record) {
             accept(record);
         }
@@ -56,12 +58,14 @@ public final class RegistryClient {
 
     private final Host host;
     private final Turn turn;
+    private final Spreader spreader;
     private final RollbackDetector rollbackDetector;
     private final Supplier<DiskWatermark> disk;
     private final Lane<StreamName> lookups;
     private final Lane<StreamName> freshLookups;
     private final Lane<RecordChange> changes;
     private final Lane<RecordChange> attestations;
+    private final RegistryWindow window = new RegistryWindow();
     private long heardMillis;
     private boolean silent;
     private boolean closed;
@@ -70,6 +74,7 @@ public final class RegistryClient {
         this.rollbackDetector = rollbackDetector;
         this.host = host;
         this.turn = turn;
+        spreader = new Spreader(host);
         this.disk = disk;
         this.heardMillis = turn.nowMillis();
         this.lookups = new Lane<>(streams -> new NodeRequest.Lookup(streams, false));
@@ -105,9 +110,9 @@ public final class RegistryClient {
         changes.add(new Entry<>(change, outcome));
     }
 
-    /** The same for a step of a move that nobody waits for. It stays here a moment, unless a batch fills or leaves anyway. */
+    /** The same for a step of a move that nobody waits for. It stays here a moment, unless a batch fills or leaves anyway. The answers of a batch are spread out. */
     public void changeInBatch(RecordChange change, Outcome outcome) {
-        changes.gather(new Entry<>(change, outcome));
+        gather(change, outcome);
     }
 
     /** Has the registry witness all that this shard knows to be durable, and says whether it did. */
@@ -117,7 +122,29 @@ public final class RegistryClient {
 
     /** The same, as {@link #changeInBatch}. */
     public void witnessInBatch(Consumer<Boolean> done) {
-        changes.gather(new Entry<>(null, record -> done.accept(record != null)));
+        gather(null, record -> done.accept(record != null));
+    }
+
+    private void gather(@Nullable RecordChange change, Outcome outcome) {
+        window.stepBegan();
+        changes.gather(new Entry<>(change, new Outcome() {
+            @Override
+            public void accept(@Nullable StreamRecord record) {
+                spread(() -> outcome.accept(record));
+            }
+
+            @Override
+            public void unmade(StreamRecord record) {
+                spread(() -> outcome.unmade(record));
+            }
+        }));
+    }
+
+    private void spread(Runnable answer) {
+        spreader.add(() -> {
+            window.stepEnded();
+            answer.run();
+        });
     }
 
     /** The same for a client that is waiting, so it does not queue behind creations and moves. */
@@ -128,6 +155,11 @@ public final class RegistryClient {
     /** Whether work that can be refused should be. */
     public boolean isOverloaded() {
         return lookups.waiting.size() + freshLookups.waiting.size() + changes.waiting.size() > MAX_WAITING;
+    }
+
+    /** Whether so many steps of moves and clean-ups await the registry that no more should begin. An outage must not hold up work that needs no registry. */
+    public boolean isBackedUp(boolean hurried) {
+        return window.isFull(hurried, turn.nowMillis()) && !isOutOfTouch();
     }
 
     /** Whether the last batch to end was given up on. A registry that answers late is slow, and not silent. */
@@ -221,15 +253,21 @@ public final class RegistryClient {
                 }
                 due = !waiting.isEmpty();
                 batchesOut++;
-                lastSentMillis = turn.nowMillis();
-                host.ask(request.apply(questions), reply -> answered(batch, reply));
+                long sentMillis = turn.nowMillis();
+                lastSentMillis = sentMillis;
+                host.ask(request.apply(questions), reply -> answered(batch, sentMillis, reply));
             }
         }
 
-        void answered(List<Entry<Q>> batch, RegistryReply reply) {
+        void answered(List<Entry<Q>> batch, long sentMillis, RegistryReply reply) {
             batchesOut--;
             turn.open();
             silent = !(reply instanceof RegistryReply.Records);
+            if (silent) {
+                window.failedAt(turn.nowMillis());
+            } else if (equals(changes)) {
+                window.answeredAfter(turn.nowMillis() - sentMillis);
+            }
             if (reply instanceof RegistryReply.Records(var records, var unmade, var heardBeat, var heardPosition)
                     && rollbackDetector.holdsBefore("the registry", heardBeat, heardPosition)) {
                 heard();

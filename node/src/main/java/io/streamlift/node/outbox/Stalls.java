@@ -2,7 +2,7 @@ package io.streamlift.node.outbox;
 
 /**
  * The recent stalls of the link to one peer. A stall is a gap in the pongs, so a link that is only long or full has none.
- * Times are those of {@link Peers}, which stand still while the loop does.
+ * Times are those of {@link PeerTable#awakeMillis}, which stands still while the loop does.
  */
 final class Stalls {
     /** TCP waits at least this long before it sends a lost packet again. */

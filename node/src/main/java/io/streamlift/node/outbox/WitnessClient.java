@@ -201,17 +201,18 @@ public final class WitnessClient {
             askRegistry();
         }
         if (!waiters.isEmpty()) {
-            panel.ask(asked, turn.nowNanos(), this::send);
+            panel.ask(asked, awaitsWrite(), turn.nowNanos(), this::send);
             wakeToHedge();
         }
     }
 
     private void send(int member) {
         stats.count(Stat.WITNESS_QUESTIONS);
-        peers.send(
-                member,
-                new PeerMessage.Attest(
-                        panel.version(), asked, lastWriteQuestion > panel.confirmed() ? statement() : nothingNew));
+        peers.send(member, new PeerMessage.Attest(panel.version(), asked, awaitsWrite() ? statement() : nothingNew));
+    }
+
+    private boolean awaitsWrite() {
+        return lastWriteQuestion > panel.confirmed();
     }
 
     private void afterStated(Runnable task) {

@@ -8,8 +8,10 @@ import java.util.function.IntConsumer;
  * One shard's dealings with one panel of witnesses: whom to ask, and which questions enough of them have answered. An answer covers all
  * earlier questions.
  *
- * <p>Only as many are asked as are needed. The others are asked too when an answer is late, which is a hedged request, and once a second.
- * Whoever answers such a question first is asked from then on.
+ * <p>A question that an append waits for goes to all, so that the slowest does not count. A member that is behind is left out, or
+ * its slow disk would get a backlog of others' events ahead of its own. For reads, only as many are
+ * asked as are needed. The others are asked too when an answer is late, which is a hedged request, and once a second.
+ * Reads go to those who were first to answer the last question that all were asked.
  */
 final class WitnessPanel {
     static final long MAX_HEDGE_MILLIS = 10;
@@ -17,6 +19,7 @@ final class WitnessPanel {
     private static final long MIN_HEDGE_NANOS = 2_000_000;
     private static final int ROUND_TRIPS_BEFORE_HEDGE = 3;
     private static final long RACE_EVERY_NANOS = 1_000_000_000;
+    private static final long BEHIND_NANOS = 20_000_000;
     private static final int SMOOTHING = 16;
 
     private static final class Member {
@@ -25,8 +28,25 @@ final class WitnessPanel {
         long answered;
         boolean preferred;
 
+        /** One of its questions at a time is timed. */
+        long timed;
+
+        long timedNanos;
+
         Member(int id) {
             this.id = id;
+        }
+
+        void ask(long question, long nowNanos) {
+            asked = question;
+            if (timed <= answered) {
+                timed = question;
+                timedNanos = nowNanos;
+            }
+        }
+
+        boolean isBehind(long nowNanos) {
+            return timed > answered && nowNanos - timedNanos > BEHIND_NANOS;
         }
     }
 
@@ -72,7 +92,7 @@ final class WitnessPanel {
     }
 
     /** Names the members that should have the latest question by now, and have not been sent it. */
-    void ask(long question, long nowNanos, IntConsumer send) {
+    void ask(long question, boolean forAppend, long nowNanos, IntConsumer send) {
         if (question <= confirmed) {
             return;
         }
@@ -82,15 +102,17 @@ final class WitnessPanel {
             askedNanos = nowNanos;
             timeLatestIfNoneIs();
         }
-        boolean all = nowNanos - timedNanos >= hedgeNanos()
+        boolean all = (forAppend && !isAnyBehind(nowNanos))
+                || nowNanos - timedNanos >= hedgeNanos()
                 || (isNew && (nowNanos - racedNanos >= RACE_EVERY_NANOS || !hasEnoughPreferred()));
         if (all) {
             raced = question;
             racedNanos = nowNanos;
         }
         for (Member member : members) {
-            if (member.asked < question && (all || member.preferred) && peers.answers(member.id)) {
-                member.asked = question;
+            boolean wanted = all || member.preferred || (forAppend && !member.isBehind(nowNanos));
+            if (member.asked < question && wanted && peers.answers(member.id)) {
+                member.ask(question, nowNanos);
                 send.accept(member.id);
             }
         }
@@ -131,6 +153,15 @@ final class WitnessPanel {
 
     private long hedgeNanos() {
         return Math.clamp(ROUND_TRIPS_BEFORE_HEDGE * roundTripNanos, MIN_HEDGE_NANOS, MAX_HEDGE_MILLIS * 1_000_000);
+    }
+
+    private boolean isAnyBehind(long nowNanos) {
+        for (Member member : members) {
+            if (member.isBehind(nowNanos)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean hasEnoughPreferred() {

@@ -18,8 +18,10 @@ import java.util.Map;
 final class Budgets {
     static final double UNPACED = 1L << 40;
 
-    /** Restoring a copy gets this much whatever the strain, since the next fault would stop its stream. */
-    private static final double REPAIR_FLOOR = 16 << 20;
+    /** Bringing a member up to date gets this much whatever the strain, since the next fault would stop its stream. */
+    private static final double CATCH_UP_FLOOR = 16 << 20;
+    /** Replacing a lost node gets this much: 800 short streams a second, or a busy one of 1.5 GB within a minute. */
+    private static final double REPAIR_FLOOR = 40 << 20;
 
     /** What another node grants this shard. */
     private static final class Target {
@@ -39,6 +41,7 @@ final class Budgets {
     private double ownRate = 2 * RateController.FIRST;
     private double deadlineRate;
     private boolean paced = true;
+    private double repairRate = CATCH_UP_FLOOR;
     private long refilledNanos;
 
     Budgets(long nowNanos) {
@@ -55,6 +58,15 @@ final class Budgets {
         this.paced = paced;
     }
 
+    /** Whether an operator has given a deadline, or turned pacing off. */
+    boolean isHurried() {
+        return !paced || deadlineRate > 0;
+    }
+
+    void setRepairing(boolean repairing) {
+        repairRate = repairing ? REPAIR_FLOOR : CATCH_UP_FLOOR;
+    }
+
     void granted(int node, double rate, double repairRate, boolean slow) {
         Target target = target(node);
         target.rate = rate;
@@ -68,7 +80,7 @@ final class Budgets {
         own.refill(paced(ownRate), elapsedNanos);
         caps.refill(elapsedNanos);
         deadlineFloor.refill(deadlineRate, elapsedNanos);
-        repairFloor.refill(REPAIR_FLOOR, elapsedNanos);
+        repairFloor.refill(repairRate, elapsedNanos);
         for (Target target : targets.values()) {
             target.budget.refill(paced(target.rate), elapsedNanos);
             target.repairFloor.refill(target.repairRate, elapsedNanos);
@@ -101,13 +113,16 @@ final class Budgets {
         }
     }
 
-    /** How often a second such work could go on, if it had the budgets to itself. Repairs may go faster. */
+    /** How often a second such work could go on, if it had the budgets to itself. */
     double timesPerSecond(Demand demand, Cost cost) {
         double byFeedback = paced(ownRate) / cost.own();
+        double byRepair = demand.urgent() ? repairRate / cost.repair() : 0;
         for (int i = 0; i < demand.nodes().size(); i++) {
-            byFeedback = Math.min(byFeedback, paced(target(demand.nodes().get(i)).rate) / cost.eachTarget());
+            Target target = target(demand.nodes().get(i));
+            byFeedback = Math.min(byFeedback, paced(target.rate) / cost.eachTarget());
+            byRepair = Math.min(byRepair, target.repairRate / cost.eachTarget());
         }
-        double allowed = Math.max(byFeedback, demand.due() ? deadlineRate / cost.own() : 0);
+        double allowed = Math.max(byFeedback, demand.due() ? deadlineRate / cost.own() : byRepair);
         return Math.min(allowed, caps.rateOf(demand.job()) / cost.capped());
     }
 

@@ -1,6 +1,6 @@
 package io.streamlift.node.pacing;
 
-/** The least rate of work at which a shard's share of the waves ends when the operator asked. */
+/** The least rate of work at which a shard's share of the waves ends by a given time. */
 final class DeadlineRate {
     /** Streams that are longer than this are too few to be part of an average, and are counted one by one. */
     static final long GIANT_BYTES = 16 << 20;
@@ -13,14 +13,13 @@ final class DeadlineRate {
     private double streams = 1;
     private double cost = Pacer.START_COST;
 
-    /** With no time left, there is no deadline. */
-    void set(double streamsPerSecond, long millisLeft) {
+    void set(WaveOutlook.Goal goal) {
         if (millisLeft == 0) {
             streams = 1;
             cost = Pacer.START_COST;
         }
-        this.streamsPerSecond = streamsPerSecond;
-        this.millisLeft = millisLeft;
+        streamsPerSecond = goal.streamsPerSecond();
+        millisLeft = goal.millisLeft();
     }
 
     void started() {

@@ -15,13 +15,14 @@ final class DelaySignal {
     /** Only a baseline that is close to this already may take the limit beyond it. */
     private static final double MOST_NANOS = 18_000_000;
 
-    /** In a tick with fewer waits than this, each counts as one of this many. */
-    private static final double FEW = 10;
+    /** In a step with fewer waits than this, each counts as one of this many. */
+    private static final double FEW = 50;
 
     /** One stall raises the tracked percentile no more than this share of slow waits would. */
-    private static final double MOST_TRACKED_SHARE = 0.1;
+    private static final double MOST_TRACKED_SHARE = 0.05;
 
-    private static final double BASELINE_GAIN = 0.02;
+    private static final double TRACKING_GAIN = 6;
+    private static final double BASELINE_GAIN = 0.1;
 
     /** How much of the wait is known not to come from background work. */
     enum Cause {
@@ -37,7 +38,7 @@ final class DelaySignal {
     private double restingNanos = recentNanos;
     private double limitNanos = Double.MAX_VALUE;
 
-    // The waits of this tick.
+    // The waits of this step.
     private int count;
     private int overRecent;
     private int overLimit;
@@ -53,19 +54,25 @@ final class DelaySignal {
     }
 
     /** Returns the share of the waits since the last call that were over the limit. From now on that is at least {@code leastNanos}. */
-    double tick(Cause cause, double leastNanos) {
+    double step(Cause cause, double leastNanos) {
         double all = Math.max(FEW, count);
         double share = overLimit / all;
         if (count > 0) {
-            recentNanos *= 1 + 2 * (Math.min(overRecent / all, MOST_TRACKED_SHARE) - 0.01 * count / all);
+            recentNanos *= 1 + TRACKING_GAIN * (Math.min(overRecent / all, MOST_TRACKED_SHARE) - 0.01 * count / all);
             learn(cause);
         }
-        double limit = Math.max(baselineNanos + MARGIN_NANOS, Math.min(MOST_NANOS, (1 + MARGIN_SHARE) * baselineNanos));
-        limitNanos = Math.max(leastNanos, limit);
+        // A baseline that was learnt under the least work has some of that work's harm in it.
+        double limit =
+                Math.max(restingNanos + marginAbove(restingNanos), baselineNanos + marginAbove(baselineNanos) / 2);
+        limitNanos = Math.max(leastNanos, Math.min(limit, baselineNanos + marginAbove(baselineNanos)));
         count = 0;
         overRecent = 0;
         overLimit = 0;
         return share;
+    }
+
+    private static double marginAbove(double nanos) {
+        return Math.max(MARGIN_NANOS, Math.min(MOST_NANOS - nanos, MARGIN_SHARE * nanos));
     }
 
     /** What was learnt under work lasts only as long as it is seen. And a wait that has halved was never the machine's own. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides a budget among classes of work by their weights, as start-time fair queuing does. A class that has nothing
@@ -16,6 +17,11 @@ final class FairQueue {
         final WorkQueue<Pacer.Step> begun = new WorkQueue<>();
 
         final WorkQueue<Pacer.Step> starts = new WorkQueue<>();
+
+        @Nullable
+        Demand lastStarted;
+
+        int startsInARow;
         double weight;
         private double virtualTime;
 

@@ -15,8 +15,26 @@ public final class LoadMonitor {
     /** An append passes through a loop four to six times. */
     private static final double WANTED_LOOP_MILLIS = 15;
 
+    /**
+     * On a disk that is given more than it can write, each flush is longer than the last, and at a second the node is taken for dead. A
+     * disk that is only slow to answer needs a wide window, so this is well above {@link #LATE_MILLIS}.
+     */
+    private static final double TOLERATED_DISK_MILLIS = 300;
+
     /** With fewer requests open than this, clients are not what makes the loop late, and a smaller window would not help. */
     private static final int CROWD = 512;
+
+    /** The same for the disk. One hot stream keeps nearly this many open on a disk that is slow for other reasons. */
+    private static final int DISK_CROWD = 4_096;
+
+    /**
+     * A queue makes every tick late. A loop that is prompt at one in this many is being stalled, as on a crowded host, and a smaller
+     * window would only starve its busiest connections. See journal/bugs/window-cut-for-stalls.md.
+     */
+    private static final int STANDING_TICKS = 5;
+
+    /** A hot stream gathers this many in 0.4 s. More are taken for a queue at once, since even an overloaded loop has prompt ticks. */
+    private static final int STALL_CROWD = 2_048;
 
     private static final double DEEPEST_CUT = 0.5;
     private static final double CUT_FOR_REFUSALS = 0.8;
@@ -63,6 +81,7 @@ public final class LoadMonitor {
     /** The verdict of the shard's {@code Peers}, kept here for the other loops to read. */
     volatile Connectivity connectivity = Connectivity.UNKNOWN;
 
+    private int lateTicks;
     private long limitedMillis;
     private long calmMillis;
     private long promptMillis;
@@ -124,9 +143,15 @@ public final class LoadMonitor {
 
     /** Returns whether the window was cut, or kept from growing. */
     private boolean steerWindow(Sample sample) {
-        double factor = sample.mostOpenCalls() < CROWD
-                ? GROWTH
-                : Math.clamp(Math.sqrt(WANTED_LOOP_MILLIS / Math.max(1, sample.loopMillis())), DEEPEST_CUT, GROWTH);
+        lateTicks = sample.loopMillis() > WANTED_LOOP_MILLIS ? Math.min(lateTicks + 1, STANDING_TICKS) : 0;
+        double factor = GROWTH;
+        if (sample.mostOpenCalls() >= CROWD) {
+            double least = lateTicks < STANDING_TICKS && sample.mostOpenCalls() < STALL_CROWD ? 1 : DEEPEST_CUT;
+            factor = Math.clamp(Math.sqrt(WANTED_LOOP_MILLIS / Math.max(1, sample.loopMillis())), least, factor);
+        }
+        if (sample.mostOpenCalls() >= DISK_CROWD) {
+            factor = Math.clamp(TOLERATED_DISK_MILLIS / Math.max(1, sample.diskMillis()), DEEPEST_CUT, factor);
+        }
         if (sample.refused()) {
             factor = Math.min(factor, CUT_FOR_REFUSALS);
         }

@@ -8,9 +8,12 @@ import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.Job;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Repairs go before everything else: first those of busy streams, then those of short ones. The rest of the budget is divided
  * between long copies and other work by what each has left, so that they end together.
  *
- * <p>Work is admitted in batches, with clients' requests between them. Appends notice a large batch, and they notice a
- * trickle too, since every stream then pays for its own wake-ups, packets and flushes.
+ * <p>Starts are charged one at a time. A batch that overdrew the budget would leave a long copy one grant for each batch, whatever its share.
  */
 public final class Pacer {
     /** A start costs the loops about as much as copying this many bytes. Half as much falls on each of the stream's other nodes. */
@@ -31,17 +33,25 @@ public final class Pacer {
     private static final double TRICKLE = 256 << 10;
 
     /** A slow node takes this share of its floor for repairs. */
-    private static final double SLOW_REPAIR_SHARE = 0.25;
+    private static final double SLOW_REPAIR_SHARE = 0.15;
+
+    /** What a shard may send whatever the strain, for handing back and cleaning up. */
+    private static final double FLOOR = 2 * RateController.FLOOR;
+    /** In a wave, its floor is what the {@link WaveOutlook#usual} pace needs, within these bounds. */
+    private static final double LEAST_WAVE_FLOOR = 4 << 20;
+
+    private static final double MOST_WAVE_FLOOR = 24 << 20;
 
     private static final long PAUSE_MILLIS = 8;
     private static final int STEPS_PER_TURN = 16;
 
-    /** A grant, or a batch of starts, is what the budgets allow in this time. */
+    /** A grant is what the budgets allow in this time. */
     private static final double GRANT_SECONDS = 0.05;
 
     private static final int LEAST_GRANT = 128 << 10;
     private static final int LARGEST_GRANT = 1 << 20;
-    private static final int LARGEST_BATCH = 64;
+    /** So many starts in a row go to the same nodes, and share their frames and flushes. */
+    private static final int STARTS_IN_A_ROW = 32;
 
     private static final long LONG_BYTES = 1 << 20;
 
@@ -64,10 +74,23 @@ public final class Pacer {
      * @param due whether it has a deadline
      * @param job the one whose {@link RateLimits cap} applies
      */
-    public record Copy(int node, long totalBytes, long leftBytes, boolean busy, boolean urgent, boolean due, long job) {
+    public record Copy(
+            StreamName stream,
+            int node,
+            long totalBytes,
+            long leftBytes,
+            boolean busy,
+            boolean urgent,
+            boolean due,
+            long job) {
         private Demand demand() {
             return new Demand(NodeList.of(node), urgent, due, job);
         }
+    }
+
+    /** While the shard's queue at the registry is backed up, only repairs begin. See {@link RegistryWindow}. */
+    public interface RegistryQueue {
+        boolean isBackedUp(boolean hurried);
     }
 
     sealed interface Step {}
@@ -83,11 +106,13 @@ public final class Pacer {
     private final Turn turn;
     private final Stats stats;
     private final NodeLoad load;
+    private final RegistryQueue registry;
     private final Budgets budgets;
     private final DeadlineRate deadline = new DeadlineRate();
+    private final DeadlineRate usual = new DeadlineRate();
 
     private final FairQueue repairs = new FairQueue();
-    private final Share busyRepairs = repairs.add(32);
+    private final Share busyRepairs = repairs.add(128);
     private final Share shortRepairs = repairs.add(8);
     private final Share longRepairs = repairs.add(1);
 
@@ -95,17 +120,18 @@ public final class Pacer {
     private final Share longWork = others.add(LEAST_LONG_WEIGHT);
     private final Share shortWork = others.add(1);
 
-    private double streamsLeft;
+    private WaveOutlook outlook = WaveOutlook.NONE;
     private long sequence;
     private double spent;
     private int stepsInTurn;
     private boolean scheduled;
 
-    public Pacer(Host host, Turn turn, Stats stats, NodeLoad load) {
+    public Pacer(Host host, Turn turn, Stats stats, NodeLoad load, RegistryQueue registry) {
         this.host = host;
         this.turn = turn;
         this.stats = stats;
         this.load = load;
+        this.registry = registry;
         pace = new RateController(stats);
         budgets = new Budgets(host.nanoTime());
         caps = budgets.caps;
@@ -127,7 +153,7 @@ public final class Pacer {
 
     /**
      * Runs a step that sets off elections for one stream on those other nodes. Of those with budget, the lowest order goes first.
-     * Steps for the same nodes follow it in a batch, also those that it adds itself.
+     * Steps for the same nodes follow it, also those that it adds itself.
      */
     public void admitStart(NodeList nodes, boolean due, long job, long order, Runnable step) {
         shortWork.starts.add(new Demand(nodes, false, due, job), order, new Task(Cost.START, step));
@@ -140,10 +166,21 @@ public final class Pacer {
         schedule();
     }
 
+    /** The same for a step that sees to a replica which is behind or in doubt. */
+    public void admitSettling(Runnable step) {
+        shortRepairs.starts.add(Demand.local(true), 0, new Task(Cost.SETTLE, step));
+        schedule();
+    }
+
     /** The same for a step that frees a copy. */
     public void admitCleanUp(long order, Runnable step) {
         shortWork.starts.add(Demand.local(false), order, new Task(Cost.CLEAN_UP, step));
         schedule();
+    }
+
+    /** Forgets the starts that wait for that job. */
+    public void cancelStarts(long job) {
+        shortWork.starts.clear(demand -> demand.job() == job);
     }
 
     public int waitingStarts() {
@@ -153,8 +190,9 @@ public final class Pacer {
     /** Charges bytes that the copy sent without a grant, or with a negative number, gives back what it did not use. */
     public void charge(Copy copy, long bytes) {
         charge(shareOf(copy), copy.demand(), Cost.ofCopy((double) bytes));
-        if (copy.due() && !copy.urgent() && copy.totalBytes() < DeadlineRate.GIANT_BYTES) {
-            deadline.spent((double) bytes);
+        if (!copy.urgent() && copy.totalBytes() < DeadlineRate.GIANT_BYTES) {
+            usual.spent((double) bytes);
+            deadline.spent(copy.due() ? (double) bytes : 0);
         }
     }
 
@@ -170,15 +208,20 @@ public final class Pacer {
         budgets.setPaced(byFeedback);
     }
 
-    /** Takes how many streams waves have yet to move from here, what their deadlines ask, and the time to the nearest, or else 0. */
-    public void expect(double streams, double dueStreamsPerSecond, long millisLeft) {
-        streamsLeft = streams;
-        deadline.set(dueStreamsPerSecond, millisLeft);
+    /** Takes whether the node has streams whose lost members it must replace. */
+    public void setRepairing(boolean repairing) {
+        budgets.setRepairing(repairing);
+    }
+
+    public void expect(WaveOutlook latest) {
+        outlook = latest;
+        usual.set(latest.usual());
+        deadline.set(latest.due());
     }
 
     /** The rate at which each peer is told that it may send. */
     public long grantedRate() {
-        return (long) (isSlow() ? TRICKLE : pace.rate());
+        return (long) (isSlow() ? Math.min(TRICKLE, pace.rate()) : pace.rate());
     }
 
     /** The rate at which each peer may send repairs, whatever the strain. */
@@ -196,23 +239,39 @@ public final class Pacer {
         }
         spent = 0;
         double longBytes = 0;
+        double giantBytes = 0;
         double dueGiantBytes = 0;
         for (Step step : longWork.begun.steps().toList()) {
             if (step instanceof Grant(Copy copy, var _, var _)) {
                 longBytes += (double) copy.leftBytes();
-                dueGiantBytes +=
-                        copy.due() && copy.totalBytes() >= DeadlineRate.GIANT_BYTES ? (double) copy.leftBytes() : 0;
+                double ofGiant = copy.totalBytes() >= DeadlineRate.GIANT_BYTES ? (double) copy.leftBytes() : 0;
+                giantBytes += ofGiant;
+                dueGiantBytes += copy.due() ? ofGiant : 0;
             }
         }
-        longWork.weight =
-                Math.clamp(longBytes / Math.max(1, streamsLeft * START_COST), LEAST_LONG_WEIGHT, MOST_LONG_WEIGHT);
+        longWork.weight = Math.clamp(
+                longBytes / Math.max(1, outlook.streamsLeft() * START_COST), LEAST_LONG_WEIGHT, MOST_LONG_WEIGHT);
+        double floor = outlook.usual().millisLeft() == 0
+                ? FLOOR
+                : Math.clamp(usual.rate(giantBytes), LEAST_WAVE_FLOOR, MOST_WAVE_FLOOR);
+        pace.setOwnFloor(floor);
         // A deadline overrides feedback, but nothing is gained by flooding a node that is slow.
         budgets.setRates(isSlow() ? 2 * TRICKLE : pace.ownRate(), isSlow() ? 0 : deadline.rate(dueGiantBytes));
         stats.set(Stat.COPY_BUDGET_BYTES_PER_SECOND, (long) budgets.totalRate());
-        if (caps.isAnySet()) {
-            reviewCapped(longWork);
-            reviewCapped(shortWork);
-        }
+        reviewCapped(longWork);
+        reviewCapped(shortWork);
+    }
+
+    /** The streams whose copies wait because their caps are not known, and then, if wanted, those whose caps are used up. */
+    public List<StreamName> heldByCaps(boolean usedUpToo, int most) {
+        return Stream.concat(longWork.begun.steps(), shortWork.begun.steps())
+                .flatMap(step -> step instanceof Grant grant ? Stream.of(grant.copy()) : Stream.empty())
+                .filter(copy -> usedUpToo ? !caps.isOpen(copy.job()) : !caps.isKnown(copy.job()))
+                .sorted(Comparator.comparing(copy -> caps.isKnown(copy.job())))
+                .map(Copy::stream)
+                .distinct()
+                .limit(most)
+                .toList();
     }
 
     /** A copy may wait for its cap for hours. Meanwhile it may become a repair, or be claimed by another job. */
@@ -259,9 +318,9 @@ public final class Pacer {
     }
 
     private boolean runNext() {
-        return repairs.serve(share -> resume(share) || (repairs.begun() < MANY_COPIES && startBatch(share)))
+        return repairs.serve(share -> resume(share) || (repairs.begun() < MANY_COPIES && start(share)))
                 || (longWork.begun.size() >= MANY_COPIES && resume(longWork))
-                || others.serve(share -> resume(share) || startBatch(share));
+                || others.serve(share -> resume(share) || (!registry.isBackedUp(budgets.isHurried()) && start(share)));
     }
 
     private boolean resume(Share share) {
@@ -269,17 +328,21 @@ public final class Pacer {
         return demand != null && run(share, demand, share.begun.poll(demand));
     }
 
-    /** The batch overdraws the budgets, so that its streams share their frames, their flushes and their requests to the registry. */
-    private boolean startBatch(Share share) {
-        Demand demand = share.starts.next(budgets::hasRoom);
-        if (demand == null) {
-            return false;
+    private boolean start(Share share) {
+        Demand demand = share.lastStarted;
+        if (demand == null
+                || share.startsInARow >= STARTS_IN_A_ROW
+                || !share.starts.has(demand)
+                || !budgets.hasRoom(demand)) {
+            demand = share.starts.next(budgets::hasRoom);
+            if (demand == null) {
+                return false;
+            }
+            share.lastStarted = demand;
+            share.startsInARow = 0;
         }
-        long left = Math.clamp((long) (GRANT_SECONDS * budgets.timesPerSecond(demand, Cost.START)), 1, LARGEST_BATCH);
-        while (left > 0 && run(share, demand, share.starts.poll(demand))) {
-            left--;
-        }
-        return true;
+        share.startsInARow++;
+        return run(share, demand, share.starts.poll(demand));
     }
 
     private boolean run(Share share, Demand demand, @Nullable Step step) {
@@ -289,6 +352,11 @@ public final class Pacer {
             }
             case Task(Cost cost, Runnable work) -> {
                 charge(share, demand, cost);
+                if (demand.job() == RateLimits.EXEMPT) {
+                    usual.spent(demand.urgent() ? 0 : cost.own());
+                } else {
+                    usual.started();
+                }
                 if (demand.due()) {
                     deadline.started();
                 }

@@ -10,20 +10,19 @@ import io.streamlift.node.stats.Timing;
  *
  * <p>The waits are those that clients see: how long the appends that it leads take, and for those that it follows, how long its
  * flushes take and how late its loop is. A 99th percentile is within a limit if under one wait in a hundred is over it. So this is an
- * integral controller on the logarithm of the rate, which is steady when that share is a little smaller. Good and bad ticks weigh the
- * same, so over a whole wave the share comes out as it should. See journal/pacing-by-latency.md.
+ * integral controller on the logarithm of the rate, which is steady when that share is a little smaller.
+ *
+ * <p>Work at an even pace does harm that lasts, while a stall of the machine comes and goes at any pace. So the share is taken four
+ * times a second, and counts in full only as far as it has lasted. See journal/pacing-by-latency.md and journal/even-waves.md.
  */
 public final class RateController {
     /** The rate with which work begins, in bytes a second. It is also assumed of a node that has not been heard from. */
     static final double FIRST = 8 << 20;
 
-    /** It ends every wave, however busy the node. */
+    /** The least that a shard grants each sender, unless {@link Inflows} finds that they send too much together. */
     static final double FLOOR = 4 << 20;
 
-    /** The floors of all who send to the shard come to no more than this. */
-    static final double SHARED_FLOOR = 16 << 20;
-
-    private static final double LEAST = 64 << 10;
+    private static final int TICKS_PER_STEP = 5;
 
     /** The rate is steady when the work makes this many more waits in a thousand too long. */
     private static final double TOLERATED_PERMILLE = 6;
@@ -31,11 +30,11 @@ public final class RateController {
     /** The baseline is a 99th percentile, so more noise than this only means that it is still being learnt. */
     private static final double MOST_NOISE_PERMILLE = 10;
 
-    private static final double NOISE_SMOOTHING = 0.005;
+    private static final double NOISE_SMOOTHING = 0.025;
+    /** Slow waits that have not lasted for three steps count for no more than this, however many they were. */
+    private static final double MOST_PASSING_PERMILLE = 20;
 
-    /** One stall counts for no more than this, however long it was. */
-    private static final double MOST_PERMILLE = 200;
-
+    private static final double MOST_PERMILLE = 100;
     /** Storage that falls behind will delay appends some seconds later, and counts as if it did so now. */
     private static final double BEHIND_PERMILLE = 30;
 
@@ -43,28 +42,40 @@ public final class RateController {
     private static final double UNWATCHED_NANOS = 50_000_000;
 
     /** A full disk shows only seconds later, in spills and merges. With more gain the rate overshoots, and then falls to the floor. */
-    private static final double GAIN_PER_TICK = 0.01;
+    private static final double GAIN = 0.05;
+    /** Steps in a row with no strain show that the limit is far off. Each adds half to the gain, up to this many. */
+    private static final int MOST_CALM_STEPS = 6;
 
     private static final double HEADROOM = 1.5;
-    private static final double DECAY_PER_TICK = 0.025;
-    private static final double SMOOTHING = 0.1;
-    private static final int IDLE_TICKS = 20;
-    private static final int LASTING_TICKS = 40;
+    private static final double DECAY = 0.12;
+    private static final double SMOOTHING = 0.5;
 
+    private static final int IDLE_STEPS = 4;
+    private static final int LASTING_STEPS = 12;
     /** In a process's first seconds of work its code is still being compiled. The rate then starts at the floor, and no delay is learnt. */
-    private static final int COLD_TICKS = 160;
+    private static final int COLD_STEPS = 32;
 
     private final DelaySignal appends = new DelaySignal();
     private final DelaySignal flushes = new DelaySignal();
     private final DelaySignal loop = new DelaySignal();
     private final Inflows inflows = new Inflows();
     private double rate = FLOOR;
+    private double ownFloor = 2 * FLOOR;
     private double usedRate;
     private double noisePermille;
-    private int idleTicks = IDLE_TICKS;
-    private int ticksSinceAppend = IDLE_TICKS;
-    private int flooredTicks;
-    private int coldTicks = COLD_TICKS;
+    private double lastPermille;
+    private double lastingPermille;
+    private int idleSteps = IDLE_STEPS;
+    private int stepsSinceAppend = IDLE_STEPS;
+    private int flooredSteps;
+    private int calmSteps;
+    private int coldSteps = COLD_STEPS;
+
+    // Of the step under way.
+    private int ticks;
+    private long stepMillis;
+    private double sent;
+    private boolean storageWasBehind;
 
     RateController(Stats stats) {
         stats.watch(Timing.APPEND_DURATION, appends::observe);
@@ -74,7 +85,7 @@ public final class RateController {
 
     /** Notes that a client's append is passing through this shard as a follower. */
     public void observeAppend() {
-        ticksSinceAppend = 0;
+        stepsSinceAppend = 0;
     }
 
     /** Notes background work that a peer has sent. */
@@ -82,13 +93,19 @@ public final class RateController {
         inflows.received(node, cost);
     }
 
+    /** What each peer may send. */
     double rate() {
-        return rate;
+        return Math.max(rate, inflows.waveRate());
     }
 
     /** Most streams go to two nodes. */
     double ownRate() {
-        return 2 * Math.max(FLOOR, rate);
+        return Math.max(ownFloor, 2 * rate);
+    }
+
+    /** Takes what the shard may send whatever the strain. */
+    void setOwnFloor(double floor) {
+        ownFloor = floor;
     }
 
     double repairRate() {
@@ -97,35 +114,58 @@ public final class RateController {
 
     /** Takes what the shard has sent since the last call, and says whether the rate was cut. */
     boolean tick(long elapsedMillis, double sentCost, boolean storageIsBehind) {
-        double used = Math.max(inflows.tick(elapsedMillis), sentCost / 2);
-        usedRate += SMOOTHING * (used * 1e3 / (double) elapsedMillis - usedRate);
-        idleTicks = used > 0 ? 0 : Math.min(IDLE_TICKS, idleTicks + 1);
-        boolean idle = idleTicks == IDLE_TICKS;
-        coldTicks = Math.max(0, coldTicks - (idle ? 0 : 1));
+        stepMillis += elapsedMillis;
+        sent += sentCost;
+        storageWasBehind |= storageIsBehind;
+        if (++ticks < TICKS_PER_STEP) {
+            return false;
+        }
+        boolean cut = step(Math.max(inflows.step(stepMillis, rate()), sent / 2) * 1e3 / (double) stepMillis);
+        ticks = 0;
+        stepMillis = 0;
+        sent = 0;
+        storageWasBehind = false;
+        return cut;
+    }
+
+    private boolean step(double used) {
+        usedRate += SMOOTHING * (used - usedRate);
+        idleSteps = used > 0 ? 0 : Math.min(IDLE_STEPS, idleSteps + 1);
+        boolean idle = idleSteps == IDLE_STEPS;
+        coldSteps = Math.max(0, coldSteps - (idle ? 0 : 1));
         Cause cause = idle
                 ? Cause.NO_WORK
-                : flooredTicks >= LASTING_TICKS && coldTicks == 0 ? Cause.LEAST_WORK : Cause.UNKNOWN;
+                : flooredSteps >= LASTING_STEPS && coldSteps == 0 ? Cause.LEAST_WORK : Cause.UNKNOWN;
+
         double permille = slowPermille(cause);
         if (cause != Cause.UNKNOWN) {
             noisePermille = Math.min(MOST_NOISE_PERMILLE, noisePermille + NOISE_SMOOTHING * (permille - noisePermille));
         }
-        double strain = (permille + (storageIsBehind ? BEHIND_PERMILLE : 0)) / (noisePermille + TOLERATED_PERMILLE);
-        double factor = StrictMath.exp(GAIN_PER_TICK * (1 - strain));
-        // The rate never stays far ahead of what is used, or a cut would take many ticks to bite.
-        double first = coldTicks > 0 && ticksSinceAppend < IDLE_TICKS ? FLOOR : FIRST;
-        double ceiling = Math.max(Math.max(first, HEADROOM * usedRate), rate * (1 - DECAY_PER_TICK));
-        double floor = Math.clamp(SHARED_FLOOR / inflows.senders(), LEAST, FLOOR);
+        double strain = (permille + (storageWasBehind ? BEHIND_PERMILLE : 0)) / (noisePermille + TOLERATED_PERMILLE);
+        calmSteps = strain < 0.5 ? Math.min(MOST_CALM_STEPS, calmSteps + 1) : 0;
+        double factor = StrictMath.exp(GAIN * (1 + calmSteps / 2.0) * (1 - strain));
+
+        // The rate never stays far ahead of what is used, or a cut would take many steps to bite.
+        double first = coldSteps > 0 && stepsSinceAppend < IDLE_STEPS ? FLOOR : FIRST;
+        double ceiling = Math.max(Math.max(first, HEADROOM * usedRate), rate * (1 - DECAY));
+        // Below the floors a cut changes nothing, and would only delay the next rise.
+        double least = Math.min(ownFloor / 2, inflows.waveRate());
         double before = rate;
-        rate = Math.clamp(rate * (idle ? Math.max(1, factor) : factor), floor, ceiling);
-        flooredTicks = Math.clamp(flooredTicks + (rate < 1.5 * FLOOR ? 1 : -1), 0, LASTING_TICKS);
+        rate = Math.clamp(rate * (idle ? Math.max(1, factor) : factor), least, ceiling);
+        flooredSteps = Math.clamp(flooredSteps + (rate < 1.2 * least ? 1 : -1), 0, LASTING_STEPS);
         return factor < 1 && rate < before;
     }
 
-    /** How many in a thousand of this tick's waits were too long, of the kind that did worst. */
+    /** How many in a thousand of this step's waits count as too long, of the kind that did worst. */
     private double slowPermille(Cause cause) {
-        ticksSinceAppend = appends.hasWaits() ? 0 : Math.min(IDLE_TICKS, ticksSinceAppend + 1);
-        double leastNanos = ticksSinceAppend < IDLE_TICKS ? 0 : UNWATCHED_NANOS;
-        double following = Math.max(flushes.tick(cause, leastNanos), loop.tick(cause, leastNanos));
-        return Math.min(MOST_PERMILLE, 1000 * Math.max(appends.tick(cause, 0), following));
+        stepsSinceAppend = appends.hasWaits() ? 0 : Math.min(IDLE_STEPS, stepsSinceAppend + 1);
+        double leastNanos = stepsSinceAppend < IDLE_STEPS ? 0 : UNWATCHED_NANOS;
+        double following = Math.max(flushes.step(cause, leastNanos), loop.step(cause, leastNanos));
+        double permille = Math.min(MOST_PERMILLE, 1000 * Math.max(appends.step(cause, 0), following));
+
+        double counted = Math.min(permille, Math.max(MOST_PASSING_PERMILLE, lastingPermille));
+        lastingPermille = Math.min(permille, lastPermille);
+        lastPermille = permille;
+        return counted;
     }
 }

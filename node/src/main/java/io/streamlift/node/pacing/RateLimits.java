@@ -4,63 +4,86 @@ import io.streamlift.protocol.registry.Job;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
-/** The operators' caps on one shard's copying. Each job has a budget of its own, so that its cap holds back no other. */
+/**
+ * The operators' caps on one shard's copying. Each job has a budget of its own, so that its cap holds back no other.
+ * Nothing is copied for a job whose cap is not known.
+ */
 public final class RateLimits {
     /** In place of a job's id, for work that no cap applies to. */
     public static final long EXEMPT = -1;
-
-    /** For a move that no job has claimed on this node yet. It goes by the loosest cap, since it may be that job's. */
-    public static final long UNCLAIMED = 0;
+    /** The same, for a move whose job the registry is yet to name. */
+    public static final long UNKNOWN = 0;
 
     private static final double NO_CAP = 1L << 40;
+    /** The cap of a job that heartbeats do not list may be changed unnoticed, so it is asked for again after this long. */
+    private static final long UNLISTED_NANOS = 2_000_000_000L;
 
     private static final class Cap {
         final TokenBucket budget = new TokenBucket();
         double rate = NO_CAP;
-    }
+        boolean listed;
+        long knownNanos;
 
-    private Map<Long, Cap> byJob = Map.of();
-
-    private @Nullable Cap loosest;
-
-    /** Takes the jobs that caps apply to. This shard has an equal share of each cap. */
-    void set(List<Job> jobs, int shards) {
-        Map<Long, Cap> known = byJob;
-        byJob = new LinkedHashMap<>();
-        loosest = null;
-        for (Job job : jobs) {
-            Cap cap = known.getOrDefault(job.id(), new Cap());
-            cap.rate = job.capBytesPerSecond() > 0 ? (double) Math.ceilDiv(job.capBytesPerSecond(), shards) : NO_CAP;
-            byJob.put(job.id(), cap);
-            loosest = loosest == null || cap.rate > loosest.rate ? cap : loosest;
+        boolean isKnown() {
+            return listed || knownNanos > 0;
         }
     }
 
-    /** Of the job that has a move and another that wants it too, the one whose cap it should go by. */
-    public long looser(long present, long other) {
-        return byJob.containsKey(present) && rateOf(present) > rateOf(other) ? present : other;
+    private final Map<Long, Cap> byJob = new LinkedHashMap<>();
+    private int shards = 1;
+
+    /** Takes the jobs that this node has a share in. This shard has an equal part of each cap. */
+    void set(List<Job> jobs, int shardCount) {
+        shards = shardCount;
+        byJob.values().forEach(cap -> cap.listed = false);
+        jobs.forEach(job -> update(job).listed = true);
     }
 
+    /** Takes a job that the registry has just named as that of a move. */
+    public void learn(Job job) {
+        update(job).knownNanos = UNLISTED_NANOS;
+    }
+
+    private Cap update(Job job) {
+        Cap cap = byJob.computeIfAbsent(job.id(), _ -> new Cap());
+        cap.rate = job.capBytesPerSecond() > 0 ? (double) Math.ceilDiv(job.capBytesPerSecond(), shards) : NO_CAP;
+        return cap;
+    }
+
+    /** A job's debt outlasts the knowledge of its cap. */
     void refill(long elapsedNanos) {
-        byJob.values().forEach(cap -> cap.budget.refill(cap.rate, elapsedNanos));
+        for (Cap cap : byJob.values()) {
+            cap.budget.refill(cap.rate, elapsedNanos);
+            cap.knownNanos = Math.max(0, cap.knownNanos - elapsedNanos);
+        }
+        byJob.values().removeIf(cap -> !cap.isKnown() && cap.budget.isOpen());
+    }
+
+    /** Whether the job has a cap, or may have one that is not known yet. */
+    public boolean mayBind(long job) {
+        return !isKnown(job) || rateOf(job) < NO_CAP;
+    }
+
+    boolean isKnown(long job) {
+        Cap cap = byJob.get(job);
+        return job == EXEMPT || (cap != null && cap.isKnown());
     }
 
     boolean isOpen(long job) {
-        Cap cap = capOf(job);
-        return cap == null || cap.rate == NO_CAP || cap.budget.isOpen();
+        Cap cap = byJob.get(job);
+        return job == EXEMPT || (cap != null && cap.isKnown() && (cap.rate == NO_CAP || cap.budget.isOpen()));
     }
 
     void spend(long job, double bytes) {
-        Cap cap = capOf(job);
+        Cap cap = byJob.get(job);
         if (cap != null) {
             cap.budget.spend(bytes);
         }
     }
 
     double rateOf(long job) {
-        Cap cap = capOf(job);
+        Cap cap = byJob.get(job);
         return cap == null ? NO_CAP : cap.rate;
     }
 
@@ -69,13 +92,5 @@ public final class RateLimits {
         return byJob.isEmpty()
                 ? NO_CAP
                 : byJob.values().stream().mapToDouble(cap -> cap.rate).sum();
-    }
-
-    boolean isAnySet() {
-        return byJob.values().stream().anyMatch(cap -> cap.rate < NO_CAP);
-    }
-
-    private @Nullable Cap capOf(long job) {
-        return job == EXEMPT ? null : byJob.getOrDefault(job, loosest);
     }
 }

@@ -68,8 +68,17 @@ final class WorkQueue<S> {
         return removed;
     }
 
+    void clear(Predicate<Demand> test) {
+        lines.keySet().removeIf(test);
+        size = lines.values().stream().mapToInt(ArrayDeque::size).sum();
+    }
+
     Stream<S> steps() {
         return lines.values().stream().flatMap(ArrayDeque::stream).map(Entry::step);
+    }
+
+    boolean has(Demand demand) {
+        return lines.containsKey(demand);
     }
 
     int size() {

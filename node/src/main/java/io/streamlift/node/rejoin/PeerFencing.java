@@ -37,6 +37,8 @@ public final class PeerFencing {
     /** The last heartbeat that named each peer. */
     private final Map<Integer, Long> lastReported = new HashMap<>();
 
+    private NodeList sought = NodeList.EMPTY;
+
     public PeerFencing(Shards shards, RejoinCheck rejoinCheck, NodeList shunnedAtBoot) {
         this.shards = shards;
         this.home = shards.home();
@@ -44,21 +46,31 @@ public final class PeerFencing {
         shunnedAtBoot.stream().forEach(peer -> phases.put(peer, Phase.REPORTED));
     }
 
+    /** Takes the registry's list of the nodes that are down and that concern this one. No other is pinged or fenced. */
+    public void lookFor(NodeList peers) {
+        sought = peers;
+    }
+
     public void tick() {
-        for (NodeInfo node : home.membership.view().nodes()) {
-            int peer = node.id();
-            Phase phase = phases.get(peer);
-            if (phase == null
-                    && node.state() == NodeInfo.State.DOWN
-                    && peer != home.self()
+        phases.replaceAll((peer, phase) -> phase == Phase.REPORTED && isBack(peer) ? Phase.REOPENING : phase);
+        for (int i = 0; i < sought.size(); i++) {
+            int peer = sought.get(i);
+            if (!phases.containsKey(peer)
+                    && isListedDown(peer)
                     && !rejoinCheck.isPending(peer)
                     && !home.peers.answers(peer)) {
                 close(peer);
-            } else if (phase == Phase.REPORTED
-                    && (node.state() != NodeInfo.State.DOWN || home.peers.hasAnswered(peer))) {
-                phases.put(peer, Phase.REOPENING);
             }
         }
+    }
+
+    private boolean isBack(int peer) {
+        return !isListedDown(peer) || (sought.contains(peer) && home.peers.hasAnswered(peer));
+    }
+
+    private boolean isListedDown(int peer) {
+        NodeInfo node = home.membership.view().node(peer);
+        return node != null && node.state() == NodeInfo.State.DOWN;
     }
 
     /** The peers that the heartbeat with this number names. */

@@ -1,57 +1,80 @@
 package io.streamlift.node.replica;
 
 import io.streamlift.node.row.RowTable;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The replicas and rows that differ from their sealed states, the oldest change first. One keeps its place when it changes form. */
+/**
+ * The replicas and rows that differ from their sealed states, the oldest change first. One keeps its place when it changes form.
+ * It grows by pages, since copying it all would hold up the loop for milliseconds.
+ */
 final class DirtyQueue {
     /** The place of one that is not in the queue. */
     static final long CLEAN = -1;
 
-    private static final int MIN_CAPACITY = 64;
+    private static final int PAGE_BITS = 9;
+    private static final int PAGE_PLACES = 1 << PAGE_BITS;
 
-    private long[] batches = new long[MIN_CAPACITY];
-    private long[] millis = new long[MIN_CAPACITY];
-    private int[] rows = new int[MIN_CAPACITY];
-    private @Nullable Replica[] replicas = new Replica[MIN_CAPACITY];
+    private static final class Page {
+        final long[] batches = new long[PAGE_PLACES];
+        final long[] millis = new long[PAGE_PLACES];
+        final int[] rows = new int[PAGE_PLACES];
+        final @Nullable Replica[] replicas = new Replica[PAGE_PLACES];
+    }
+
+    /** The first has the head. */
+    private final List<Page> pages = new ArrayList<>();
+
     private long head;
     private long tail;
 
     /** Adds a place, which must then be given its replica or row. */
     long add(long batch, long nowMillis) {
-        if (size() == rows.length) {
-            resize(2 * rows.length);
+        if (slot(tail) == 0) {
+            pages.add(new Page());
         }
-        batches[slot(tail)] = batch;
-        millis[slot(tail)] = nowMillis;
+        page(tail).batches[slot(tail)] = batch;
+        page(tail).millis[slot(tail)] = nowMillis;
         return tail++;
     }
 
     void set(long place, Replica replica) {
-        rows[slot(place)] = RowTable.NONE;
-        replicas[slot(place)] = replica;
+        page(place).rows[slot(place)] = RowTable.NONE;
+        page(place).replicas[slot(place)] = replica;
     }
 
     void set(long place, int row) {
-        rows[slot(place)] = row;
-        replicas[slot(place)] = null;
+        forgetReplica(place);
+        page(place).rows[slot(place)] = row;
     }
 
     /** The row at that place, or {@link RowTable#NONE} if it has a replica. */
     int rowAt(long place) {
-        return rows[slot(place)];
+        return page(place).rows[slot(place)];
     }
 
     @Nullable
     Replica replicaAt(long place) {
-        return replicas[slot(place)];
+        return rowAt(place) == RowTable.NONE ? page(place).replicas[slot(place)] : null;
     }
 
-    /** Removes the oldest. */
+    /** Removes the oldest, and the gaps behind it. */
     void remove() {
-        replicas[slot(head++)] = null;
-        if (size() < rows.length / 16 && rows.length > MIN_CAPACITY) {
-            resize(rows.length / 2);
+        forgetReplica(head);
+        do {
+            if (slot(++head) == 0) {
+                pages.removeFirst();
+            }
+        } while (!isEmpty() && rowAt(head) == RowTable.NONE && replicaAt(head) == null);
+    }
+
+    /** Leaves a gap, unless it is the oldest. */
+    void removeReplica(long place) {
+        if (place == head) {
+            remove();
+        } else {
+            forgetReplica(place);
         }
     }
 
@@ -66,40 +89,28 @@ final class DirtyQueue {
     }
 
     long oldestBatch() {
-        return batches[slot(head)];
+        return page(head).batches[slot(head)];
     }
 
     long oldestMillis() {
-        return millis[slot(head)];
+        return page(head).millis[slot(head)];
     }
 
     boolean isEmpty() {
         return head == tail;
     }
 
-    private int size() {
-        return (int) (tail - head);
-    }
-
-    private int slot(long place) {
-        return (int) place & (rows.length - 1);
-    }
-
-    private void resize(int capacity) {
-        long[] newBatches = new long[capacity];
-        long[] newMillis = new long[capacity];
-        int[] newRows = new int[capacity];
-        @Nullable Replica[] newReplicas = new Replica[capacity];
-        for (long place = head; place < tail; place++) {
-            int to = (int) place & (capacity - 1);
-            newBatches[to] = batches[slot(place)];
-            newMillis[to] = millis[slot(place)];
-            newRows[to] = rows[slot(place)];
-            newReplicas[to] = replicas[slot(place)];
+    private void forgetReplica(long place) {
+        if (rowAt(place) == RowTable.NONE) {
+            page(place).replicas[slot(place)] = null;
         }
-        batches = newBatches;
-        millis = newMillis;
-        rows = newRows;
-        replicas = newReplicas;
+    }
+
+    private Page page(long place) {
+        return pages.get((int) ((place >>> PAGE_BITS) - (head >>> PAGE_BITS)));
+    }
+
+    private static int slot(long place) {
+        return (int) place & (PAGE_PLACES - 1);
     }
 }

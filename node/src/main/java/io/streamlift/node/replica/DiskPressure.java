@@ -6,6 +6,9 @@ import io.streamlift.node.log.Ballot;
 public final class DiskPressure {
     private static final long MAX_JOURNAL_BACKLOG_BYTES = 32 << 20;
 
+    /** One read that hangs must not keep peers from ever sending again what was lost. */
+    private static final int MAX_ANSWER_WAIT_MILLIS = 1_000;
+
     private final ShardContext shard;
     private boolean diskIsNearlyFull;
 
@@ -35,6 +38,20 @@ public final class DiskPressure {
 
     public boolean hasRoomForReplication() {
         return shard.storage.hasRoomForReplication(shard.journal.backlogBytes());
+    }
+
+    /** For how long any answer to a peer may have been waiting for a flush or a load. */
+    public int answerWaitMillis() {
+        return (int)
+                Math.min(MAX_ANSWER_WAIT_MILLIS, shard.journal.waitNanos() / 1_000_000 + shard.cache.loadWaitMillis());
+    }
+
+    /**
+     * Whether the disk has fallen so far behind that clients' appends should be turned away. That comes well before leaders'
+     * entries are, since an append that is refused costs nothing, and an entry that is dropped must be caught up with.
+     */
+    public boolean isBehindForAppends() {
+        return isBehind() || shard.sealer.isNearlyOverloaded();
     }
 
     /** Whether the disk has fallen so far behind that new events should be turned away. */

@@ -33,14 +33,21 @@ public final class Folder {
 
     private static final int FOLDS_PER_TURN = 32;
 
+    /** A tick's replicas beyond the first few are taken in this many steps, which end before the next tick. */
+    private static final int STEPS = 11;
+
+    private static final int STEP_MILLIS = 4;
+    private static final int FOLDS_AT_TICK = 16;
+
     /** Told of each unfolding, before anyone else sees the replica. */
     public interface Listener {
-        /** {@code row} is the number that it had. */
+        /** The row is removed once this returns. */
         void unfolded(int row, Replica replica, @Nullable RowRole role);
     }
 
     private final ShardContext shard;
     private final RowTable rows;
+    private final IdleAllowance allowance;
     private final WireWriter scratch = new WireWriter();
     private Listener listener = (_, _, _) -> {};
 
@@ -51,6 +58,11 @@ public final class Folder {
     private int ripe;
 
     private int due;
+
+    /** How many of those that are due the last tick put off, and when that was. */
+    private int putOff;
+
+    private long tickedMillis;
     private int hand;
     private long roundBeganMillis;
 
@@ -58,6 +70,7 @@ public final class Folder {
         this.shard = shard;
         this.rows = shard.cache.rows;
         roundBeganMillis = shard.nowMillis();
+        allowance = new IdleAllowance(shard.stats, roundBeganMillis);
     }
 
     public void onUnfolded(Listener newListener) {
@@ -72,22 +85,26 @@ public final class Folder {
     }
 
     void tick() {
+        putOff = Math.max(0, ripe - due - FOLDS_AT_TICK);
+        tickedMillis = shard.nowMillis();
         due = ripe;
         ripe = listed.size();
         if (due > 0) {
             shard.turn.open();
         }
+        allowance.tick(shard.cache.tickMillis());
         visitRows(Math.ceilDiv(rows.size(), ReplicaCache.TICKS_PER_ROUND), false);
         rows.shrink();
     }
 
     /** Tries a few of those that are due. A wave brings hundreds with each tick, and appends must not wait for them all. */
     void flush() {
-        if (due == 0) {
+        int later = due == 0 ? 0 : stillPutOff();
+        if (due <= later) {
             return;
         }
         List<Replica> next = new ArrayList<>(FOLDS_PER_TURN);
-        for (; due > 0 && next.size() < FOLDS_PER_TURN; due--, ripe--) {
+        for (; due > later && next.size() < FOLDS_PER_TURN; due--, ripe--) {
             next.add(listed.remove());
         }
         shard.cache.prefetcher().fetch(next);
@@ -99,13 +116,22 @@ public final class Folder {
                 list(replica);
             }
         }
-        if (due > 0) {
+        if (due > later) {
             shard.turn.open();
         }
     }
 
-    /** Folds the replica if it may be, and says whether it did. */
+    /** It opens no turn for them. A loop that has none has no appends to spare either, and takes them all at its next tick. */
+    private int stillPutOff() {
+        long stepsLeft = Math.max(0, STEPS - (shard.nowMillis() - tickedMillis) / STEP_MILLIS);
+        return (int) (putOff * stepsLeft / STEPS);
+    }
+
+    /** Folds the replica if it may be, or lets a cold one go, and says whether it did either. */
     boolean fold(Replica replica) {
+        if (ColdReplicas.release(shard, replica)) {
+            return true;
+        }
         Role role = replica.role();
         ReplicaState state = replica.state();
         StreamLog log = state.log();
@@ -133,7 +159,7 @@ public final class Folder {
         rows.set(row, Column.BIRTH_OFFSET, state.births().marks().getLast().offsetMillis());
         rows.set(row, Column.EXPIRED_BELOW, state.expiredBelow());
         rows.set(row, Column.LAST_BATCH, replica.lastBatch);
-        rows.set(row, Column.PINS, 0);
+        rows.set(row, Column.OPEN_SLOT, Rows.NOT_OPEN);
         rows.set(row, Column.USED_AT_MILLIS, replica.usedAtMillis);
         shard.sealer.folded(replica, row);
         shard.cache.accountRowIds(0, idBytesOf(kept));
@@ -158,9 +184,9 @@ public final class Folder {
         long dirtyPlace = rows.get(row, Column.DIRTY_PLACE);
         long unsealedBytes = rows.get(row, Column.UNSEALED_BYTES);
         Sealing sealing = shard.sealer.takeSealing(row);
-        ReplicaState state = sealing == null ? rows.decodeState(row, stream) : sealing.state;
+        ReplicaState state = sealing == null ? rows.decodeState(row, stream) : sealing.state();
         state.grow(rows.takeGrowth(row));
-        rows.remove(row, stream);
+
         Replica replica = new Replica(state);
         if (sealing != null) {
             sealing.replica = replica;
@@ -172,6 +198,7 @@ public final class Folder {
         replica.unsealedBytes = unsealedBytes;
         shard.cache.accountRowIds(idBytesOf(role), 0);
         listener.unfolded(row, replica, role);
+        rows.remove(row, stream);
         shard.cache.add(replica);
         shard.sealer.unfolded(replica);
         return replica;
@@ -204,9 +231,13 @@ public final class Folder {
         long now = shard.cache.tickMillis();
         long usedAtMillis = rows.get(row, Column.USED_AT_MILLIS);
         RowRole role = rows.role(row);
-        boolean goes = rows.get(row, Column.DIRTY_PLACE) == DirtyQueue.CLEAN
-                && rows.get(row, Column.PINS) == 0
-                && usedAtMillis <= (underPressure ? roundBeganMillis : now - ReplicaCache.IDLE_MILLIS)
+        boolean unwanted = underPressure
+                ? usedAtMillis <= roundBeganMillis
+                : usedAtMillis <= now - ReplicaCache.IDLE_MILLIS && rows.size() > allowance.rows();
+        boolean goes = unwanted
+                && rows.get(row, Column.DIRTY_PLACE) == DirtyQueue.CLEAN
+                && rows.get(row, Column.OPEN_SLOT) == Rows.NOT_OPEN
+                && !shard.sealer.isSealing(row)
                 && (role == null || !role.hasTails());
         if (role != null) {
             long before = role.idBytes();

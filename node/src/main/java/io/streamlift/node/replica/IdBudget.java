@@ -60,6 +60,11 @@ public final class IdBudget {
         return freeBytes() < limitBytes / 2;
     }
 
+    /** Whether ids may be kept that no append needs yet. They stop short of what would have a stream refused, or remembered less exactly. */
+    public boolean hasRoomToSpare() {
+        return usedBytes.get() < limitBytes / 4;
+    }
+
     void charge(long bytes) {
         usedBytes.addAndGet(bytes);
     }

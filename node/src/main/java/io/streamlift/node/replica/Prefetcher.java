@@ -106,9 +106,11 @@ public final class Prefetcher {
         if (toSeal) {
             fetchAdditions();
         } else {
-            for (int i = 0; i < rowCount; i++) {
-                RowRole role = rows.role(foundRows[i]);
-                read += role == null ? 0 : role.idBytes();
+            for (int depth = 0; depth < RowRole.DEPTH; depth++) {
+                for (int i = 0; i < rowCount; i++) {
+                    RowRole role = rows.role(foundRows[i]);
+                    read += role == null ? 0 : role.touch(depth);
+                }
             }
         }
         sum = read;

@@ -41,6 +41,13 @@ public final class ReplicaCache {
     private static final int FUTILE_STEPS_PER_TICK = 8;
 
     private static final int LOADS_PER_CALL = 128;
+
+    // A load that needs no disk is made on the loop, which saves a turn and waking a thread. Beyond this many, one
+    // waking serves
+    // enough of them. Fewer may fail, since each of those starts a read.
+    private static final int DIRECT_LOADS_PER_TURN = 64;
+    private static final int DIRECT_MISSES_PER_TURN = 4;
+
     private static final int MAX_LOADS_PENDING = 20_000;
     private static final int MAX_ACTIONS_WAITING = 100_000;
 
@@ -144,11 +151,19 @@ public final class ReplicaCache {
         }
         List<Consumer<Replica>> waiting = loading.get(stream);
         if (waiting == null) {
+            loadsThisTurn++;
+            turn.open();
+            if (loadsThisTurn <= DIRECT_LOADS_PER_TURN && toLoad.size() < DIRECT_MISSES_PER_TURN) {
+                byte[] state = storage.loadIfCached(stream);
+                if (state == null || state.length > 0) {
+                    stats.count(Stat.REPLICAS_LOADED_AT_ONCE);
+                    action.accept(admit(stream, state));
+                    return;
+                }
+            }
             waiting = new ArrayList<>(2);
             loading.put(stream, waiting);
             toLoad.add(stream);
-            loadsThisTurn++;
-            turn.open();
             if (toLoad.size() == LOADS_PER_CALL) {
                 startLoading();
             }
@@ -316,15 +331,20 @@ public final class ReplicaCache {
     }
 
     private void loaded(StreamName stream, byte @Nullable [] state) {
+        Replica replica = admit(stream, state);
+        for (Consumer<Replica> action : requireNonNull(loading.remove(stream))) {
+            actionsWaiting--;
+            action.accept(replica);
+        }
+    }
+
+    private Replica admit(StreamName stream, byte @Nullable [] state) {
         stats.count(Stat.REPLICAS_LOADED);
         Replica replica = new Replica(ReplicaState.of(stream, state));
         replica.usedAtMillis = tickMillis;
         add(replica);
         mayFoldSoon(replica);
-        for (Consumer<Replica> action : requireNonNull(loading.remove(replica.stream()))) {
-            actionsWaiting--;
-            action.accept(replica);
-        }
+        return replica;
     }
 
     private void evictIdleTails() {
@@ -373,7 +393,7 @@ public final class ReplicaCache {
                 && !needsFreshRecord;
     }
 
-    private void evict(Replica replica) {
+    void evict(Replica replica) {
         remove(replica);
         stats.count(Stat.REPLICAS_EVICTED);
     }

@@ -3,10 +3,8 @@ package io.streamlift.node.replica;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.outbox.RegistryClient;
 import io.streamlift.node.stats.Stat;
-import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.RecordChange;
-import io.streamlift.protocol.stream.StreamMetadata;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -45,10 +43,8 @@ public final class RetentionProposals {
         end(replica, ANNOUNCED_MILLIS);
     }
 
-    /** Asks for the change in the replica's epoch. {@code done} runs once any answer has been learnt. */
-    public void propose(Replica replica, Retention wanted, @Nullable StreamMetadata metadata, Verdict done) {
-        var retain = new RecordChange.Retain(replica.stream(), replica.record().epoch(), wanted);
-        RecordChange change = metadata == null ? retain : new RecordChange.SetMetadata(retain, metadata);
+    /** Asks for a change that names the replica's epoch. {@code done} runs once any answer has been learnt. */
+    public void propose(Replica replica, RecordChange change, Verdict done) {
         begin(replica);
         shard.replicas.propose(replica);
         // The registry witnesses the disk with the change, so a disk from before the doubt is then known to be old.

@@ -22,6 +22,11 @@ public interface Role {
     /** The replica has been evicted, as {@link #tidy} allowed. Whatever still refers to the role must find it ended. */
     default void evicted() {}
 
+    /** Whether it neither leads nor has led. */
+    default boolean onlyFollows() {
+        return false;
+    }
+
     /** Whether a row could stand in for it. */
     boolean isAtRest();
 

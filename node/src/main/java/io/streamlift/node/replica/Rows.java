@@ -14,11 +14,13 @@ import org.jspecify.annotations.Nullable;
  * The only way a row changes, as {@link Replicas} is for a replica. It journals what that would, so neither the disk nor a
  * peer can tell which form a stream had.
  *
- * <p>A row's number holds only until the stream is next asked of the cache, and unless it is pinned, until the turn ends.
+ * <p>A row's number holds only until the stream is next asked of the cache, and unless it is open, until the turn ends.
  */
 public final class Rows {
     /** More than this in one append is left to a replica, whose uncommitted bytes have a bound of their own. */
     public static final int MAX_APPEND_BYTES = 32 << 10;
+
+    public static final int NOT_OPEN = -1;
 
     private final ShardContext shard;
     private final RowTable table;
@@ -61,9 +63,13 @@ public final class Rows {
         return table.role(row);
     }
 
-    /** Keeps the row from being evicted, or with a negative count lets it be again. Unfolding ends that. */
-    public void pin(int row, int count) {
-        table.add(row, Column.PINS, count);
+    /** See {@link Column#OPEN_SLOT}. */
+    public int openSlot(int row) {
+        return (int) table.get(row, Column.OPEN_SLOT);
+    }
+
+    public void setOpenSlot(int row, int slot) {
+        table.set(row, Column.OPEN_SLOT, slot);
     }
 
     /** Takes note that the row's ids, which took that much, have grown. */

@@ -1,5 +1,6 @@
 package io.streamlift.node.replication;
 
+import io.streamlift.node.dedup.EarlyIds;
 import io.streamlift.node.log.LogSlice;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.log.SliceNotes;
@@ -64,6 +65,7 @@ public final class EntryFollower {
             shard.replicas.expire(replica, entry.expiredBelow());
             shard.replicas.accept(replica, slice, SliceNotes.NONE);
             answer(leader, flown, replica.lastBatch());
+            EarlyIds.followed(shard, replica, slice);
         }
         return true;
     }

@@ -1,16 +1,21 @@
 package io.streamlift.node.replication;
 
 import io.streamlift.node.log.Ballot;
+import io.streamlift.node.log.DivergencePoint;
 import io.streamlift.node.log.LogSlice;
+import io.streamlift.node.log.Point;
 import io.streamlift.node.log.SliceNotes;
+import io.streamlift.node.pacing.Pacer;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.cluster.NodeList;
+import java.util.List;
+import java.util.function.BiConsumer;
 
 /** The {@link LocalNode} of a running shard. */
-public record ShardNode(ShardContext shard) implements LocalNode {
+public record ShardNode(ShardContext shard) implements FollowerNode {
     @Override
     public int self() {
         return shard.self();
@@ -84,5 +89,51 @@ public record ShardNode(ShardContext shard) implements LocalNode {
     @Override
     public boolean isDiskBehind(Replica replica) {
         return shard.disk.isBehind(replica);
+    }
+
+    @Override
+    public boolean hasRoomFor(Replica replica, Ballot ballot) {
+        return !shard.disk.hasNoRoomFor(replica, ballot);
+    }
+
+    @Override
+    public void inherit(Replica replica, List<DivergencePoint> divergences) {
+        shard.replicas.inherit(replica, divergences);
+    }
+
+    @Override
+    public void prove(Replica replica) {
+        shard.replicas.prove(replica);
+    }
+
+    /** Tells the pace what is background work, and what is a client's append. */
+    @Override
+    public void received(Replica replica, int from, LogSlice slice) {
+        if (slice.runs().isEmpty()) {
+            return;
+        }
+        if (replica.record().quorum().contains(shard.self()) && slice.end().isAfter(slice.committed())) {
+            if (slice.sizeBytes() > 0) {
+                shard.pacer.pace.observeAppend();
+            }
+        } else {
+            shard.pacer.pace.received(
+                    from, slice.sizeBytes() + (slice.after().equals(Point.START) ? Pacer.START_COST / 2.0 : 0));
+        }
+    }
+
+    @Override
+    public void readAfter(Replica replica, Point point, BiConsumer<LogSlice, SliceNotes> read) {
+        shard.history.slice(replica, point, false, slice -> {
+            if (slice != null) {
+                read.accept(slice, shard.replicas.notesOf(replica, slice));
+            }
+        });
+    }
+
+    @Override
+    public void afterCounted(Replica replica, Ballot ballot, Runnable task) {
+        boolean needsWitness = shard.soleMember.standsAlone(replica.record(), ballot);
+        shard.replicas.afterDurable(replica, needsWitness ? shard.witnessClient.onceWitnessed(task) : task);
     }
 }

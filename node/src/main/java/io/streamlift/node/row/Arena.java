@@ -1,12 +1,8 @@
 package io.streamlift.node.row;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Records of any size, one after another in a few large arrays, so that the collector has nothing to trace. A segment is
@@ -17,64 +13,69 @@ final class Arena {
 
     private static final int MAX_SPARE_SEGMENTS = 32;
     private static final int SEGMENTS_TO_COMPARE = 32;
-
-    private static final class Segment {
-        final int number;
-        final byte[] bytes;
-        int usedBytes;
-        int liveBytes;
-
-        Segment(int number, byte[] bytes) {
-            this.number = number;
-            this.bytes = bytes;
-        }
-
-        int wastedBytes() {
-            return bytes.length - liveBytes;
-        }
-    }
+    private static final int CACHE_LINE_BYTES = 64;
+    private static final int NO_SEGMENT = -1;
+    private static final byte[] CLOSED = new byte[0];
 
     private final int segmentBytes;
-    private final List<@Nullable Segment> segments = new ArrayList<>();
+
+    /** By number. An object for each would be one more cache miss on the way to every record. */
+    private byte[][] segments = new byte[0][];
+
+    private int[] liveBytesIn = new int[0];
     private final BitSet numbers = new BitSet();
     private final ArrayDeque<byte[]> spare = new ArrayDeque<>();
-    private @Nullable Segment filling;
+    private int filling = NO_SEGMENT;
+    private int filledBytes;
     private int hand;
     private long sizeBytes;
     private long liveBytes;
+
+    /** Kept only so that the compiler cannot leave the reading out. */
+    int touched;
 
     Arena(int segmentBytes) {
         this.segmentBytes = segmentBytes;
     }
 
     long allocate(int size) {
-        Segment segment = filling;
-        if (segment == null || segment.bytes.length - segment.usedBytes < size) {
-            segment = open(size);
+        if (filling == NO_SEGMENT || segments[filling].length - filledBytes < size) {
+            open(size);
         }
-        long address = (long) segment.number << Integer.SIZE | segment.usedBytes;
-        segment.usedBytes += size;
-        segment.liveBytes += size;
+        long address = (long) filling << Integer.SIZE | filledBytes;
+        filledBytes += size;
+        liveBytesIn[filling] += size;
         liveBytes += size;
         return address;
     }
 
     void free(long address, int size) {
-        Segment segment = segmentOf(address);
-        segment.liveBytes -= size;
+        int segment = segmentOf(address);
+        liveBytesIn[segment] -= size;
         liveBytes -= size;
-        if (segment.liveBytes == 0) {
+        if (liveBytesIn[segment] == 0) {
             close(segment);
         }
     }
 
     /** The array that has the record, from its {@link #offsetOf} on. */
     byte[] bytesOf(long address) {
-        return segmentOf(address).bytes;
+        return segments[segmentOf(address)];
     }
 
     static int offsetOf(long address) {
         return (int) address;
+    }
+
+    /** For prefetching: reads that much from the address on, or as much as its segment has. */
+    void touch(long address, int size) {
+        byte[] bytes = bytesOf(address);
+        int sum = 0;
+        // A branch is predicted, whereas a bound that was computed from the array's length would wait for its header.
+        for (int at = offsetOf(address); at < offsetOf(address) + size && at < bytes.length; at += CACHE_LINE_BYTES) {
+            sum += bytes[at];
+        }
+        touched += sum;
     }
 
     long liveBytes() {
@@ -83,26 +84,25 @@ final class Arena {
 
     /** What freed records still take up. */
     long wastedBytes() {
-        return sizeBytes - liveBytes - (filling == null ? 0 : filling.wastedBytes());
+        return sizeBytes - liveBytes - (filling == NO_SEGMENT ? 0 : wastedBytesIn(filling));
     }
 
     /** The address of the first record in a full segment: of the next few in turn, that with the most waste. There must be one. */
     long wastefulSegment() {
-        Segment best = null;
+        int best = NO_SEGMENT;
         for (int compared = 0; compared < SEGMENTS_TO_COMPARE; ) {
             hand = numbers.nextSetBit(hand + 1);
-            Segment segment = hand < 0 ? null : segments.get(hand);
-            if (segment != null && segment != filling) {
-                best = best == null || segment.wastedBytes() > best.wastedBytes() ? segment : best;
+            if (hand >= 0 && hand != filling) {
+                best = best == NO_SEGMENT || wastedBytesIn(hand) > wastedBytesIn(best) ? hand : best;
                 compared++;
             }
         }
-        return (long) requireNonNull(best).number << Integer.SIZE;
+        return (long) best << Integer.SIZE;
     }
 
     /** How much of the address's segment is in records that have not been freed. */
     int liveBytesAround(long address) {
-        return segmentOf(address).liveBytes;
+        return liveBytesIn[segmentOf(address)];
     }
 
     /** Gives one spare segment to the collector. */
@@ -110,31 +110,35 @@ final class Arena {
         spare.poll();
     }
 
-    private Segment open(int size) {
-        byte[] bytes = size <= segmentBytes && !spare.isEmpty() ? spare.pop() : new byte[Math.max(size, segmentBytes)];
-        Segment segment = new Segment(numbers.nextClearBit(0), bytes);
-        numbers.set(segment.number);
-        if (segment.number == segments.size()) {
-            segments.add(segment);
-        } else {
-            segments.set(segment.number, segment);
+    private void open(int size) {
+        filling = numbers.nextClearBit(0);
+        filledBytes = 0;
+        numbers.set(filling);
+        if (filling == segments.length) {
+            segments = Arrays.copyOf(segments, 2 * filling + 1);
+            liveBytesIn = Arrays.copyOf(liveBytesIn, segments.length);
         }
-        sizeBytes += bytes.length;
-        filling = segment;
-        return segment;
+        segments[filling] =
+                size <= segmentBytes && !spare.isEmpty() ? spare.pop() : new byte[Math.max(size, segmentBytes)];
+        sizeBytes += segments[filling].length;
     }
 
-    private void close(Segment segment) {
-        segments.set(segment.number, null);
-        numbers.clear(segment.number);
-        sizeBytes -= segment.bytes.length;
-        filling = segment == filling ? null : filling;
-        if (segment.bytes.length == segmentBytes && spare.size() < MAX_SPARE_SEGMENTS) {
-            spare.push(segment.bytes);
+    private void close(int segment) {
+        byte[] bytes = segments[segment];
+        segments[segment] = CLOSED;
+        numbers.clear(segment);
+        sizeBytes -= bytes.length;
+        filling = segment == filling ? NO_SEGMENT : filling;
+        if (bytes.length == segmentBytes && spare.size() < MAX_SPARE_SEGMENTS) {
+            spare.push(bytes);
         }
     }
 
-    private Segment segmentOf(long address) {
-        return requireNonNull(segments.get((int) (address >>> Integer.SIZE)));
+    private int wastedBytesIn(int segment) {
+        return segments[segment].length - liveBytesIn[segment];
+    }
+
+    private static int segmentOf(long address) {
+        return (int) (address >>> Integer.SIZE);
     }
 }

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows' fixed parts: a few numbers and one reference each, in pages that exist only while they hold a row. */
 final class Cells {
-    private static final int PAGE_BITS = 8;
+    private static final int PAGE_BITS = 9;
     private static final int PAGE_ROWS = 1 << PAGE_BITS;
 
     private static final long[] NO_NUMBERS = new long[0];
@@ -63,6 +63,10 @@ final class Cells {
             unusedCount = 0;
             limit = 0;
         }
+    }
+
+    int size() {
+        return limit - unusedCount;
     }
 
     /** The first row from that one on, or -1. */

@@ -4,21 +4,24 @@ package io.streamlift.node.row;
 public enum Column {
     /** Where its log ends. */
     END,
-    /** As in a {@code Growth}. */
-    COMMITTED,
     VERSION,
-    /** 1 if this node leads, and every member holds the whole log; otherwise 0. */
-    IN_SYNC,
     /** The offset of the last mark of its births. */
     BIRTH_OFFSET,
     EXPIRED_BELOW,
     /** The journal batch with its latest change, or -1. */
     LAST_BATCH,
-    /** Its place among those that wait to be sealed, or -1. */
-    DIRTY_PLACE,
     /** What the sealer counts for it. */
     UNSEALED_BYTES,
-    /** How many things will come back to it by its number, and so keep it from being evicted. */
-    PINS,
-    USED_AT_MILLIS
+    USED_AT_MILLIS,
+
+    // The rest are those that a commit uses. They are together so that it misses the cache once.
+
+    /** As in a {@code Growth}. */
+    COMMITTED,
+    /** 1 if this node leads, and every member holds the whole log; otherwise 0. */
+    IN_SYNC,
+    /** Its place among those that wait to be sealed, or -1. */
+    DIRTY_PLACE,
+    /** Where its leader keeps the appends that are under way, which keeps it from being evicted; or -1. */
+    OPEN_SLOT
 }

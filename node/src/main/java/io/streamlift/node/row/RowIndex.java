@@ -2,14 +2,10 @@ package io.streamlift.node.row;
 
 /** Rows by the hashes of their names, with open addressing. A slot has a hash, and a row's number plus one. */
 final class RowIndex {
-    private static final int MIN_SLOTS = 64;
+    private static final int MIN_SLOTS = 4;
 
     private long[] slots = new long[MIN_SLOTS];
     private int size;
-
-    int size() {
-        return size;
-    }
 
     /** Where a search for the hash begins. */
     int home(int hash) {

@@ -6,11 +6,13 @@ import io.streamlift.node.log.Births;
 import io.streamlift.node.log.Group;
 import io.streamlift.node.log.Growth;
 import io.streamlift.node.log.ReplicaState;
+import io.streamlift.node.log.StateSplicer;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.storage.Seal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,23 +24,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  *   a state's record:      size, row (or -1 once freed), length of the name, name, state
- *   an addition's record:  address of the one before, size of the events (or minus that of a mark), events or mark
  * </pre>
  */
 public final class RowTable {
     public static final int NONE = -1;
 
-    private static final int STATE = 0;
-    private static final int LAST_ADDITION = 1;
-    private static final int ADDED_EVENT_BYTES = 2;
-    private static final int GROUP = 3;
-    private static final int FIRST_COLUMN = 4;
+    private static final int STATE = Additions.CELLS;
+    private static final int GROUP = STATE + 1;
+    private static final int FIRST_COLUMN = GROUP + 1;
     private static final int WIDTH = FIRST_COLUMN + Column.values().length;
 
     private static final int STATE_ROW = Integer.BYTES;
     private static final int NAME_LENGTH = STATE_ROW + Integer.BYTES;
     private static final int NAME = NAME_LENGTH + 1;
-    private static final int ADDITION_HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
     /** Its cells, its reference, and up to four slots of the index. */
     private static final int ROW_BYTES = (WIDTH + 5) * Long.BYTES;
@@ -48,29 +46,28 @@ public final class RowTable {
     /** ZGC takes a larger array from a page of another size, and a loop can wait tens of milliseconds for one. */
     private static final int MAX_SEGMENT_BYTES = 128 << 10;
 
-    private static final int CACHE_LINE_BYTES = 64;
-    private static final int USUAL_ADDITION_BYTES = 5 * CACHE_LINE_BYTES;
+    /** The index is in parts, by the high bits of the hash. Growing a whole one would hold up the loop for 10 ms. */
+    private static final int INDEX_PART_BITS = 8;
 
     private final Cells cells = new Cells(WIDTH);
-    private final RowIndex index = new RowIndex();
+    private final RowIndex[] indexParts = new RowIndex[1 << INDEX_PART_BITS];
     private final Groups groups = new Groups();
     private final Arena states;
-    private final Arena additions;
+    private final Additions additions;
     private final int segmentBytes;
-
-    /** Kept only so that the compiler cannot leave the reading out. */
-    int touched;
 
     /** {@code limitBytes} is about the most that it will be given to hold. */
     public RowTable(long limitBytes) {
         segmentBytes = Math.clamp(limitBytes / 256, 1 << 10, MAX_SEGMENT_BYTES);
         states = new Arena(segmentBytes);
-        additions = new Arena(segmentBytes);
+        additions = new Additions(cells, segmentBytes);
+        Arrays.setAll(indexParts, _ -> new RowIndex());
     }
 
     /** The stream's row, or {@link #NONE}. */
     public int find(StreamName stream) {
         int hash = stream.keyedHash();
+        RowIndex index = indexOf(stream);
         for (int slot = index.seek(hash, hash); slot >= 0; slot = index.seek(hash, slot + 1)) {
             if (isNamed(index.rowAt(slot), stream.utf8())) {
                 return index.rowAt(slot);
@@ -83,57 +80,45 @@ public final class RowTable {
     public int add(StreamName stream, Group group, WireWriter state, @Nullable RowRole role) {
         int row = cells.add();
         putState(row, stream, state.array(), state.size());
-        cells.set(row, LAST_ADDITION, Arena.NOWHERE);
-        cells.set(row, ADDED_EVENT_BYTES, 0);
+        additions.begin(row);
         cells.set(row, GROUP, groups.join(group));
         cells.setRole(row, role);
-        index.add(stream.keyedHash(), row);
+        indexOf(stream).add(stream.keyedHash(), row);
         return row;
     }
 
     public void addEvents(int row, EventBlock events) {
-        addToChain(row, events.sizeBytes(), events.bytes());
-        cells.set(row, ADDED_EVENT_BYTES, cells.get(row, ADDED_EVENT_BYTES) + events.sizeBytes());
+        additions.addEvents(row, events);
     }
 
     public void addMark(int row, Births.Mark mark) {
-        WireWriter out = new WireWriter();
-        mark.write(out);
-        addToChain(row, -out.size(), out.array());
+        additions.addMark(row, mark);
     }
 
     /** The state that the row was last given, without what has been added since. */
     public ReplicaState decodeState(int row, StreamName stream) {
-        long address = cells.get(row, STATE);
-        byte[] bytes = states.bytesOf(address);
-        int at = Arena.offsetOf(address);
-        int start = NAME + stream.utf8().length;
-        return ReplicaState.read(stream, new WireReader(bytes, at + start, Bytes.getInt(bytes, at) - start));
+        return ReplicaState.read(stream, stateOf(row));
+    }
+
+    /** The same, encoded. */
+    public byte[] copyState(int row) {
+        WireReader state = stateOf(row);
+        return Arrays.copyOfRange(
+                states.bytesOf(cells.get(row, STATE)), state.position(), state.position() + state.remaining());
+    }
+
+    /** The seal of that state with the growth, unless it must be decoded for that. */
+    public @Nullable Seal splice(int row, StreamName stream, Growth growth, StateSplicer splicer) {
+        return splicer.seal(stream, group(row), states.bytesOf(cells.get(row, STATE)), stateOf(row), growth);
     }
 
     /** Takes away what has been added to the row. The caller must then replace its state, or remove it. */
     public Growth takeGrowth(int row) {
-        byte[] events = new byte[(int) cells.get(row, ADDED_EVENT_BYTES)];
         List<Births.Mark> marks = new ArrayList<>(0);
-        int filledFrom = events.length;
-        for (long address = cells.get(row, LAST_ADDITION); address != Arena.NOWHERE; ) {
-            byte[] bytes = additions.bytesOf(address);
-            int at = Arena.offsetOf(address);
-            int signedSize = Bytes.getInt(bytes, at + Long.BYTES);
-            if (signedSize < 0) {
-                marks.add(Births.Mark.read(new WireReader(bytes, at + ADDITION_HEADER_BYTES, -signedSize)));
-            } else {
-                filledFrom -= signedSize;
-                System.arraycopy(bytes, at + ADDITION_HEADER_BYTES, events, filledFrom, signedSize);
-            }
-            additions.free(address, ADDITION_HEADER_BYTES + Math.abs(signedSize));
-            address = Bytes.getLong(bytes, at);
-        }
-        cells.set(row, LAST_ADDITION, Arena.NOWHERE);
-        cells.set(row, ADDED_EVENT_BYTES, 0);
+        EventBlock events = additions.take(row, marks);
         return new Growth(
-                marks.reversed(),
-                EventBlock.decode(events),
+                marks.isEmpty() ? List.of() : marks.reversed(),
+                events,
                 get(row, Column.COMMITTED),
                 get(row, Column.IN_SYNC) != 0,
                 get(row, Column.VERSION));
@@ -147,10 +132,10 @@ public final class RowTable {
 
     /** Removes the stream's row, which must have nothing added. */
     public void remove(int row, StreamName stream) {
-        check(cells.get(row, LAST_ADDITION) == Arena.NOWHERE, "a row's events are never dropped", stream, row);
+        check(additions.latest(row) == Arena.NOWHERE, "a row's events are never dropped", stream, row);
         freeState(cells.get(row, STATE));
         groups.leave((int) cells.get(row, GROUP));
-        index.remove(stream.keyedHash(), row);
+        indexOf(stream).remove(stream.keyedHash(), row);
         cells.remove(row);
     }
 
@@ -191,7 +176,7 @@ public final class RowTable {
     }
 
     public int size() {
-        return index.size();
+        return cells.size();
     }
 
     /** What the rows take, without their ids and additions, and with the waste that {@link #compact} allows. */
@@ -235,11 +220,13 @@ public final class RowTable {
 
     /** For prefetching: reads where a search for the stream would begin. */
     public int touchIndex(StreamName stream) {
+        RowIndex index = indexOf(stream);
         return index.rowAt(index.home(stream.keyedHash()));
     }
 
     /** For prefetching: nearly always the same as {@link #find}, and found without reading any row. */
     public int guess(StreamName stream) {
+        RowIndex index = indexOf(stream);
         int slot = index.seek(stream.keyedHash(), stream.keyedHash());
         return slot < 0 ? NONE : index.rowAt(slot);
     }
@@ -258,25 +245,17 @@ public final class RowTable {
     /** For prefetching: reads the row's state, and gives the address of its latest addition or a negative number. */
     public long touchState(int row) {
         long address = cells.get(row, STATE);
-        touch(
-                states.bytesOf(address),
-                Arena.offsetOf(address),
-                Bytes.getInt(states.bytesOf(address), Arena.offsetOf(address)));
-        return cells.get(row, LAST_ADDITION);
+        states.touch(address, Bytes.getInt(states.bytesOf(address), Arena.offsetOf(address)));
+        return additions.latest(row);
     }
 
     /** For prefetching: reads the start of an addition, and gives the address of the one before in the same way. */
     public long touchAddition(long address) {
-        byte[] bytes = additions.bytesOf(address);
-        touch(bytes, Arena.offsetOf(address), USUAL_ADDITION_BYTES);
-        return Bytes.getLong(bytes, Arena.offsetOf(address));
+        return additions.touch(address);
     }
 
-    private void touch(byte[] bytes, int from, int size) {
-        int end = Math.min(bytes.length, from + size);
-        for (int at = from; at < end; at += CACHE_LINE_BYTES) {
-            touched += bytes[at];
-        }
+    private RowIndex indexOf(StreamName stream) {
+        return indexParts[stream.keyedHash() >>> (Integer.SIZE - INDEX_PART_BITS)];
     }
 
     private boolean isNamed(int row, byte[] name) {
@@ -286,14 +265,12 @@ public final class RowTable {
         return Arrays.equals(bytes, at + NAME, at + NAME + (bytes[at + NAME_LENGTH] & 0xff), name, 0, name.length);
     }
 
-    private void addToChain(int row, int signedSize, byte[] content) {
-        long address = additions.allocate(ADDITION_HEADER_BYTES + Math.abs(signedSize));
-        byte[] bytes = additions.bytesOf(address);
+    private WireReader stateOf(int row) {
+        long address = cells.get(row, STATE);
+        byte[] bytes = states.bytesOf(address);
         int at = Arena.offsetOf(address);
-        Bytes.putLong(bytes, at, cells.get(row, LAST_ADDITION));
-        Bytes.putInt(bytes, at + Long.BYTES, signedSize);
-        System.arraycopy(content, 0, bytes, at + ADDITION_HEADER_BYTES, Math.abs(signedSize));
-        cells.set(row, LAST_ADDITION, address);
+        int start = NAME + (bytes[at + NAME_LENGTH] & 0xff);
+        return new WireReader(bytes, at + start, Bytes.getInt(bytes, at) - start);
     }
 
     private void putState(int row, StreamName stream, byte[] state, int stateBytes) {

@@ -65,7 +65,7 @@ public final class Stats {
         values[stat.ordinal()] = value;
     }
 
-    long get(Stat stat) {
+    public long get(Stat stat) {
         return values[stat.ordinal()];
     }
 }

@@ -58,7 +58,7 @@ class RecentIdsTest {
                 ids.add(first, one, 0);
                 ids.add(first + 1_000, other, 0);
             } else {
-                ids.addAll(SealedIds.of(first, EventBlock.concat(List.of(one, other))), first + 2_000, 0);
+                ids.addAll(SealedIds.of(first, EventBlock.concat(List.of(one, other))), 0, first + 2_000, 0);
             }
         }
 

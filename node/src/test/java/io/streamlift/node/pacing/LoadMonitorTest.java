@@ -46,6 +46,33 @@ class LoadMonitorTest {
         assertThat(monitor.fitness()).isEqualTo(Fitness.BUSY);
     }
 
+    /** The host takes over half of the time, and a hot stream's requests gather in each stall. */
+    @Test
+    void frequentStallsLeaveTheWindowOpenWhileTheLoopCatchesUpBetweenThem() {
+        for (int round = 0; round < 50; round++) {
+            for (long lateMillis : new long[] {4, 90, 8, 40, 70, 3, 12, 85, 30, 60, 6}) {
+                run(1, lateMillis, lateMillis, 800);
+                assertThat(monitor.window()).isEqualTo(Response.Window.MOST);
+            }
+        }
+    }
+
+    @Test
+    void aLargeCrowdHasItsWindowCutThoughSomeTicksArePrompt() {
+        for (int tick = 0; tick < 30; tick++) {
+            run(1, tick % 3 == 0 ? 5 : 80, 0, 10 * monitor.window());
+        }
+
+        assertThat(monitor.window()).isLessThan(300);
+    }
+
+    @Test
+    void aDiskThatIsSlowToAnswerLeavesRoomForAHotStream() {
+        run(5_000, 0, 600, 3_300);
+
+        assertThat(monitor.window()).isEqualTo(Response.Window.MOST);
+    }
+
     @Test
     void aSlowDiskMakesItSlowAndLeavesTheWindowOpen() {
         run(2_000, 0, 300, MANY_CALLS);
@@ -53,6 +80,16 @@ class LoadMonitorTest {
         assertThat(monitor.isStruggling()).isTrue();
         assertThat(monitor.fitness()).isEqualTo(Fitness.SLOW);
         assertThat(monitor.window()).isEqualTo(Response.Window.MOST);
+    }
+
+    @Test
+    void theWindowSettlesWhereADiskThatIsGivenTooMuchIsNotTakenForStalled() {
+        // Twenty connections fill their windows, and the disk writes twenty requests a millisecond.
+        for (int tick = 0; tick < 20; tick++) {
+            run(1, 0, monitor.window(), 20 * monitor.window());
+        }
+
+        assertThat(monitor.window()).isBetween(250, 350);
     }
 
     @Test

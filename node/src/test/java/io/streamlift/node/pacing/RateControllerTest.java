@@ -89,14 +89,45 @@ class RateControllerTest {
 
     @Test
     void manySendersShareTheFloor() {
-        for (int tick = 0; tick < 30; tick++) {
-            IntStream.range(0, 16).forEach(node -> pace.received(node, 10_000));
+        sendToAStrainedShard(64, 200);
+
+        assertThat(64 * pace.rate()).isCloseTo(Inflows.WAVE_FLOOR, withinPercentage(10));
+    }
+
+    @Test
+    void sixteenSendersShareTheFloorWithinASecondAndAHalf() {
+        sendToAStrainedShard(16, 30);
+
+        assertThat(16 * pace.rate()).isCloseTo(Inflows.WAVE_FLOOR, withinPercentage(10));
+    }
+
+    /** Each sender sends all that it is granted. */
+    private void sendToAStrainedShard(int senders, int ticks) {
+        for (int tick = 0; tick < ticks; tick++) {
+            IntStream.range(0, senders).forEach(node -> pace.received(node, pace.rate() * TICK_MILLIS / 1e3));
             pace.observeAppend();
             stats.record(Timing.JOURNAL_FLUSH, 500_000_000);
             pace.tick(TICK_MILLIS, 0, false);
         }
+    }
 
-        assertThat(16 * pace.rate()).isCloseTo(RateController.SHARED_FLOOR, withinPercentage(10));
+    @Test
+    void aStallEveryTwoSecondsDoesNotHoldItBack() {
+        run(60, false, _ -> 2);
+
+        for (int stall = 0; stall < 10; stall++) {
+            run(2, true, _ -> 2);
+            IntStream.range(0, 100).forEach(_ -> stats.record(timing, 200_000_000));
+        }
+
+        assertThat(pace.rate()).isGreaterThan(100 * MIB);
+    }
+
+    @Test
+    void withNoHarmItRisesTenfoldInFiveSeconds() {
+        run(60, false, _ -> 2);
+
+        assertThat(run(5, true, _ -> 2).getLast()).isGreaterThan(10 * RateController.FLOOR);
     }
 
     /** Returns the rate after each tick. {@code flushMillis} is given the rate of work. */

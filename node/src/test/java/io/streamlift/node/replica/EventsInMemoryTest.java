@@ -42,8 +42,11 @@ class EventsInMemoryTest {
             .seal(new WireWriter(), List.of())
             .state();
 
-    @SuppressWarnings("unchecked") // Both loads take (streams, loaded).
+    @SuppressWarnings("unchecked") // The loads that wait take (streams, loaded).
     private final ShardStorage storage = stub(ShardStorage.class, (_, method, arguments) -> {
+        if (method.getName().equals("loadIfCached")) {
+            return new byte[0];
+        }
         if (method.getName().startsWith("load")) {
             List<byte[]> states = method.getName().equals("loadLarge")
                     ? List.of(everyState)

@@ -22,8 +22,11 @@ class ReplicaCacheTest {
     private final List<Runnable> loads = new ArrayList<>();
     private final Host stillClock = stub(Host.class, (_, _, _) -> 0L);
 
-    @SuppressWarnings("unchecked") // The cache calls only load(streams, loaded).
-    private final ShardStorage emptyDisk = stub(ShardStorage.class, (_, _, arguments) -> {
+    @SuppressWarnings("unchecked") // The cache calls only loadIfCached(stream) and load(streams, loaded).
+    private final ShardStorage emptyDisk = stub(ShardStorage.class, (_, method, arguments) -> {
+        if (method.getName().equals("loadIfCached")) {
+            return new byte[0];
+        }
         List<?> noStates = Collections.nCopies(((List<?>) arguments[0]).size(), null);
         loads.add(() -> ((Consumer<List<?>>) arguments[1]).accept(noStates));
         return 0L;

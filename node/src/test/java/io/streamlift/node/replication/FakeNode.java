@@ -2,7 +2,9 @@ package io.streamlift.node.replication;
 
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.Change;
+import io.streamlift.node.log.DivergencePoint;
 import io.streamlift.node.log.LogSlice;
+import io.streamlift.node.log.Point;
 import io.streamlift.node.log.SliceNotes;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
@@ -12,9 +14,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /** Node 1, whose disk flushes and whose peers answer only when a test says so. */
-final class FakeNode implements LocalNode {
+final class FakeNode implements FollowerNode {
     record Sent(int to, StreamMessage.Body body) {}
 
     final Set<Integer> dead = new HashSet<>();
@@ -83,7 +86,9 @@ final class FakeNode implements LocalNode {
 
     @Override
     public void promise(Replica replica, Ballot ballot) {
-        replica.state().apply(new Change.Promise(ballot, ballot.node() == self()));
+        if (ballot.isAbove(replica.state().promised())) {
+            replica.state().apply(new Change.Promise(ballot, ballot.node() == self()));
+        }
     }
 
     @Override
@@ -110,5 +115,33 @@ final class FakeNode implements LocalNode {
     @Override
     public boolean isDiskBehind(Replica replica) {
         return false;
+    }
+
+    @Override
+    public boolean hasRoomFor(Replica replica, Ballot ballot) {
+        return true;
+    }
+
+    @Override
+    public void inherit(Replica replica, List<DivergencePoint> divergences) {
+        replica.state().apply(new Change.Inherit(divergences));
+    }
+
+    @Override
+    public void prove(Replica replica) {
+        requiredPeers = NodeList.EMPTY;
+    }
+
+    @Override
+    public void received(Replica replica, int from, LogSlice slice) {}
+
+    @Override
+    public void readAfter(Replica replica, Point point, BiConsumer<LogSlice, SliceNotes> read) {
+        read.accept(replica.log().pieceAfter(point, Integer.MAX_VALUE), SliceNotes.NONE);
+    }
+
+    @Override
+    public void afterCounted(Replica replica, Ballot ballot, Runnable task) {
+        unflushed.add(task);
     }
 }

@@ -161,8 +161,17 @@ public sealed interface Request {
             long expected,
             Retention wanted,
             boolean exclusive,
-            @Nullable StreamMetadata metadata)
+            @Nullable StreamMetadata metadata,
+            Intent intent)
             implements Routed {
+        /** What the caller means by the limits that it wants. Only those that it sets take the place of a prefix's that are on their way. */
+        public enum Intent {
+            /** The first release's client does not say. It counts as setting them, which deletes nothing. */
+            UNSAID,
+            KEEPS_LIMITS,
+            SETS_LIMITS
+        }
+
         /** As {@code ifEpoch}: change nothing, and create nothing. */
         public static final int ONLY_ASK = 0;
 
@@ -171,7 +180,7 @@ public sealed interface Request {
 
         public Retain(
                 long id, StreamName stream, int epoch, boolean insist, int ifEpoch, long expected, Retention wanted) {
-            this(id, stream, epoch, insist, ifEpoch, expected, wanted, false, null);
+            this(id, stream, epoch, insist, ifEpoch, expected, wanted, false, null, Intent.UNSAID);
         }
 
         public int metadataBytes() {

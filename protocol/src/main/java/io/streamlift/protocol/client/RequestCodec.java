@@ -1,6 +1,7 @@
 package io.streamlift.protocol.client;
 
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.client.Request.Retain.Intent;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryCodec;
@@ -43,6 +44,11 @@ final class RequestCodec {
     private static final int LAZY = 16;
     private static final int HAS_LAST_EVENT = 128;
     private static final int HAS_USER = 64;
+
+    /** Only a change of retention has these two. */
+    private static final int KEEPS_LIMITS = 64;
+
+    private static final int SETS_LIMITS = 128;
 
     /** Only a subscription has this, and only a read is backward. */
     private static final int HAS_SEEN_EPOCH = BACKWARD;
@@ -191,7 +197,12 @@ final class RequestCodec {
     private static void writeRetain(Request.Retain retain, WireWriter out) {
         StreamMetadata metadata = retain.metadata();
         int kind = metadata != null ? RETAIN_WITH_METADATA : retain.exclusive() ? RETAIN_EXCLUSIVE : RETAIN;
-        writeRouted(kind, retain, 0, retain.expected(), out);
+        int flags = switch (retain.intent()) {
+            case UNSAID -> 0;
+            case KEEPS_LIMITS -> KEEPS_LIMITS;
+            case SETS_LIMITS -> SETS_LIMITS;
+        };
+        writeRouted(kind, retain, flags, retain.expected(), out);
         out.varint(retain.ifEpoch());
         retain.wanted().write(out);
         if (metadata != null) {
@@ -233,7 +244,11 @@ final class RequestCodec {
             Retention wanted = Retention.read(in);
             boolean exclusive = kind == RETAIN_WITH_METADATA ? in.bool() : kind == RETAIN_EXCLUSIVE;
             StreamMetadata metadata = kind == RETAIN_WITH_METADATA ? StreamMetadata.read(in) : null;
-            return new Request.Retain(id, name(id, name), epoch, insist, amount, position, wanted, exclusive, metadata);
+            Intent intent = (flags & SETS_LIMITS) != 0
+                    ? Intent.SETS_LIMITS
+                    : (flags & KEEPS_LIMITS) != 0 ? Intent.KEEPS_LIMITS : Intent.UNSAID;
+            return new Request.Retain(
+                    id, name(id, name), epoch, insist, amount, position, wanted, exclusive, metadata, intent);
         }
         if (kind == SUBSCRIBE) {
             LastEvent after =

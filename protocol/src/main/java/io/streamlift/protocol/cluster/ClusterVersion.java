@@ -17,15 +17,7 @@ public final class ClusterVersion {
     /** The newest that this build knows. A new cluster begins with it. */
     public static final int CURRENT = SECOND;
 
-    /**
-     * Makes this build stand in for the next release, so that an upgrade can be tested before there is one. It is off because no real
-     * release would open a cluster that it has finalized. Turn it on only for a cluster that is thrown away. See
-     * journal/rolling-upgrades.md.
-     */
-    public static final String PRETEND_NEXT = "streamlift.test.pretendNextRelease";
-
-    public static final VersionRange SERVED =
-            VersionRange.ofBuild(CURRENT + (Boolean.getBoolean(PRETEND_NEXT) ? 1 : 0));
+    public static final VersionRange SERVED = VersionRange.ofBuild(CURRENT);
 
     private ClusterVersion() {}
 }

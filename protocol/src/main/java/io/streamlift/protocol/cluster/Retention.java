@@ -32,6 +32,10 @@ public record Retention(long firstPosition, long maxAgeMillis, long maxCount, bo
         return firstPosition == 0 && maxAgeMillis == UNLIMITED && maxCount == UNLIMITED && !deleted;
     }
 
+    public boolean hasLimitsOf(Retention other) {
+        return maxAgeMillis == other.maxAgeMillis && maxCount == other.maxCount;
+    }
+
     /** Whether the other may follow this one, which it may unless it would bring something back. */
     public boolean mayBecome(Retention other) {
         return !deleted && other.firstPosition >= firstPosition;

@@ -53,8 +53,16 @@ public sealed interface AdminRequest extends RegistryRequest {
      *
      * @param expectedVersion that of the table of defaults, or {@link #ANY_VERSION}
      */
-    record SetRetentionDefault(RetentionDefault wanted, boolean remove, long expectedVersion) implements Sequenced {
+    record SetRetentionDefault(RetentionDefault wanted, Action action, long expectedVersion) implements Sequenced {
         public static final long ANY_VERSION = -1;
+
+        /** Each ends the prefix's {@link RetentionRollout}, if it has one. Stored by ordinal. */
+        public enum Action {
+            SET,
+            REMOVE,
+            /** Also begins a rollout to the streams that exist. */
+            SET_FOR_ALL
+        }
     }
 
     /** Answered {@code RetentionDefaults}. */
@@ -74,6 +82,12 @@ public sealed interface AdminRequest extends RegistryRequest {
 
     /** Answered {@code Waves}. */
     record ListWaves() implements AdminRequest {}
+
+    /** Answered {@code Moves}. */
+    record CountMoves() implements AdminRequest {}
+
+    /** Answered {@code PastMoves}, for the steps of {@link GetActivity}. */
+    record CountPastMoves(int seconds) implements AdminRequest {}
 
     /** Plans no more moves until resumed. Moves that have begun are finished. */
     record PauseWave(long id) implements Sequenced {}

@@ -142,6 +142,12 @@ final class AdminRequestCodec {
         });
         codec.add(50, GetWave.class, in -> new GetWave(in.fixed64()), (get, out) -> out.fixed64(get.id()));
         codec.add(51, ListWaves.class, in -> new ListWaves(), (list, out) -> {});
+        codec.add(
+                231,
+                AdminRequest.CountPastMoves.class,
+                in -> new AdminRequest.CountPastMoves(in.fixed32()),
+                (count, out) -> out.fixed32(count.seconds()));
+        codec.add(230, AdminRequest.CountMoves.class, in -> new AdminRequest.CountMoves(), (count, out) -> {});
         codec.add(52, PauseWave.class, in -> new PauseWave(in.fixed64()), (pause, out) -> out.fixed64(pause.id()));
         codec.add(53, ResumeWave.class, in -> new ResumeWave(in.fixed64()), (resume, out) -> out.fixed64(resume.id()));
         codec.add(54, CancelWave.class, in -> new CancelWave(in.fixed64()), (cancel, out) -> out.fixed64(cancel.id()));
@@ -256,10 +262,13 @@ final class AdminRequestCodec {
         codec.add(
                 220,
                 AdminRequest.SetRetentionDefault.class,
-                in -> new AdminRequest.SetRetentionDefault(RetentionDefault.read(in), in.bool(), in.fixed64()),
+                in -> new AdminRequest.SetRetentionDefault(
+                        RetentionDefault.read(in),
+                        in.oneOf(AdminRequest.SetRetentionDefault.Action.values()),
+                        in.fixed64()),
                 (set, out) -> {
                     set.wanted().write(out);
-                    out.bool(set.remove());
+                    out.u8(set.action().ordinal());
                     out.fixed64(set.expectedVersion());
                 });
         codec.add(

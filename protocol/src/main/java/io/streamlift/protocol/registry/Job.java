@@ -9,6 +9,8 @@ package io.streamlift.protocol.registry;
  * @param millisLeft the time for that, or 0 if there is no deadline
  */
 public record Job(long id, Kind kind, long capBytesPerSecond, boolean paced, long streamsLeft, long millisLeft) {
+    public static final Job NONE = new Job(0, Kind.FINISH, 0, true);
+
     public Job(long id, Kind kind, long capBytesPerSecond, boolean paced) {
         this(id, kind, capBytesPerSecond, paced, 0, 0);
     }

@@ -10,6 +10,16 @@ import java.util.List;
 public sealed interface RecordChange {
     StreamName stream();
 
+    /** A {@link Retain}, alone or with something more. */
+    sealed interface OfRetention extends RecordChange {
+        Retain retain();
+
+        @Override
+        default StreamName stream() {
+            return retain().stream();
+        }
+    }
+
     /** An upper bound on its encoded size, in KiB. Batches are limited by the sum. */
     default int weight() {
         return 1;
@@ -47,20 +57,30 @@ public sealed interface RecordChange {
      * Replaces the retention, and clears {@code next} as an abort does. Refused if that would bring events back, or if the
      * stream has been deleted for good. Every other change keeps the retention.
      */
-    record Retain(StreamName stream, int epoch, Retention retention) implements RecordChange {}
-
-    /** Makes that change and replaces the stream's metadata, or does neither. */
-    record SetMetadata(Retain retain, StreamMetadata metadata) implements RecordChange {
+    record Retain(StreamName stream, int epoch, Retention retention) implements OfRetention {
         @Override
-        public StreamName stream() {
-            return retain.stream();
+        public Retain retain() {
+            return this;
         }
+    }
+
+    /** Makes that change as {@link SetLimits} does and replaces the stream's metadata, or does neither. */
+    record SetMetadata(Retain retain, StreamMetadata metadata) implements OfRetention {
 
         @Override
         public int weight() {
             return 2 + (StreamMetadata.sizeOf(metadata.event()) >> 10);
         }
     }
+
+    /** Makes that change. Even if the limits stay the same, a {@link RetentionRollout} that is under way leaves them alone from then on. */
+    record SetLimits(Retain retain) implements OfRetention {}
+
+    /** Makes that change only if a {@link RetentionRollout} still owes the stream those very limits. */
+    record ApplyDefault(Retain retain) implements OfRetention {}
+
+    /** Asks whether the sender may free a copy that has left. Refused if the stream needs a recovery. Changes nothing. */
+    record MayFree(StreamName stream) implements RecordChange {}
 
     /** Says that the sender has durably dropped its copy as of this epoch. Leaves the record as it is. */
     record Dropped(StreamName stream, int epoch) implements RecordChange {}

@@ -24,4 +24,9 @@ public record RetentionDefault(String prefix, long maxAgeMillis, long maxCount, 
     public RetentionDefault withDelegate(long token) {
         return new RetentionDefault(prefix, maxAgeMillis, maxCount, token);
     }
+
+    /** The retention with these limits in place of its own. */
+    public Retention appliedTo(Retention old) {
+        return new Retention(old.firstPosition(), maxAgeMillis, maxCount, old.deleted());
+    }
 }

@@ -235,14 +235,20 @@ public final class EventBlock {
         return (Bytes.getInt(events, offset + SHAPE) & CONTINUED_FLAG) != 0;
     }
 
+    /** The size of the first of some encoded events, of which there must be that many. */
+    public static int sizeOfFirst(byte[] events, long count) {
+        return skip(events, 0, count);
+    }
+
     /** The events with indexes from {@code from} up to {@code toExclusive}. */
     public EventBlock slice(int from, int toExclusive) {
         Objects.checkFromToIndex(from, toExclusive, count);
         if (toExclusive - from == count) {
             return this;
         }
-        int start = skip(0, from);
-        return new EventBlock(Arrays.copyOfRange(bytes, start, skip(start, toExclusive - from)), toExclusive - from);
+        int start = skip(bytes, 0, from);
+        return new EventBlock(
+                Arrays.copyOfRange(bytes, start, skip(bytes, start, toExclusive - from)), toExclusive - from);
     }
 
     public List<StoredEvent> toEvents(long firstPosition) {
@@ -263,10 +269,10 @@ public final class EventBlock {
         return events;
     }
 
-    private int skip(int start, int events) {
+    private static int skip(byte[] bytes, int start, long events) {
         int offset = start;
-        for (int i = 0; i < events; i++) {
-            offset = after(offset);
+        for (long i = 0; i < events; i++) {
+            offset += HEADER_BYTES + (int) contentBytes(bytes, offset);
         }
         return offset;
     }

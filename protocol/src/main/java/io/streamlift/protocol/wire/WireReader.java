@@ -33,6 +33,10 @@ public final class WireReader {
         return offset < end;
     }
 
+    public int remaining() {
+        return end - offset;
+    }
+
     /** Where the next byte lies in the array. */
     public int position() {
         return offset;

@@ -2,6 +2,7 @@ package io.streamlift.registry.activity;
 
 import io.streamlift.protocol.registry.Activity;
 import io.streamlift.protocol.registry.DiskWatermark;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Timeline;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -49,12 +50,12 @@ public final class ActivityLog {
         arrived.add(activity);
     }
 
-    /** Asks for {@code waves} only when a step ends. */
-    public void tick(long wallMillis, Supplier<List<Timeline.Progress>> waves) {
+    /** Asks how far the running waves have come, and how many streams each wave has moved, only when a step ends. */
+    public void tick(long wallMillis, Supplier<List<Timeline.Progress>> waves, Supplier<Map<Long, Long>> moved) {
         nowMillis = wallMillis;
         for (Series series : finestFirst) {
             series.add(arrived);
-            series.tick(wallMillis, waves);
+            series.tick(wallMillis, waves, moved);
         }
         arrived = new Sum();
     }
@@ -62,10 +63,7 @@ public final class ActivityLog {
     /** In the finest steps that reach that far back. */
     public Timeline last(int seconds, IntPredicate isUp) {
         long spanMillis = 1000L * seconds;
-        Series series = finestFirst.stream()
-                .filter(each -> each.reachMillis() >= spanMillis)
-                .findFirst()
-                .orElse(finestFirst.getLast());
+        Series series = reaching(spanMillis);
         List<Timeline.Load> loads = new ArrayList<>();
         new TreeMap<>(nodes).forEach((id, node) -> {
             Sum sum = node.closed;
@@ -78,5 +76,18 @@ public final class ActivityLog {
             }
         });
         return new Timeline(nowMillis, series.stepMillis, series.since(nowMillis - spanMillis), loads);
+    }
+
+    /** For the steps of {@link #last}. */
+    public RegistryReply.PastMoves movesInLast(int seconds) {
+        long spanMillis = 1000L * seconds;
+        return reaching(spanMillis).movesSince(nowMillis - spanMillis);
+    }
+
+    private Series reaching(long spanMillis) {
+        return finestFirst.stream()
+                .filter(each -> each.reachMillis() >= spanMillis)
+                .findFirst()
+                .orElse(finestFirst.getLast());
     }
 }

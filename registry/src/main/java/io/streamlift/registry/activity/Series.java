@@ -1,17 +1,23 @@
 package io.streamlift.registry.activity;
 
 import io.streamlift.protocol.registry.Latencies;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Timeline;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The last so many steps of one length. */
 final class Series {
     private static final int MAX_POINTS = 720;
 
+    private record Step(Timeline.Point point, RegistryReply.Moves moves) {}
+
     final int stepMillis;
-    private final ArrayDeque<Timeline.Point> points = new ArrayDeque<>();
+    private final ArrayDeque<Step> steps = new ArrayDeque<>();
     private Sum open = new Sum();
     private long openStep;
 
@@ -28,32 +34,47 @@ final class Series {
     }
 
     /** Closes the open step if the time has left it. */
-    void tick(long wallMillis, Supplier<List<Timeline.Progress>> waves) {
+    void tick(long wallMillis, Supplier<List<Timeline.Progress>> waves, Supplier<Map<Long, Long>> moved) {
         long step = Math.floorDiv(wallMillis, stepMillis);
         if (step == openStep) {
             return;
         }
         long endMillis = step * stepMillis;
         // A new leader's clock may be behind the old one's.
-        while (!points.isEmpty() && points.getLast().endMillis() >= endMillis) {
-            points.removeLast();
+        while (!steps.isEmpty() && steps.getLast().point().endMillis() >= endMillis) {
+            steps.removeLast();
         }
         Latencies appends = open.appends;
-        points.add(new Timeline.Point(
+        var point = new Timeline.Point(
                 endMillis,
                 appends.count(),
                 open.turnedAway,
                 appends.microsAt(0.5),
                 appends.microsAt(0.99),
-                waves.get()));
-        if (points.size() > MAX_POINTS) {
-            points.removeFirst();
+                waves.get());
+        Map<Long, Long> ofRunning = new TreeMap<>(point.waves().isEmpty() ? Map.of() : moved.get());
+        ofRunning
+                .keySet()
+                .retainAll(point.waves().stream().map(Timeline.Progress::wave).toList());
+        steps.add(new Step(point, new RegistryReply.Moves(ofRunning)));
+        if (steps.size() > MAX_POINTS) {
+            steps.removeFirst();
         }
         open = new Sum();
         openStep = step;
     }
 
     List<Timeline.Point> since(long wallMillis) {
-        return points.stream().filter(point -> point.endMillis() >= wallMillis).toList();
+        return stepsSince(wallMillis).map(Step::point).toList();
+    }
+
+    RegistryReply.PastMoves movesSince(long wallMillis) {
+        Map<Long, RegistryReply.Moves> byEndMillis = new TreeMap<>();
+        stepsSince(wallMillis).forEach(step -> byEndMillis.put(step.point().endMillis(), step.moves()));
+        return new RegistryReply.PastMoves(byEndMillis);
+    }
+
+    private Stream<Step> stepsSince(long wallMillis) {
+        return steps.stream().filter(step -> step.point().endMillis() >= wallMillis);
     }
 }

@@ -265,7 +265,7 @@ public final class RegistryLink implements AutoCloseable {
             ledNanos = System.nanoTime();
         }
         boolean forFollower = switch (question.request) {
-            case NodeRequest.FindWork _ -> leader != null;
+            case NodeRequest.FindWork _, NodeRequest.FindOwedLimits _ -> leader != null;
             case NodeRequest.Lookup lookup -> leader == null && !lookup.fresh();
             default -> false;
         };

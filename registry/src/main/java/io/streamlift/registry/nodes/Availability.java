@@ -68,8 +68,9 @@ public final class Availability {
     /** Those of {@link #countWaiting} that lack only nodes which are cut off from the registry alone. */
     public long countUnknown(RecordCounts census) {
         BitSet cutOff = new BitSet();
+        Lookouts lookouts = new Lookouts(nodes, census);
         nodes.all().stream()
-                .filter(node -> node.isUnanswered() || isReachedByItsPeers(node))
+                .filter(node -> node.isUnanswered() || isReachedByItsPeers(node, lookouts))
                 .forEach(node -> cutOff.set(node.id()));
         return cutOff.isEmpty()
                 ? 0
@@ -94,14 +95,15 @@ public final class Availability {
         return nodes.isUp(node) && !nodes.get(node).isUnanswered();
     }
 
-    /** Every node pings each that is down, so a report from a while after that began names it unless it answers. */
-    private boolean isReachedByItsPeers(NodeEntry node) {
+    /** Its lookouts ping a node that is down, so their report from a while after that began names it unless it answers. */
+    private boolean isReachedByItsPeers(NodeEntry node, Lookouts lookouts) {
         return !node.isUp()
                 && !node.isRetired()
                 && !node.farewell
                 && !unreachable.get(node.id())
                 && nodes.all().stream()
                         .anyMatch(peer -> isInTouch(peer.id())
+                                && lookouts.looksFor(peer, node)
                                 && peer.health.audited()
                                 && !peer.health.uncompared().contains(node.id())
                                 && peer.heardMillis - node.downMillis >= NodeEntry.SILENCE_MILLIS);

@@ -82,9 +82,15 @@ final class DuplicateNodeGuard {
     /** A node that is cut off from the registry alone goes on serving, so its peers must have lost touch with it too. */
     private boolean mayBeAnywhere(NodeEntry holder) {
         return holder.isUp()
-                || nodes.all().stream()
+                || lookoutsOf(holder)
                         .anyMatch(peer ->
                                 peer.isUp() && !peer.health.unreachable().contains(holder.id()));
+    }
+
+    /** In the first release, every node pinged each that was down. */
+    private Stream<NodeEntry> lookoutsOf(NodeEntry holder) {
+        Lookouts lookouts = new Lookouts(nodes, tables.census);
+        return nodes.all().stream().filter(peer -> tables.globals.isFirstRelease() || lookouts.looksFor(peer, holder));
     }
 
     /**
@@ -93,7 +99,7 @@ final class DuplicateNodeGuard {
      */
     private boolean isStillReached(NodeEntry holder) {
         return !holder.isUp()
-                && nodes.all().stream()
+                && lookoutsOf(holder)
                         .anyMatch(peer -> peer.isUp()
                                 && peer.sequence > MISSING_BEATS
                                 && peer.heardMillis - holder.downMillis >= NodeEntry.SILENCE_MILLIS

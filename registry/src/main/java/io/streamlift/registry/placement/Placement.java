@@ -94,6 +94,11 @@ public final class Placement {
         return shrink(otherZonesFirst, Math.min(neighbours.size(), wanted));
     }
 
+    /** Up to so many of the nodes that are nearest to this one in the ring. */
+    public NodeList neighboursOf(int node, int limit) {
+        return NodeList.of(ring.nearest(node, limit));
+    }
+
     /** The same nodes, with a first that varies evenly by slot. */
     public static NodeList withSpreadLeader(NodeList quorum, int slot) {
         return NodeList.of(quorum.get(scramble(slot) / Ring.WINDOW % quorum.size()))

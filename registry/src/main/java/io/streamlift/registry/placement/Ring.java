@@ -77,7 +77,12 @@ final class Ring {
 
     /** The nodes on either side of this one, nearest first, as far as it takes to meet about so many of each zone. */
     int[] around(int node, int perZone) {
-        int[] found = new int[contains(node) ? Math.min(places.length - 1, perZone * zones) : 0];
+        return nearest(node, perZone * zones);
+    }
+
+    /** Up to so many of the nodes on either side of this one, nearest first. */
+    int[] nearest(int node, int limit) {
+        int[] found = new int[contains(node) ? Math.min(places.length - 1, limit) : 0];
         for (int i = 0; i < found.length; i++) {
             int step = i % 2 == 0 ? i / 2 + 1 : -(i / 2 + 1);
             found[i] = places[Math.floorMod(indexById[node] + step, places.length)]

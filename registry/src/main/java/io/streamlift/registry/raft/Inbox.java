@@ -108,6 +108,9 @@ final class Inbox {
                 AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(message.payload());
                 requireLeaderAllowed(request.getLeaderTerm());
                 grantedTrials.clear();
+                request.getEntriesList()
+                        .forEach(entry ->
+                                machine.expect(entry.getStateMachineLogEntry().getLogData()));
                 int owed = message.kind() == Call.Raft.Kind.APPEND ? 2 * request.getEntriesCount() : 0;
                 long enough = machine.getLastAppliedTermIndex().getIndex() + owed;
                 yield server.appendEntriesAsync(request)

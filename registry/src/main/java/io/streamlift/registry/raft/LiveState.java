@@ -10,6 +10,7 @@ import io.streamlift.registry.kv.RocksStore;
 import io.streamlift.registry.kv.WriteBehindStore;
 import io.streamlift.registry.state.Registry;
 import io.streamlift.registry.table.LeaderEpochs;
+import io.streamlift.registry.table.ReadAhead;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state machine on its RocksDB, and the locks that let several threads at it. */
@@ -104,10 +106,10 @@ final class LiveState {
     }
 
     /** Skips a command that the snapshot already held, or that one being installed will. Nobody waits for those. */
-    List<RegistryReply> apply(long position, Command command) {
+    List<RegistryReply> apply(long position, Command command, @Nullable ReadAhead rows) {
         return locked(commands.writeLock(), registry -> {
                     List<RegistryReply> replies =
-                            position > registry.position() ? registry.apply(position, command) : List.of();
+                            position > registry.position() ? registry.apply(position, command, rows) : List.of();
                     cluster = registry.cluster();
                     clusterVersion = registry.clusterVersion();
                     return replies;
@@ -123,7 +125,20 @@ final class LiveState {
     Optional<RegistryReply> query(RegistryRequest request) {
         return request instanceof NodeRequest.Lookup
                 ? locked(lifetime.readLock(), registry -> registry.query(request))
-                : read(registry -> registry.query(request));
+                : read(registry -> registry.query(request, this::besideCommands));
+    }
+
+    Optional<ReadAhead> readAhead(Command command) {
+        return locked(lifetime.readLock(), registry -> registry.readAhead(command));
+    }
+
+    private <T> T besideCommands(Supplier<T> reader) {
+        commands.readLock().unlock();
+        try {
+            return reader.get();
+        } finally {
+            commands.readLock().lock();
+        }
     }
 
     void withStore(StoreAction action) throws IOException {

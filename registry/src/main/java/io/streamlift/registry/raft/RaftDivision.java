@@ -304,6 +304,7 @@ public final class RaftDivision implements AutoCloseable {
         WireWriter out = new WireWriter();
         command.write(out);
         Message message = Message.valueOf(UnsafeByteOperations.unsafeWrap(out.array(), 0, out.size()));
+        machine.expect(message.getContent());
         return write(message).thenApply(reply -> {
             List<RegistryReply> replies = ((RatisStateMachine.Replies) reply.getMessage()).replies();
             check(replies.size() == command.requests().size(), "the command was applied here, and not skipped");

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.registry.RegistryReply;
-import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.registry.command.Command;
 import io.streamlift.registry.table.LeaderEpochs;
 import io.streamlift.registry.wire.LogEnd;
@@ -57,6 +56,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private record Reader(long index, CompletableFuture<Void> applied) {}
 
     private final LiveState state;
+    private final Prefetcher prefetcher;
     private final Path liveDirectory;
     private final Snapshots snapshots;
     private final SnapshotPolicy debt;
@@ -81,10 +81,16 @@ final class RatisStateMachine extends BaseStateMachine {
             BiConsumer<String, Throwable> onFailure) {
         this.kept = kept;
         this.state = state;
+        prefetcher = new Prefetcher(state);
         debt = new SnapshotPolicy(snapshotEntries, System.nanoTime());
         this.onFailure = onFailure;
         liveDirectory = directory.resolve("state");
         snapshots = new Snapshots(directory.resolve("checkpoint"));
+    }
+
+    /** See {@link Prefetcher#expect}. */
+    void expect(ByteString command) {
+        prefetcher.expect(command);
     }
 
     LeaderEpochs history() {
@@ -192,16 +198,17 @@ final class RatisStateMachine extends BaseStateMachine {
             Thread.currentThread().setName(ReplicatedRegistry.APPLY_THREAD);
         }
         LogEntryProto entry = transaction.getLogEntry();
-        byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
+        ByteString bytes = entry.getStateMachineLogEntry().getLogData();
         Command command;
         List<RegistryReply> replies;
         long began = System.nanoTime();
         try {
             // A leader has counted its own disk towards the commit.
             kept.raise(entry.getTerm(), new LogEnd(entry.getTerm(), entry.getIndex() + 1));
-            command = Command.read(new WireReader(bytes));
+            Prefetcher.Prepared prepared = prefetcher.take(bytes);
+            command = prepared.command();
             // Raft counts from 0, and the registry's positions from 1.
-            replies = state.apply(entry.getIndex() + 1, command);
+            replies = state.apply(entry.getIndex() + 1, command, prepared.rows());
         } catch (RuntimeException e) {
             onFailure.accept("cannot apply entry " + entry.getIndex() + " of the registry's log", e);
             throw e;
@@ -210,7 +217,7 @@ final class RatisStateMachine extends BaseStateMachine {
         // Until this release has logged a command, the one before may be started again, and could not read a new
         // snapshot.
         if (!command.versions().equals(VersionRange.FIRST_RELEASE)) {
-            considerCheckpoint(bytes.length, System.nanoTime() - began);
+            considerCheckpoint(bytes.size(), System.nanoTime() - began);
         }
         return CompletableFuture.completedFuture(new Replies(replies));
     }

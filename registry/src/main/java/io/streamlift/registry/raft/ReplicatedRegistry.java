@@ -15,13 +15,11 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -45,6 +43,9 @@ public final class ReplicatedRegistry implements AutoCloseable {
 
     private static final long FRESH_POLL_MILLIS = 50;
 
+    private static final RegistryReply NOT_FRESH = new RegistryReply.Unavailable(
+            "the registry was held up, and does not know yet which nodes are still up; ask again in a few seconds");
+
     private final LiveState state = new LiveState();
     private final RaftDivision raft;
     private final NodeEventLogger nodeEvents = new NodeEventLogger();
@@ -62,13 +63,12 @@ public final class ReplicatedRegistry implements AutoCloseable {
     private final ExecutorService barrierThread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("registry-barrier").daemon().factory());
     private final SeparateQueries separateQueries = new SeparateQueries();
-    private final ExecutorService queryThreads = new ThreadPoolExecutor(
-            QUERY_THREADS,
-            QUERY_THREADS,
-            0,
-            TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(QUEUED_QUERIES),
-            Thread.ofPlatform().name("registry-query-", 0).daemon().factory());
+    private final ReportQueue reports = new ReportQueue();
+    private final ExecutorService queryThreads = SeparateQueries.pool("registry-query-", QUERY_THREADS, QUEUED_QUERIES);
+
+    /** An append may be waiting for a lookup, which must not queue behind scans, or behind queries that wait for a command. */
+    private final ExecutorService lookupThreads =
+            SeparateQueries.pool("registry-lookup-", QUERY_THREADS, QUEUED_QUERIES);
 
     /** Starts Ratis on the directory. {@code onFailure} is told when this member must stop. */
     public ReplicatedRegistry(RaftSetup setup, RaftSender carrier, BiConsumer<String, Throwable> onFailure)
@@ -161,15 +161,17 @@ public final class ReplicatedRegistry implements AutoCloseable {
         } finally {
             leaderThread.shutdownNow();
             separateQueries.close();
+            reports.close();
             barrierThread.shutdown();
             queryThreads.shutdown();
+            lookupThreads.shutdown();
         }
     }
 
     private CompletableFuture<RegistryReply> readStale(
             RegistryRequest request, Supplier<CompletableFuture<RegistryReply>> otherwise) {
         if (request instanceof NodeRequest.Lookup lookup && !lookup.fresh()) {
-            return CompletableFuture.supplyAsync(() -> query(request), queryThreads)
+            return CompletableFuture.supplyAsync(() -> query(request), lookupThreads)
                     .thenCompose(reply -> Registry.mayBeStale(request, reply)
                             ? CompletableFuture.completedFuture(reply)
                             : otherwise.get());
@@ -178,10 +180,15 @@ public final class ReplicatedRegistry implements AutoCloseable {
     }
 
     private CompletableFuture<RegistryReply> readLinearizably(RegistryRequest request) {
+        if (ReportQueue.takes(request)) {
+            return barrier.pass().thenCompose(_ -> reports.run(request, () -> query(request)));
+        }
         if (SeparateQueries.takes(request)) {
             return barrier.pass().thenCompose(_ -> separateQueries.run(request, () -> query(request)));
         }
-        return barrier.pass().thenApplyAsync(_ -> query(request), queryThreads);
+        return barrier.pass()
+                .thenApplyAsync(
+                        _ -> query(request), request instanceof NodeRequest.Lookup ? lookupThreads : queryThreads);
     }
 
     /** A linearizable read needs no disk, so it would go on telling of the past while nothing can be committed (P9). */
@@ -201,19 +208,21 @@ public final class ReplicatedRegistry implements AutoCloseable {
     }
 
     private CompletableFuture<RegistryReply> readOnceFresh(RegistryRequest request, long deadlineNanos) {
+        CompletableFuture<RegistryReply> attempt = ReportQueue.takes(request)
+                ? reports.run(request, () -> queryIfFresh(request))
+                : CompletableFuture.completedFuture(queryIfFresh(request));
+        return attempt.thenCompose(reply -> !NOT_FRESH.equals(reply) || System.nanoTime() - deadlineNanos >= 0
+                ? CompletableFuture.completedFuture(reply)
+                : new CompletableFuture<Boolean>()
+                        .completeOnTimeout(true, FRESH_POLL_MILLIS, TimeUnit.MILLISECONDS)
+                        .thenComposeAsync(_ -> readOnceFresh(request, deadlineNanos), queryThreads));
+    }
+
+    private RegistryReply queryIfFresh(RegistryRequest request) {
         long now = System.nanoTime();
-        if (state.read(registry -> freshness.isRecent(now, registry.oldestHeartbeatMillis()))
-                .orElse(false)) {
-            return CompletableFuture.completedFuture(query(request));
-        }
-        if (now - deadlineNanos >= 0) {
-            return CompletableFuture.completedFuture(
-                    new RegistryReply.Unavailable(
-                            "the registry was held up, and does not know yet which nodes are still up; ask again in a few seconds"));
-        }
-        return new CompletableFuture<Boolean>()
-                .completeOnTimeout(true, FRESH_POLL_MILLIS, TimeUnit.MILLISECONDS)
-                .thenComposeAsync(_ -> readOnceFresh(request, deadlineNanos), queryThreads);
+        boolean fresh = state.read(registry -> freshness.isRecent(now, registry.oldestHeartbeatMillis()))
+                .orElse(false);
+        return fresh ? query(request) : NOT_FRESH;
     }
 
     private CompletableFuture<?> commitTick() {

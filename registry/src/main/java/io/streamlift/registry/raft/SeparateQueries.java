@@ -49,7 +49,7 @@ final class SeparateQueries implements AutoCloseable {
         tokens.shutdown();
     }
 
-    private static ExecutorService pool(String name, int threads, int queued) {
+    static ExecutorService pool(String name, int threads, int queued) {
         return new ThreadPoolExecutor(
                 threads,
                 threads,

@@ -5,10 +5,11 @@ import static io.streamlift.registry.command.Rejection.require;
 import io.streamlift.protocol.registry.AdminRequest.SetRetentionDefault;
 import io.streamlift.protocol.registry.RegistryReply.RetentionDefaults;
 import io.streamlift.protocol.registry.RetentionDefault;
+import io.streamlift.protocol.registry.RetentionRollout;
 import io.streamlift.registry.table.RetentionDefaultTable;
 import java.util.List;
 
-/** Setting and listing the limits of new streams. None of this touches a stream that exists. */
+/** Setting and listing the limits of new streams. {@link RetentionRollouts} sees to those that exist. */
 record RetentionDefaultCommands(RetentionDefaultTable table) {
     /** The list must fit one frame, and the table one row. */
     static final int MAX_DEFAULTS = 1_000;
@@ -26,19 +27,23 @@ record RetentionDefaultCommands(RetentionDefaultTable table) {
         require(wanted.maxAgeMillis() >= 0 && wanted.maxCount() >= 0, "a limit cannot be negative");
         if (request.expectedVersion() != SetRetentionDefault.ANY_VERSION
                 && request.expectedVersion() != table.version()) {
-            return new RetentionDefaults(table.version(), List.of(), true);
+            return new RetentionDefaults(table.version(), List.of(), List.of(), true);
         }
-        if (request.remove()) {
+        if (request.action() == SetRetentionDefault.Action.REMOVE) {
+            requireNoRolloutAround(wanted.prefix());
             table.remove(wanted.prefix());
         } else {
             requireRoom(wanted);
             table.put(wanted);
         }
-        return new RetentionDefaults(table.version(), List.of(), false);
+        if (request.action() == SetRetentionDefault.Action.SET_FOR_ALL) {
+            table.putRollout(new RetentionRollout(wanted.prefix(), table.version(), 0, null, false));
+        }
+        return new RetentionDefaults(table.version(), List.of(), List.of(), false);
     }
 
     RetentionDefaults list() {
-        return new RetentionDefaults(table.version(), table.all(), false);
+        return new RetentionDefaults(table.version(), table.all(), table.rollouts(), false);
     }
 
     private void requireRoom(RetentionDefault wanted) {
@@ -55,6 +60,16 @@ record RetentionDefaultCommands(RetentionDefaultTable table) {
                             && others.stream().filter(token -> token != 0).count() < MAX_OF_ALL_TOKENS,
                     "a token may set " + MAX_OF_ONE_TOKEN + " defaults for retention, and all tokens "
                             + MAX_OF_ALL_TOKENS + "; remove one");
+        }
+    }
+
+    /** The default shields its streams from a shorter prefix's rollout, which may have passed some of them. */
+    private void requireNoRolloutAround(String prefix) {
+        for (RetentionRollout rollout : table.unfinishedRollouts()) {
+            require(
+                    rollout.prefix().equals(prefix) || !prefix.startsWith(rollout.prefix()),
+                    "the streams under '" + rollout.prefix()
+                            + "' are still being given their limits; remove this default afterwards");
         }
     }
 }

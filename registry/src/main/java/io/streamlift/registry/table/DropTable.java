@@ -61,7 +61,10 @@ public final class DropTable {
     private final Writes writes;
     private final Meta meta;
     private final NodeTable nodes;
-    private final Map<Copy, Note> unwritten = new HashMap<>();
+    private Map<Copy, Note> unwritten = new HashMap<>();
+
+    /** Those of the last command, so that no read waits for its write. */
+    private Map<Copy, Note> beingWritten = Map.of();
 
     /** For each node, its notes by the present quorum of their streams, and by the next if that lists it. Reading a million notes would stop the registry for seconds. */
     private final Map<Integer, RecordCounts> tallies = new TreeMap<>();
@@ -180,14 +183,16 @@ public final class DropTable {
     /** The note, unless it is from after that epoch. */
     private Note noteOf(Copy copy, int asOfEpoch) {
         Note note = nodes.get(copy.node()).toDrop == 0 ? Note.NONE : unwritten.get(copy);
+        note = note != null ? note : beingWritten.get(copy);
         if (note == null) {
-            byte[] value = store.get(DROPS, copy.key());
+            byte[] value = store.withoutWaiting().get(DROPS, copy.key());
             note = value == null ? Note.NONE : Note.decode(value);
         }
         return note.epoch() <= asOfEpoch ? note : Note.NONE;
     }
 
     void committed() {
-        unwritten.clear();
+        beingWritten = unwritten;
+        unwritten = new HashMap<>();
     }
 }

@@ -36,7 +36,8 @@ public final class Meta {
         CERTIFICATE,
         /** Not loaded at start: see {@link MetadataTable}. */
         STREAM_METADATA,
-        RETENTION_DEFAULTS
+        RETENTION_DEFAULTS,
+        RETENTION_ROLLOUT
     }
 
     private final KeyValueStore store;

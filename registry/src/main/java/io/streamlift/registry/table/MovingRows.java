@@ -40,7 +40,10 @@ final class MovingRows {
     private final Map<StreamName, Plan> standing = new ConcurrentHashMap<>();
 
     private final Deque<Group> groups = new ArrayDeque<>();
-    private final List<Plan> replaced = new ArrayList<>();
+
+    /** The groups of the plans that this command has replaced. As in the first release, the next command deletes those that are empty. */
+    private final List<Group> shrunk = new ArrayList<>();
+
     private Group open = new Group();
     private int grouped;
 
@@ -77,11 +80,10 @@ final class MovingRows {
         open.standing++;
     }
 
-    /** The command is writing a later row to the tables. The plan stays in sight until that is there. */
-    void replace(StreamName stream) {
-        Plan plan = standing.get(stream);
+    void remove(StreamName stream) {
+        Plan plan = standing.remove(stream);
         if (plan != null) {
-            replaced.add(plan);
+            shrunk.add(plan.group());
         }
     }
 
@@ -111,12 +113,8 @@ final class MovingRows {
     }
 
     void committed() {
-        for (Plan plan : replaced) {
-            if (standing.remove(plan.stream(), plan)) {
-                plan.group().standing--;
-            }
-        }
-        replaced.clear();
+        shrunk.forEach(group -> group.standing--);
+        shrunk.clear();
     }
 
     private void close(long number, int size) {

@@ -25,6 +25,15 @@ public record NameRange(byte[] from, byte[] toExclusive) {
                 Arrays.compareUnsigned(toExclusive, other.toExclusive) <= 0 ? toExclusive : other.toExclusive);
     }
 
+    public static NameRange ofPrefix(String prefix) {
+        return of(Selection.ofPrefix(prefix));
+    }
+
+    /** The part from a name on, or all of it for none. */
+    public NameRange startingAt(@Nullable StreamName name) {
+        return name == null ? this : intersect(new NameRange(name.utf8(), Keys.HIGHEST));
+    }
+
     /** The part above a name, or all of it for none. */
     public NameRange after(@Nullable StreamName name) {
         return intersect(new NameRange(Keys.after(name), Keys.HIGHEST));

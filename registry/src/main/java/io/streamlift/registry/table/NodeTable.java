@@ -260,7 +260,7 @@ public final class NodeTable {
         return placement;
     }
 
-    /** For commands that need only the order of the nodes. It is not built again each time that one goes down or comes up. */
+    /** Gives only the order of the nodes, and so outlasts their ups and downs. Queries may race to build it, since it is immutable. */
     public Placement ring() {
         if (ring == null) {
             ring = placement(_ -> true);

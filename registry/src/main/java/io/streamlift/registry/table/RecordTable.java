@@ -6,13 +6,16 @@ import io.streamlift.registry.kv.Batch;
 import io.streamlift.registry.kv.Cursor;
 import io.streamlift.registry.kv.Family;
 import io.streamlift.registry.kv.KeyValueStore;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +27,8 @@ public final class RecordTable {
     /** The most rows that one scan reads, which keeps a scan to a few milliseconds. */
     public static final int SCAN_ROWS = 8192;
 
-    /** Opening a scan costs about two reads, and each row of it about an eighth of one. */
-    private static final int MIN_READ_AHEAD = 4;
-
-    private static final int ROWS_A_READ = 8;
+    /** The rows of so many commands stay in memory, which is how long before its command a {@link ReadAhead} may begin. */
+    static final int RECENT_COMMANDS = 16;
 
     static final Family RECORDS = new Family("records", Family.Tuning.LOOKUPS);
     static final Family BY_NODE = new Family("by-node", Family.Tuning.SCANS);
@@ -42,15 +43,15 @@ public final class RecordTable {
     private final Writes writes;
     private final MovingRows moving;
 
-    /** The rows that the command being applied has changed, or has read ahead. */
-    private final Map<StreamName, Row> inHand = new HashMap<>();
-
     private List<Unwritten> unwritten = new ArrayList<>();
 
-    /** Those of the last command, whose write may still be under way. */
-    private List<Unwritten> beingWritten = List.of();
+    /** Those of the last commands. Only the write of the very last may still be under way. */
+    private final Deque<List<Unwritten>> written = new ArrayDeque<>();
 
-    /** The rows in those two lists. They stand in front of the tables, so that reading a record never waits for a write. */
+    private final AtomicLong commands = new AtomicLong();
+    private @Nullable ReadAhead ahead;
+
+    /** The rows in all those lists. They stand in front of the tables, so that reading a record never waits for a write. */
     private final Map<StreamName, Unwritten> recent = new ConcurrentHashMap<>();
 
     /** For each node, those that have been first in a quorum with it. One that no longer is costs only a wasted scan. */
@@ -62,7 +63,7 @@ public final class RecordTable {
     RecordTable(KeyValueStore store, Writes writes, Meta meta, int movingLimit) {
         this.store = store;
         this.writes = writes;
-        moving = new MovingRows(meta, movingLimit, this::inTables);
+        moving = new MovingRows(meta, movingLimit, stream -> rowIn(store, stream));
     }
 
     /** After a start, it must be told of the quorums that are stored. */
@@ -75,7 +76,7 @@ public final class RecordTable {
     /** The row as of the last finished command, or of the one being applied. It may run beside a command. */
     public Row stored(StreamName stream) {
         Row row = inFront(stream);
-        return row != null ? row : rowOf(store.withoutWaiting().get(RECORDS, stream.utf8()));
+        return row != null ? row : rowIn(store.withoutWaiting(), stream);
     }
 
     private @Nullable Row inFront(StreamName stream) {
@@ -89,40 +90,24 @@ public final class RecordTable {
 
     /** The row with the changes of the command being applied. */
     public Row current(StreamName stream) {
-        Row row = inHand.get(stream);
-        return row != null ? row : stored(stream);
+        Row row = inFront(stream);
+        row = row != null || ahead == null ? row : ahead.get(stream);
+        return row != null ? row : rowIn(store.withoutWaiting(), stream);
     }
 
-    /**
-     * Says that the command is about to ask for these streams of a node. Those of a job lie close together among its copies,
-     * where one short scan costs a fraction of a read for each.
-     */
-    public void readAhead(int node, List<StreamName> streams) {
-        if (streams.size() < MIN_READ_AHEAD) {
-            return;
-        }
-        List<StreamName> wanted = streams.stream().sorted().toList();
-        try (Cursor cursor = store.withoutWaiting()
-                .forward(
-                        BY_NODE,
-                        Keys.ofNode(node, wanted.getFirst().utf8()),
-                        Keys.ofNode(node, Keys.after(wanted.getLast())))) {
-            int next = 0;
-            for (int rows = 0; next < wanted.size() && rows < ROWS_A_READ * (next + 2) && cursor.next(); rows++) {
-                byte[] key = cursor.key();
-                for (int order;
-                        next < wanted.size() && (order = Keys.compareName(key, wanted.get(next))) >= 0;
-                        next++) {
-                    if (order == 0 && inFront(wanted.get(next)) == null) {
-                        inHand.putIfAbsent(wanted.get(next), Row.decode(cursor.value()));
-                    }
-                }
-            }
-        }
+    /** It may run beside a command. */
+    public ReadAhead beginReadAhead() {
+        return new ReadAhead(this, commands.get(), store.withoutWaiting());
+    }
+
+    /** Takes rows for the command being applied, unless they are so old that a write since then may have been forgotten. */
+    public boolean use(ReadAhead rows) {
+        ahead = rows.table.equals(this) && commands.get() - rows.commands < RECENT_COMMANDS ? rows : null;
+        return ahead != null;
     }
 
     public void replace(StreamName stream, Row before, Row after) {
-        inHand.put(stream, after);
+
         if (after.record().isMoving()
                 && after.record().quorum().equals(before.record().quorum())) {
             moving.put(stream, after);
@@ -133,20 +118,17 @@ public final class RecordTable {
 
     /** Replaces a row with one of the same epoch. That cannot go among the plans, since a start tells by the epoch which of them stand. */
     public void amend(StreamName stream, Row row) {
-        inHand.put(stream, row);
+
         write(stream, row, row);
     }
 
-    private Row inTables(StreamName stream) {
-        return rowOf(store.get(RECORDS, stream.utf8()));
-    }
-
-    private static Row rowOf(byte @Nullable [] value) {
+    static Row rowIn(KeyValueStore store, StreamName stream) {
+        byte[] value = store.get(RECORDS, stream.utf8());
         return value == null ? Row.NONE : Row.decode(value);
     }
 
     private void write(StreamName stream, Row before, Row after) {
-        moving.replace(stream);
+
         NodeList quorum = after.record().quorum();
         noteQuorum(quorum);
         Unwritten row = new Unwritten(
@@ -157,6 +139,8 @@ public final class RecordTable {
                 before.record().quorum().first(_ -> true));
         unwritten.add(row);
         recent.put(stream, row);
+        // In this order, so that a lookup beside the command finds one of the two.
+        moving.remove(stream);
     }
 
     /** Visits stored rows in name order. Returns the last name visited, or null if the range ended. */
@@ -169,26 +153,31 @@ public final class RecordTable {
      * the first is among {@code behind}.
      */
     public @Nullable StreamName scanNode(int node, IntPredicate behind, NameRange range, Visitor visitor) {
-        return scanNode(store, node, behind, range, visitor);
+        return scanCopies(
+                firstsBeside(node, behind),
+                range,
+                (stream, row) -> !row.record().quorum().contains(node) || visitor.visit(stream, row));
     }
 
-    /** As {@link #scanNode}, but it may miss a stream that the last command has created or given another first node. */
-    public @Nullable StreamName scanNodeWithoutWaiting(
-            int node, IntPredicate behind, NameRange range, Visitor visitor) {
-        return scanNode(store.withoutWaiting(), node, behind, range, visitor);
-    }
-
-    private @Nullable StreamName scanNode(
-            KeyValueStore from, int node, IntPredicate behind, NameRange range, Visitor visitor) {
-        if (range.isEmpty()) {
-            return null;
-        }
-        int[] nodes = firsts.getOrDefault(node, new BitSet()).stream()
+    /** The nodes whose copies {@link #scanNode} reads. They differ between members, so no command may depend on them. */
+    public int[] firstsBeside(int node, IntPredicate behind) {
+        return firsts.getOrDefault(node, new BitSet()).stream()
                 .filter(first -> first == node || behind.test(first))
                 .toArray();
-        return scan(
-                new CopyCursor(from, nodes, range),
-                (stream, row) -> !row.record().quorum().contains(node) || visitor.visit(stream, row));
+    }
+
+    /**
+     * Up to so many of the streams whose first node is one of these, in name order. It may run beside commands, and may miss
+     * what those change, or a stream that the last one has created or given another first node.
+     */
+    public List<Map.Entry<StreamName, Row>> readCopies(int[] nodes, NameRange range, int limit) {
+        List<Map.Entry<StreamName, Row>> rows = new ArrayList<>();
+        if (!range.isEmpty()) {
+            scan(
+                    new CopyCursor(store.withoutWaiting(), nodes, range),
+                    (stream, row) -> rows.add(Map.entry(stream, row)) && rows.size() < limit);
+        }
+        return rows;
     }
 
     /** As {@link #scan}, for the streams whose first node is one of these. */
@@ -210,12 +199,7 @@ public final class RecordTable {
     }
 
     void save() {
-        moving.save((stream, row) -> {
-            // Unless this very command has replaced the plan.
-            if (current(stream).equals(row)) {
-                write(stream, row, row);
-            }
-        });
+        moving.save((stream, row) -> write(stream, row, row));
         Batch batch = writes.batch();
         // RocksDB inserts a key much faster right after its neighbour. The sort is stable, so a stream's last row wins.
         unwritten.sort(Comparator.comparing(Unwritten::stream));
@@ -230,11 +214,14 @@ public final class RecordTable {
     }
 
     void committed() {
+
         moving.committed();
-        // This command's write has waited for the one before.
-        beingWritten.forEach(row -> recent.remove(row.stream(), row));
-        beingWritten = unwritten;
+        written.add(unwritten);
+        if (written.size() > RECENT_COMMANDS) {
+            written.remove().forEach(row -> recent.remove(row.stream(), row));
+        }
+        commands.incrementAndGet();
+        ahead = null;
         unwritten = new ArrayList<>();
-        inHand.clear();
     }
 }

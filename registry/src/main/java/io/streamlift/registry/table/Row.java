@@ -17,6 +17,7 @@ import java.util.List;
  * @param mover the wave that began the move that is under way, or 0
  * @param leftOn the nodes that the record has left out, and that had not dropped their copies when it last changed
  * @param owedFactor the factor that a recovery took from the stream, and that repair has yet to give back; or 0
+ * @param rollout the rollout of a default for retention during which its limits were last set, and which leaves it alone from then on; or 0
  */
 public record Row(
         StreamRecord record,
@@ -27,23 +28,40 @@ public record Row(
         long chosen,
         long mover,
         NodeList leftOn,
-        int owedFactor) {
+        int owedFactor,
+        long rollout) {
     /** Stands where the epoch would, which is never 0 in a stored row, if {@link #owedFactor} follows. */
     private static final int HAS_OWED_FACTOR = 0;
+
+    /** Shares a byte with {@link #owedFactor}, if {@link #rollout} follows. */
+    private static final int HAS_ROLLOUT = 0x80;
 
     public static final Row NONE = new Row(StreamRecord.NONE, 0, 0);
 
     public Row(StreamRecord record, long born, long wave) {
-        this(record, born, born, wave, List.of(), 0, 0, NodeList.EMPTY, 0);
+        this(record, born, born, wave, List.of(), 0, 0, NodeList.EMPTY, 0, 0);
     }
 
     public Row withChosen(long number) {
-        return new Row(record, born, changed, wave, overruled, number, mover, leftOn, owedFactor);
+        return new Row(record, born, changed, wave, overruled, number, mover, leftOn, owedFactor, rollout);
+    }
+
+    public Row withRollout(long number) {
+        return new Row(record, born, changed, wave, overruled, chosen, mover, leftOn, owedFactor, number);
     }
 
     public Row withOwedFactor(int factor) {
         return new Row(
-                record, born, changed, wave, overruled, chosen, mover, leftOn, factor > record.factor() ? factor : 0);
+                record,
+                born,
+                changed,
+                wave,
+                overruled,
+                chosen,
+                mover,
+                leftOn,
+                factor > record.factor() ? factor : 0,
+                rollout);
     }
 
     static Row decode(byte[] bytes) {
@@ -53,8 +71,11 @@ public record Row(
     static Row read(WireReader in) {
         int epoch = in.varint();
         int owedFactor = 0;
+        long rollout = 0;
         if (epoch == HAS_OWED_FACTOR) {
-            owedFactor = in.u8();
+            int head = in.u8();
+            owedFactor = head & ~HAS_ROLLOUT;
+            rollout = (head & HAS_ROLLOUT) == 0 ? 0 : in.varlong();
             epoch = in.varint();
         }
         return new Row(
@@ -66,7 +87,8 @@ public record Row(
                 in.varlong(),
                 in.varlong(),
                 NodeList.read(in),
-                owedFactor);
+                owedFactor,
+                rollout);
     }
 
     byte[] encode() {
@@ -76,7 +98,11 @@ public record Row(
     }
 
     void write(WireWriter out) {
-        if (owedFactor != 0) {
+        if (rollout != 0) {
+            out.varint(HAS_OWED_FACTOR);
+            out.u8(owedFactor | HAS_ROLLOUT);
+            out.varint(rollout);
+        } else if (owedFactor != 0) {
             out.varint(HAS_OWED_FACTOR);
             out.u8(owedFactor);
         }

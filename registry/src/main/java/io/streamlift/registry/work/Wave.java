@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * One wave and its counters, which {@link WaveCounter} keeps. A drain has none: the census already says how many records list its node.
  */
 public final class Wave {
+    /** The first release did not count a wave's moves. */
+    static final long UNCOUNTED = -1;
+
     final long id;
     final UUID token;
     final Kind kind;
@@ -56,6 +59,9 @@ public final class Wave {
     State state = State.RUNNING;
     long selected;
     boolean counted;
+
+    /** How many streams it has itself taken to its goal, or {@link #UNCOUNTED}. A recount leaves this alone. */
+    long moved;
 
     /** Whether its sweep visits only the streams that are on the node by which it selects. */
     boolean sweepsNode;
@@ -95,6 +101,7 @@ public final class Wave {
         range = NameRange.of(spec.selection());
         onto = new HashSet<>(spec.onto());
         nodes = tables.nodes;
+        moved = tables.globals.isFirstRelease() ? UNCOUNTED : 0;
         pending = new RecordCounts(tables.meta, Meta.key(Meta.Kind.WAVE_TALLY, id));
         overruled = new RecordCounts(tables.meta, Meta.key(Meta.Kind.WAVE_OVERRULED, id));
         reached = new RecordCounts(tables.meta, Meta.key(Meta.Kind.WAVE_REACHED, id));
@@ -233,6 +240,7 @@ public final class Wave {
         wave.chosen = in.varlong();
         // A row of the first release ends here.
         wave.sweepsNode = in.hasMore() && in.bool();
+        wave.moved = in.hasMore() ? in.fixed64() : UNCOUNTED;
         return wave;
     }
 
@@ -259,5 +267,6 @@ public final class Wave {
         retiredMeanwhile.write(out);
         out.varint(chosen);
         out.bool(sweepsNode);
+        out.fixed64(moved);
     }
 }

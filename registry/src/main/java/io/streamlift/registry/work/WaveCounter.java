@@ -73,6 +73,10 @@ final class WaveCounter {
     /** {@code before} is {@link Row#NONE} for a new stream. */
     void changed(StreamName stream, Row before, Row after) {
         for (Wave wave : waves.active()) {
+            if (wave.moved != Wave.UNCOUNTED && arrives(wave, stream, before, after)) {
+                wave.moved++;
+                waves.touch(wave);
+            }
             if (wave.kind != Kind.DRAIN) {
                 if (before.record().exists() && !wave.awaitsSweep(stream, before)) {
                     count(wave, stream, before, -1);
@@ -82,6 +86,14 @@ final class WaveCounter {
                 }
             }
         }
+    }
+
+    /** Whether the change is a promotion that takes one of the wave's streams to its goal. */
+    private boolean arrives(Wave wave, StreamName stream, Row before, Row after) {
+        return before.record().isMoving()
+                && after.record().quorum().equals(before.record().next())
+                && waves.isPending(wave, stream, before)
+                && !wave.isShort(stream, after.record());
     }
 
     private void sweep(Wave wave) {

@@ -2,6 +2,7 @@ package io.streamlift.registry.work;
 
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Timeline;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus.Kind;
@@ -94,6 +95,15 @@ public final class Waves {
                 .map(wave ->
                         new Timeline.Progress(wave.id, Math.max(0, wave.selected - backlog.remaining(wave, _ -> true))))
                 .toList();
+    }
+
+    /** For {@link RegistryReply.Moves}. */
+    public Map<Long, Long> moved() {
+        Map<Long, Long> byWave = new TreeMap<>();
+        all.values().stream()
+                .filter(wave -> wave.moved != Wave.UNCOUNTED)
+                .forEach(wave -> byWave.put(wave.id, wave.moved));
+        return byWave;
     }
 
     public @Nullable Wave get(long id) {
@@ -265,16 +275,22 @@ public final class Waves {
 
     /**
      * The row with its {@link Row#chosen} brought up to date. The active upgrade that has the stream decides. Without one, the
-     * last decision holds for as long as the stream stays on those nodes.
+     * last decision holds for as long as the stream stays on those nodes. It also holds while that upgrade has yet to move the stream,
+     * or repair would copy it first.
      */
     private Row withChoice(StreamName stream, Row row) {
         if (choosers.isEmpty() && row.chosen() == 0) {
             return row;
         }
         Wave ruler = all.get(ruler(stream, row));
-        return row.withChosen(choiceFor(
-                ruler != null && ruler.isActive() ? ruler.chosen : row.chosen(),
-                row.record().quorum()));
+        NodeList quorum = row.record().quorum();
+        if (ruler != null && ruler.isActive()) {
+            long choice = choiceFor(ruler.chosen, quorum);
+            if (choice != 0 || tables.globals.isFirstRelease() || !ruler.isShort(stream, row.record())) {
+                return row.withChosen(choice);
+            }
+        }
+        return row.withChosen(choiceFor(row.chosen(), quorum));
     }
 
     /** That {@link Wave#chosen} if it is why two of the quorum share a zone, and otherwise 0. */

@@ -8,6 +8,7 @@ import io.streamlift.protocol.registry.RegistryReply.Work;
 import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.protocol.registry.WorkItem;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.table.BesideCommands;
 import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.RecordTable;
 import io.streamlift.registry.table.Row;
@@ -15,10 +16,12 @@ import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiPredicate;
-import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
-/** Answers one {@link FindWork} from a bounded stretch of the node's streams. */
+/** Answers one {@link FindWork} from a bounded stretch of the node's streams. Commands go on while it reads, and what one pass misses the next finds. */
 public final class WorkFinder {
     private static final int MAX_ITEMS = 4096;
 
@@ -29,13 +32,17 @@ public final class WorkFinder {
         NodeList target(Targets among, StreamName stream, Shape shape);
     }
 
+    private record LeftCopy(StreamName stream, StreamRecord record, boolean ripe, boolean untold) {}
+
     private final Tables tables;
     private final Waves waves;
     private final Targets targets;
     private final Targets preferred;
     private final FindWork request;
+    private final BesideCommands beside;
 
-    public WorkFinder(Tables tables, Waves waves, FindWork request) {
+    public WorkFinder(Tables tables, Waves waves, FindWork request, BesideCommands beside) {
+        this.beside = beside;
         this.tables = tables;
         this.waves = waves;
         this.request = request;
@@ -66,10 +73,10 @@ public final class WorkFinder {
     private Work scan(NameRange range, BiPredicate<StreamName, Row> inJob, Choice choice) {
         int limit = Math.clamp(request.limit(), 1, MAX_ITEMS);
         List<WorkItem> items = new ArrayList<>();
-        IntPredicate isAway = first -> !tables.nodes.isUsable(first);
+
         RecordTable.Visitor visitor = (stream, row) -> {
             StreamRecord record = row.record();
-            if (targets.worker(record.quorum()) == request.node() && inJob.test(stream, row)) {
+            if (inJob.test(stream, row) && targets.worker(record.quorum()) == request.node()) {
                 NodeList target = record.isMoving() ? retreatOf(record) : choose(choice, stream, Shape.of(row));
                 if (record.isMoving() || !target.isEmpty()) {
                     items.add(new WorkItem(stream, record, target));
@@ -78,11 +85,7 @@ public final class WorkFinder {
             return items.size() < limit;
         };
         if (request.only().isEmpty()) {
-            // A query holds up the next command, and what one pass misses the next finds.
-            return new Work(
-                    items,
-                    tables.records.scanNodeWithoutWaiting(
-                            request.node(), isAway, range.after(request.after()), visitor));
+            return new Work(items, fill(range, items, limit, visitor));
         }
         for (StreamName stream :
                 request.only().subList(0, Math.min(MAX_READS, request.only().size()))) {
@@ -92,6 +95,29 @@ public final class WorkFinder {
             }
         }
         return new Work(items, null);
+    }
+
+    /** Reads on until the page is half full, each time as far as should fill it. Returns the last name visited, or null at the end. */
+    private @Nullable StreamName fill(NameRange range, List<WorkItem> page, int limit, RecordTable.Visitor visitor) {
+        int[] firsts = tables.records.firstsBeside(request.node(), first -> !tables.nodes.isUsable(first));
+        StreamName last = request.after();
+        int read = 0;
+        while (read < RecordTable.SCAN_ROWS && 2 * page.size() < limit) {
+            NameRange rest = range.after(last);
+            int wanted = Math.min(RecordTable.SCAN_ROWS - read, (limit - page.size()) * (read + 1) / (page.size() + 1));
+            List<Map.Entry<StreamName, Row>> rows = beside.read(() -> tables.records.readCopies(firsts, rest, wanted));
+            for (Map.Entry<StreamName, Row> row : rows) {
+                last = row.getKey();
+                if (!visitor.visit(last, row.getValue())) {
+                    return last;
+                }
+            }
+            if (rows.size() < wanted) {
+                return null;
+            }
+            read += wanted;
+        }
+        return last;
     }
 
     /** A slow node is better than none. */
@@ -117,29 +143,29 @@ public final class WorkFinder {
                                 wave -> wave.state == WaveStatus.State.RUNNING && waves.isPending(wave, stream, row));
     }
 
-    /**
-     * A node is told at once that it has been left out, and later that it may free its copy. After a start it is asked about every copy
-     * for a while, since its last process may have freed one and not lived to say so.
-     */
+    /** A node is told at once that it has been left out, and later that it may free its copy. See also {@link FindWork#firstPass}. */
     private Work drops() {
-        boolean justStarted =
-                tables.globals.nowMillis - tables.nodes.get(request.node()).bootedMillis < 2 * Limits.LEFT_COPY_MILLIS;
         int limit = Math.clamp(request.limit(), 1, MAX_READS);
+        long nowMillis = tables.globals.nowMillis;
+        List<LeftCopy> due = new ArrayList<>();
+        Optional<StreamName> last = beside.read(() ->
+                Optional.ofNullable(tables.drops.scan(request.node(), request.after(), (stream, note) -> {
+                    boolean ripe = nowMillis - note.sinceMillis() >= Limits.LEFT_COPY_MILLIS;
+                    boolean untold = !note.learnt() || request.firstPass();
+                    if (ripe || untold) {
+                        due.add(new LeftCopy(
+                                stream, tables.records.stored(stream).record(), ripe, untold));
+                    }
+                    return due.size() < limit;
+                })));
         List<WorkItem> items = new ArrayList<>();
-        int[] reads = {0};
-        StreamName last = tables.drops.scan(request.node(), request.after(), (stream, note) -> {
-            boolean ripe = tables.globals.nowMillis - note.sinceMillis() >= Limits.LEFT_COPY_MILLIS;
-            if (ripe || !note.learnt()) {
-                reads[0]++;
-                StreamRecord record = tables.records.stored(stream).record();
-                NodeList quorum = record.quorum();
-                boolean mayFree = ripe && !tables.nodes.needsRecovery(quorum) && quorum.majority(tables.nodes::isUp);
-                if (mayFree || !note.learnt() || justStarted) {
-                    items.add(new WorkItem(stream, record, mayFree ? quorum : NodeList.EMPTY));
-                }
+        for (LeftCopy copy : due) {
+            NodeList quorum = copy.record().quorum();
+            boolean mayFree = copy.ripe() && !tables.nodes.needsRecovery(quorum) && quorum.majority(tables.nodes::isUp);
+            if (mayFree || copy.untold()) {
+                items.add(new WorkItem(copy.stream(), copy.record(), mayFree ? quorum : NodeList.EMPTY));
             }
-            return reads[0] < limit;
-        });
-        return new Work(items, last);
+        }
+        return new Work(items, last.orElse(null));
     }
 }

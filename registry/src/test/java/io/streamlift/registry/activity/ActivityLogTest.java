@@ -7,6 +7,7 @@ import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.Latencies;
 import io.streamlift.protocol.registry.Timeline;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +19,7 @@ class ActivityLogTest {
     private long sequence;
 
     ActivityLogTest() {
-        log.tick(nowMillis, List::of);
+        log.tick(nowMillis, List::of, Map::of);
     }
 
     @Test
@@ -89,6 +90,6 @@ class ActivityLogTest {
 
     private void pass(long millis) {
         nowMillis += millis;
-        log.tick(nowMillis, () -> List.of(new Timeline.Progress(7, (nowMillis - START_MILLIS) / 1000)));
+        log.tick(nowMillis, () -> List.of(new Timeline.Progress(7, (nowMillis - START_MILLIS) / 1000)), Map::of);
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.streamlift.local.Ports;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
@@ -27,9 +28,6 @@ import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.MemberState;
 import io.streamlift.registry.wire.Peer;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -91,13 +89,7 @@ final class Members implements AutoCloseable {
     }
 
     String address(String name) {
-        return addresses.computeIfAbsent(name, _ -> {
-            try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-                return "127.0.0.1:" + socket.getLocalPort();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        });
+        return addresses.computeIfAbsent(name, _ -> "127.0.0.1:" + Ports.nextPair());
     }
 
     /** Gives the name another address. Only that member is told of it. */

@@ -21,11 +21,12 @@ class RejoiningTest {
     @TempDir
     Path root;
 
-    private Members quickToSuspend() throws IOException {
-        return new Members(root, settings -> settings.withSnapshotEntries(40).withSuspendMillis(1_000), "a", "b", "c");
-    }
-
-    private static void awaitSuspension(Members members, String name) {
+    /** A member that dies while another has no vote leaves no majority, so this first waits as an operator must. */
+    private static void stopAndAwaitSuspension(Members members, String name) throws IOException {
+        members.await(
+                "every member to be up",
+                () -> members.status().members().stream().allMatch(member -> member.up()));
+        members.stop(name);
         members.await(
                 name + " to lose its vote",
                 () -> members.status().members().stream()
@@ -94,13 +95,12 @@ class RejoiningTest {
 
     @Test
     void withOneMemberLongDeadTheOthersRestartOnGoodOldAndEmptyDisks() throws IOException {
-        try (Members members = quickToSuspend()) {
+        try (Members members = new Members(root, "a", "b", "c")) {
             members.stop("b");
             members.backUp("b");
             members.start("b");
             members.awaitAllVoting();
-            members.stop("c");
-            awaitSuspension(members, "c");
+            stopAndAwaitSuspension(members, "c");
 
             members.stop("a", "b");
             members.start("a", "b");
@@ -126,13 +126,12 @@ class RejoiningTest {
 
     @Test
     void aSuspendedMemberAndAnOldDiskDoNotOutvoteTheOneWithTheData() throws IOException {
-        try (Members members = quickToSuspend()) {
+        try (Members members = new Members(root, "a", "b", "c")) {
             members.stop("b");
             members.backUp("b");
             members.start("b");
             members.awaitAllVoting();
-            members.stop("c");
-            awaitSuspension(members, "c");
+            stopAndAwaitSuspension(members, "c");
             members.create("precious", 5);
             members.stop("a", "b");
             members.rollBack("b");
@@ -159,9 +158,8 @@ class RejoiningTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void oneOfTwoVotersThatMovesGetsANewIdAndItsOldMachineNoVote(boolean wiped) throws IOException {
-        try (Members members = quickToSuspend()) {
-            members.stop("c");
-            awaitSuspension(members, "c");
+        try (Members members = new Members(root, "a", "b", "c")) {
+            stopAndAwaitSuspension(members, "c");
             members.create("s", 5);
             members.stop("a");
             members.backUp("a");
@@ -224,9 +222,8 @@ class RejoiningTest {
 
     @Test
     void survivorsThatAreVouchedForServeAgainThoughOneHadBeenSuspended() throws IOException {
-        try (Members members = quickToSuspend()) {
-            members.stop("c");
-            awaitSuspension(members, "c");
+        try (Members members = new Members(root, "a", "b", "c")) {
+            stopAndAwaitSuspension(members, "c");
             members.create("s", 5);
             members.stop("a", "b");
 

@@ -352,7 +352,8 @@ class RetirementTest {
         assertThat(scene.work(three, scene.beat(three).jobs().getLast())).isEmpty();
 
         scene.start(three);
-        var items = scene.work(three, scene.beat(three).jobs().getLast());
+        scene.pass(3 * Limits.LEFT_COPY_MILLIS);
+        var items = scene.work(three, scene.beat(three).jobs().getLast(), true);
 
         assertThat(items)
                 .singleElement()

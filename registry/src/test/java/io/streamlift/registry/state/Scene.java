@@ -376,12 +376,16 @@ final class Scene {
         return beat(node(id)).jobs().stream().map(Job::kind).toList();
     }
 
-    /** One whole pass over a job. */
+    /** One whole pass over a job, but not the process's first. */
     List<WorkItem> work(Node node, Job job) {
+        return work(node, job, false);
+    }
+
+    List<WorkItem> work(Node node, Job job, boolean firstPass) {
         List<WorkItem> items = new ArrayList<>();
         StreamName after = null;
         do {
-            Work page = (Work) ask(new FindWork(node.id, job.id(), after, 100, NodeList.EMPTY));
+            Work page = (Work) ask(new FindWork(node.id, job.id(), after, 100, NodeList.EMPTY, List.of(), firstPass));
             items.addAll(page.items());
             after = page.resumeAfter();
         } while (after != null);

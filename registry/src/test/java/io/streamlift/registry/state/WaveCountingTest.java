@@ -3,14 +3,17 @@ package io.streamlift.registry.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.AdminRequest.CountMoves;
 import io.streamlift.protocol.registry.AdminRequest.SetDefaultFactor;
 import io.streamlift.protocol.registry.Job;
+import io.streamlift.protocol.registry.RegistryReply.Moves;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.table.RecordTable;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** How long a wave takes to count its streams, in ticks of {@link RecordTable#SCAN_ROWS} records, and that the count is exact. */
@@ -33,6 +36,24 @@ class WaveCountingTest {
                         .mapToLong(Job::streamsLeft)
                         .sum())
                 .isEqualTo(STREAMS - 1);
+    }
+
+    @Test
+    void itsMovesLeaveOutStreamsThatWereAtItsGoalOrAreCreatedThere() {
+        Scene scene = new Scene(3);
+        List<StreamName> streams = scene.createAtHome("s", 10);
+        streams.subList(0, 7).forEach(stream -> scene.move(stream, 1, 2, 3));
+
+        long wave = scene.startWave(WaveSpec.of(Selection.ofPrefix("s"), 3));
+        scene.move(streams.getLast(), 1, 2, 3);
+        scene.tick();
+        scene.create(1, "s, created meanwhile");
+        long recounting = scene.startWave(WaveSpec.of(Selection.ofPrefix("s, none"), 3));
+        scene.registry = new Registry(scene.store);
+        scene.settle();
+
+        assertThat(scene.wave(wave).upgraded()).isEqualTo(11);
+        assertThat(scene.ask(new CountMoves())).isEqualTo(new Moves(Map.of(wave, 3L, recounting, 0L)));
     }
 
     @Test

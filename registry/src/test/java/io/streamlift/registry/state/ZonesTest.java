@@ -6,6 +6,7 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.Rebalance;
 import io.streamlift.protocol.registry.AdminRequest.SetDefaultFactor;
+import io.streamlift.protocol.registry.Job;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
@@ -106,6 +107,23 @@ class ZonesTest {
 
         assertThat(scene.record(STREAM).quorum().stream()).contains(3);
         assertThat(scene.wave(wave).state()).isEqualTo(WaveStatus.State.DONE);
+    }
+
+    @Test
+    void repairLeavesAStreamOnItsChosenNodesUntilALaterWaveHasMovedIt() {
+        scene.create(1, "s");
+        scene.startWave(WaveSpec.of(Selection.EVERYTHING, 3).withOnto(List.of("n1", "n2", "n4")));
+        scene.settle();
+        int epoch = scene.record(STREAM).epoch();
+
+        long wave = scene.startWave(WaveSpec.of(Selection.EVERYTHING, 2).withOnto(List.of("n3", "n4")));
+        scene.pass(1_000);
+        assertThat(scene.status().degraded()).isZero();
+        assertThat(scene.jobKinds(1)).containsExactly(Job.Kind.WAVE);
+        scene.settle();
+
+        assertThat(scene.wave(wave).state()).isEqualTo(WaveStatus.State.DONE);
+        assertThat(scene.record(STREAM).epoch()).as("after one move").isEqualTo(epoch + 2);
     }
 
     @Test

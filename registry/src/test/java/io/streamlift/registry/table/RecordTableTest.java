@@ -8,10 +8,12 @@ import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.kv.KeyValueStore;
 import io.streamlift.registry.kv.MemoryStore;
 import io.streamlift.registry.kv.WriteBehindStore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RecordTableTest {
@@ -37,14 +39,23 @@ class RecordTableTest {
     @Test
     void everyWayOfReadingSeesTheLatestRowWhereverItIsKeptAndAfterAnyRestart() {
         RecordTable table = open();
+        List<ReadAhead> readsAhead = new ArrayList<>();
         for (int command = 0; command < 6_000; command++) {
+            ReadAhead ahead = table.beginReadAhead();
+            ahead.readOfNode(
+                    anyNode(),
+                    IntStream.range(0, STREAMS)
+                            .mapToObj(number -> StreamName.of("s" + number))
+                            .toList());
+            readsAhead.add(ahead);
+            if (random.nextBoolean()) {
+                table.use(readsAhead.get(Math.max(0, command - random.nextInt(2 * RecordTable.RECENT_COMMANDS))));
+            }
             for (int request = random.nextInt(3); request >= 0; request--) {
                 List<StreamName> streams = random.ints(random.nextInt(12), 0, STREAMS)
                         .mapToObj(number -> StreamName.of("s" + number))
                         .toList();
-                if (random.nextBoolean()) {
-                    table.readAhead(anyNode(), streams);
-                }
+
                 for (StreamName stream : streams) {
                     Row before = table.current(stream);
                     assertThat(before).isEqualTo(expected.getOrDefault(stream, Row.NONE));
@@ -53,21 +64,41 @@ class RecordTableTest {
                     expected.put(stream, after);
                 }
             }
-            table.save();
-            writes.commit();
-            table.committed();
+            commit(table);
             table = random.nextInt(10) == 0 ? open() : table;
             RecordTable present = table;
-            present.scanNodeWithoutWaiting(anyNode(), _ -> true, NameRange.ALL, (stream, row) -> {
-                assertThat(row).isEqualTo(expected.get(stream));
-                return true;
-            });
+            present.readCopies(present.firstsBeside(anyNode(), _ -> true), NameRange.ALL, STREAMS)
+                    .forEach(row -> assertThat(row.getValue()).isEqualTo(expected.get(row.getKey())));
             expected.forEach((stream, row) -> assertThat(present.stored(stream)).isEqualTo(row));
             // The other scans wait for the write, which the next command should mostly find undone.
             if (random.nextInt(3) == 0) {
                 assertHoldsExpected(table);
             }
         }
+    }
+
+    @Test
+    void rowsThatWereReadBeforeAWriteLandedAreUsedOnlyWhileThatWriteIsInMemory() {
+        RecordTable table = open();
+        StreamName stream = StreamName.of("s");
+        Row created = new Row(successorOf(StreamRecord.NONE), 0, 0);
+        table.replace(stream, Row.NONE, created);
+        commit(table);
+        ReadAhead ahead = table.beginReadAhead();
+        ahead.read(stream);
+        assertThat(ahead.get(stream)).isEqualTo(Row.NONE);
+
+        for (int later = 0; later < 2 * RecordTable.RECENT_COMMANDS; later++) {
+            assertThat(table.use(ahead)).isEqualTo(later < RecordTable.RECENT_COMMANDS);
+            assertThat(table.current(stream)).isEqualTo(created);
+            commit(table);
+        }
+    }
+
+    private void commit(RecordTable table) {
+        table.save();
+        writes.commit();
+        table.committed();
     }
 
     private StreamRecord successorOf(StreamRecord record) {

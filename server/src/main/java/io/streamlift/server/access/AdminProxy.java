@@ -11,8 +11,10 @@ import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.registry.RequestLimits;
 import io.streamlift.protocol.registry.WaveStatus;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Asks the registry for a native client that is not the cluster's admin, as far as its grants go. */
 final class AdminProxy {
@@ -62,6 +64,7 @@ final class AdminProxy {
                                         .filter(caller::mayAdminister)
                                         .toList())
                                 : reply);
+            case AdminRequest.CountMoves _ -> countMoves(caller, request);
             case AdminRequest.GetWave(long id) -> askOfWave(caller, id, request);
             case AdminRequest.PauseWave(long id) -> askOfWave(caller, id, request);
             case AdminRequest.ResumeWave(long id) -> askOfWave(caller, id, request);
@@ -78,7 +81,7 @@ final class AdminProxy {
                 yield askInstead(
                         request,
                         new AdminRequest.SetRetentionDefault(
-                                caller.own(set.wanted()), set.remove(), set.expectedVersion()));
+                                caller.own(set.wanted()), set.action(), set.expectedVersion()));
             }
             case AdminRequest.ListRetentionDefaults _ ->
                 registry.apply(request)
@@ -89,6 +92,22 @@ final class AdminProxy {
                 yield registry.apply(request);
             }
         };
+    }
+
+    /** Leaves out the waves that the caller's list would. */
+    private CompletableFuture<RegistryReply> countMoves(Caller caller, AdminRequest request) {
+        return ask(caller, new AdminRequest.ListWaves()).thenCombine(registry.apply(request), (listed, counted) -> {
+            if (!(listed instanceof RegistryReply.Waves(List<WaveStatus> visible))) {
+                return listed;
+            }
+            if (!(counted instanceof RegistryReply.Moves(Map<Long, Long> all))) {
+                return counted;
+            }
+            return new RegistryReply.Moves(visible.stream()
+                    .map(WaveStatus::id)
+                    .filter(all::containsKey)
+                    .collect(Collectors.toMap(id -> id, all::get)));
+        });
     }
 
     /** Under the request's ticket, if it has one. */

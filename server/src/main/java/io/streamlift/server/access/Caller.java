@@ -102,6 +102,9 @@ public final class Caller {
                 all.defaults().stream()
                         .filter(each -> may(Right.ADMIN, each.prefix()))
                         .toList(),
+                all.rollouts().stream()
+                        .filter(each -> may(Right.ADMIN, each.prefix()))
+                        .toList(),
                 all.conflict());
     }
 

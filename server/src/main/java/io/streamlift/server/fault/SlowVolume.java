@@ -67,6 +67,11 @@ final class SlowVolume implements Volume {
         }
 
         @Override
+        public OpenFile openToRead(String name) {
+            return new SlowFile(folder.openToRead(name), reads, writes);
+        }
+
+        @Override
         public void rename(String from, String to) {
             folder.rename(from, to);
         }
@@ -90,6 +95,16 @@ final class SlowVolume implements Volume {
         }
 
         @Override
+        public boolean readIfCached(long offset, byte[] into, int length) {
+            return !reads.isOn() && file.readIfCached(offset, into, length);
+        }
+
+        @Override
+        public void prefetch(long offset, int length) {
+            file.prefetch(offset, length);
+        }
+
+        @Override
         public void write(long offset, byte[] bytes, int length) {
             writes.pass(length);
             file.write(offset, bytes, length);
@@ -98,6 +113,11 @@ final class SlowVolume implements Volume {
         @Override
         public void flush() {
             file.flush();
+        }
+
+        @Override
+        public void writeBack() {
+            file.writeBack();
         }
 
         @Override

@@ -18,6 +18,10 @@ final class Throttle {
         this.bytesPerSecond = bytesPerSecond;
     }
 
+    boolean isOn() {
+        return bytesPerSecond.getAsDouble() > 0;
+    }
+
     void pass(long bytes) {
         double rate = bytesPerSecond.getAsDouble();
         if (rate <= 0) {

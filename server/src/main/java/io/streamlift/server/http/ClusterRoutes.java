@@ -8,8 +8,10 @@ import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.VersionRange;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.ClusterVersions;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.Timeline;
 import io.streamlift.protocol.registry.VouchAdvice;
@@ -73,8 +75,12 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
 
     CompletableFuture<Reply> activity() {
         caller.requireClusterAdmin();
-        return admin().activity((int) request.number("seconds", 1, 86_400, 600))
-                .thenApplyAsync(timeline -> Reply.json(out -> writeTimeline(timeline, out)), request.thread());
+        int seconds = (int) request.number("seconds", 1, 86_400, 600);
+        return admin().activity(seconds)
+                .thenCombineAsync(
+                        admin().send(new AdminRequest.CountPastMoves(seconds), RegistryReply.PastMoves.class),
+                        (timeline, moves) -> Reply.json(out -> writeTimeline(timeline, moves, out)),
+                        request.thread());
     }
 
     CompletableFuture<Reply> metrics() {
@@ -226,14 +232,14 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         out.writeBooleanProperty("up", member.up());
     }
 
-    private static void writeTimeline(Timeline timeline, JsonGenerator out) {
+    private static void writeTimeline(Timeline timeline, RegistryReply.PastMoves moves, JsonGenerator out) {
         Json.time(out, "time", timeline.nowMillis());
         out.writeNumberProperty("step_seconds", timeline.stepMillis() / 1000);
-        Json.objects(out, "points", timeline.points(), ClusterRoutes::writePoint);
+        Json.objects(out, "points", timeline.points(), (point, to) -> writePoint(point, moves, to));
         Json.objects(out, "nodes", timeline.loads(), ClusterRoutes::writeLoad);
     }
 
-    private static void writePoint(Timeline.Point point, JsonGenerator out) {
+    private static void writePoint(Timeline.Point point, RegistryReply.PastMoves past, JsonGenerator out) {
         Json.time(out, "time", point.endMillis());
         out.writeNumberProperty("appends", point.appends());
         out.writeNumberProperty("turned_away", point.turnedAway());
@@ -241,6 +247,12 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         out.writeNumberProperty("p99_ms", point.p99Micros() / 1e3);
         out.writeObjectPropertyStart("upgraded");
         point.waves().forEach(wave -> out.writeNumberProperty(Long.toString(wave.wave()), wave.upgraded()));
+        out.writeEndObject();
+        out.writeObjectPropertyStart("moved");
+        RegistryReply.Moves moves = past.byEndMillis().get(point.endMillis());
+        if (moves != null) {
+            moves.byWave().forEach((wave, moved) -> out.writeNumberProperty(Long.toString(wave), moved));
+        }
         out.writeEndObject();
     }
 

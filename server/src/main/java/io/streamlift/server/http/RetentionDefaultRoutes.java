@@ -5,12 +5,15 @@ import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest.ListRetentionDefaults;
 import io.streamlift.protocol.registry.AdminRequest.SetRetentionDefault;
+import io.streamlift.protocol.registry.AdminRequest.SetRetentionDefault.Action;
 import io.streamlift.protocol.registry.RegistryReply.RetentionDefaults;
 import io.streamlift.protocol.registry.RetentionDefault;
+import io.streamlift.protocol.registry.RetentionRollout;
 import io.streamlift.server.access.Caller;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import tools.jackson.core.JsonGenerator;
 
 /** The limits of new streams, by prefix. A change names the version that it replaces, so one that a proxy has held up undoes no later one. */
 record RetentionDefaultRoutes(StreamliftClient client, ApiRequest request, Caller caller) {
@@ -25,6 +28,7 @@ record RetentionDefaultRoutes(StreamliftClient client, ApiRequest request, Calle
             Json.objects(out, "defaults", caller.narrow(all).defaults(), (each, fields) -> {
                 fields.writeStringProperty(PREFIX, each.prefix());
                 RetentionRoutes.writeLimits(fields, each.maxAgeMillis(), each.maxCount());
+                all.unfinishedRolloutOf(each).ifPresent(rollout -> writeRollout(rollout, fields));
             });
         }));
     }
@@ -36,7 +40,7 @@ record RetentionDefaultRoutes(StreamliftClient client, ApiRequest request, Calle
     CompletableFuture<Reply> remove() {
         var wanted = new RetentionDefault(request.parameter(PREFIX), Retention.UNLIMITED, Retention.UNLIMITED, 0);
         return change(new SetRetentionDefault(
-                wanted, true, request.number(EXPECTED, 0, Long.MAX_VALUE, SetRetentionDefault.ANY_VERSION)));
+                wanted, Action.REMOVE, request.number(EXPECTED, 0, Long.MAX_VALUE, SetRetentionDefault.ANY_VERSION)));
     }
 
     private CompletableFuture<Reply> change(SetRetentionDefault asked) {
@@ -55,7 +59,7 @@ record RetentionDefaultRoutes(StreamliftClient client, ApiRequest request, Calle
                 .forChange(client, DEADLINE)
                 .admin()
                 .send(
-                        new SetRetentionDefault(caller.own(asked.wanted()), asked.remove(), asked.expectedVersion()),
+                        new SetRetentionDefault(caller.own(asked.wanted()), asked.action(), asked.expectedVersion()),
                         RetentionDefaults.class)
                 .thenApply(now -> {
                     if (now.conflict()) {
@@ -77,6 +81,7 @@ record RetentionDefaultRoutes(StreamliftClient client, ApiRequest request, Calle
         long maxAgeMillis = Retention.UNLIMITED;
         long maxCount = Retention.UNLIMITED;
         long expected = SetRetentionDefault.ANY_VERSION;
+        Action action = Action.SET;
         in.beginObject("the body");
         for (String field = in.nextField(); field != null; field = in.nextField()) {
             switch (field) {
@@ -84,9 +89,19 @@ record RetentionDefaultRoutes(StreamliftClient client, ApiRequest request, Calle
                 case RetentionRoutes.MAX_AGE -> maxAgeMillis = 1_000 * in.number(1, RetentionRoutes.MOST);
                 case RetentionRoutes.MAX_COUNT -> maxCount = in.number(1, RetentionRoutes.MOST);
                 case EXPECTED -> expected = in.number(0, Long.MAX_VALUE);
+                case "existing" -> action = in.bool() ? Action.SET_FOR_ALL : Action.SET;
                 default -> throw in.unknownField();
             }
         }
-        return new SetRetentionDefault(new RetentionDefault(prefix, maxAgeMillis, maxCount, 0), false, expected);
+        return new SetRetentionDefault(new RetentionDefault(prefix, maxAgeMillis, maxCount, 0), action, expected);
+    }
+
+    private static void writeRollout(RetentionRollout rollout, JsonGenerator out) {
+        out.writeObjectPropertyStart("rollout");
+        out.writeNumberProperty("checked", rollout.checked());
+        if (rollout.next() != null) {
+            out.writeStringProperty("next", rollout.next().toString());
+        }
+        out.writeEndObject();
     }
 }

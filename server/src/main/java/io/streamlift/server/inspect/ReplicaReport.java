@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param setback why the node gave up the stream's last move, or empty
  * @param lacksWitnesses whether it is the only copy, and neither the registry nor enough witnesses answer its node
  * @param takesAppends whether its node has room. What the registry knows of one that it has missed may be stale
+ * @param provenLinked whether the stream has just answered a read, though its members report broken links
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record ReplicaReport(
@@ -43,13 +44,16 @@ public record ReplicaReport(
         @Nullable String setback,
         @JsonIgnore byte @Nullable [] rank,
         @JsonIgnore boolean lacksWitnesses,
-        @JsonIgnore boolean takesAppends) {
+        @JsonIgnore boolean takesAppends,
+        @JsonIgnore boolean provenLinked) {
     public static final String HEADINGS = "NODE,ROLE,STATE,EPOCH,COMMITTED,END,WAITS FOR";
 
     private static final Duration PATIENCE = Duration.ofSeconds(3);
 
     /** A node that the registry has missed most likely does not answer. */
     private static final Duration PATIENCE_IF_DOWN = Duration.ofSeconds(1);
+
+    private static final Duration READ_PATIENCE = Duration.ofSeconds(1);
 
     /** Asks each node of the record that may be running, all at once. */
     public static CompletableFuture<List<ReplicaReport>> inspectAll(
@@ -60,11 +64,53 @@ public record ReplicaReport(
     /** The same, but waiting no longer than that. */
     public static CompletableFuture<List<ReplicaReport>> inspectAll(
             StreamliftClient client, ClusterStatus status, StreamEntry stream, Duration most) {
+        long begunNanos = System.nanoTime();
         List<CompletableFuture<ReplicaReport>> replicas = stream.record().nodes().stream()
                 .mapToObj(node -> inspect(client, status, stream, node, most))
                 .toList();
         return CompletableFuture.allOf(replicas.toArray(new CompletableFuture<?>[0]))
-                .thenApply(_ -> replicas.stream().map(CompletableFuture::join).toList());
+                .thenApply(_ -> replicas.stream().map(CompletableFuture::join).toList())
+                .thenCompose(reports ->
+                        tryLinks(client, status, stream, reports, most.minusNanos(System.nanoTime() - begunNanos)));
+    }
+
+    /**
+     * A node reports a peer that any of its loops has lost, but each loop has links of its own. So a stream that only such reports
+     * speak against is asked itself, by a read, which its leader confirms with a majority.
+     */
+    private static CompletableFuture<List<ReplicaReport>> tryLinks(
+            StreamliftClient client,
+            ClusterStatus status,
+            StreamEntry stream,
+            List<ReplicaReport> reports,
+            Duration left) {
+        List<ReplicaReport> linked =
+                reports.stream().map(ReplicaReport::asLinked).toList();
+        if (left.toMillis() <= 0
+                || awaited(status, stream.record(), reports).isEmpty()
+                || !awaited(status, stream.record(), linked).isEmpty()) {
+            return CompletableFuture.completedFuture(reports);
+        }
+        return client.withDeadline(READ_PATIENCE.compareTo(left) < 0 ? READ_PATIENCE : left)
+                .retention(stream.stream().toString())
+                .get()
+                .handle((_, failure) -> failure == null ? linked : reports);
+    }
+
+    private ReplicaReport asLinked() {
+        return new ReplicaReport(
+                node,
+                role,
+                state,
+                epoch,
+                committedEnd,
+                end,
+                waitsFor,
+                setback,
+                rank,
+                lacksWitnesses,
+                takesAppends,
+                true);
     }
 
     /** What a node has answered. Its role is {@code member} or {@code sync}, unless it says that it leads. */
@@ -80,7 +126,8 @@ public record ReplicaReport(
                 copy.setback(),
                 copy.rank(),
                 copy.lacksWitnesses(),
-                copy.takesAppends());
+                copy.takesAppends(),
+                false);
     }
 
     /** Adds to the registry's explanation what only the nodes know. */
@@ -129,7 +176,9 @@ public record ReplicaReport(
                                 id -> waitsFor.contains(infoOf(status, id).name())));
             }
         }
-        IntFunction<NodeList> unreachable = id -> status.nodes().get(id - 1).unreachable();
+        IntFunction<NodeList> unreachable = id -> replicas.getFirst().provenLinked
+                ? NodeList.EMPTY
+                : status.nodes().get(id - 1).unreachable();
         List<String> ownerWaitsFor = replicas.getFirst().waitsFor;
         if (record.factor() == 1 && ownerWaitsFor != null) {
             // A lone owner that has crashed in mid-move asks its sync nodes before it serves.
@@ -226,6 +275,6 @@ public record ReplicaReport(
     }
 
     private static ReplicaReport silent(NodeInfo node, String role, String state) {
-        return new ReplicaReport(node.name(), role, state, null, null, null, null, null, null, false, false);
+        return new ReplicaReport(node.name(), role, state, null, null, null, null, null, null, false, false, false);
     }
 }

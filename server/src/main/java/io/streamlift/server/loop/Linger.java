@@ -6,8 +6,9 @@ package io.streamlift.server.loop;
  * <p>A turn pays for its wake-up, packets and flush whatever it carries. Spacing turns by a millisecond halves that cost,
  * and adds about two to an append. That is a loss while cores are idle, and a gain once threads have to queue for them. So
  * the spacing follows the chance of such a queue, which is high on one core that is half busy, and next to nothing on
- * thirty. Where packets and flushes are dear, they make the machine busy, and turns are spaced sooner. See
- * journal/filling-a-batch.md.
+ * thirty. Where packets and flushes are dear, they make the machine busy, and turns are spaced sooner.
+ *
+ * <p>How busy the loop itself is does not count: one that is full batches by itself. See journal/filling-a-batch.md.
  */
 final class Linger {
     static final long MAX_SPACING_NANOS = 2_000_000;

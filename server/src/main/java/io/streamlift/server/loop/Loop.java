@@ -77,6 +77,11 @@ public final class Loop implements Executor {
         }
     }
 
+    /** How far apart its turns are now kept. Any thread. */
+    public long spacingNanos() {
+        return spacingNanos.getAsLong();
+    }
+
     public boolean isCurrent() {
         return thread.inEventLoop();
     }

@@ -32,7 +32,11 @@ public final class MachineLoad {
 
     /** Reads files, so not on a shard's loop. */
     public void measure() {
-        double own = ownCores();
+        long now = System.nanoTime();
+        long used = system.getProcessCpuTime();
+        double own = (used - usedNanos) / (double) (now - measuredNanos);
+        measuredNanos = now;
+        usedNanos = used;
         // The files would cost an idle node a tenth of what it uses.
         double load = own < IDLE_CORES ? 0 : system.getCpuLoad();
         double smoothed = busyShare;
@@ -50,16 +54,6 @@ public final class MachineLoad {
     public double idleCores() {
         int usable = Runtime.getRuntime().availableProcessors();
         return Math.min(usable - 1, usable * (1 - busyShare));
-    }
-
-    /** Since the last call. */
-    private double ownCores() {
-        long now = System.nanoTime();
-        long used = system.getProcessCpuTime();
-        double share = (double) (used - usedNanos) / (now - measuredNanos);
-        measuredNanos = now;
-        usedNanos = used;
-        return share;
     }
 
     /** Those on which a thread may run. The JVM counts fewer under a quota, but that does not make threads queue. */

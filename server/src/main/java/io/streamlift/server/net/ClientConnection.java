@@ -78,6 +78,7 @@ final class ClientConnection extends Connection implements ClientLink {
     private final InputWatch arrivals;
     private final Loop loop;
     private final DirectWriter direct;
+    private final DeliverySpacing deliveries;
     private final Intake intake;
     private final Budget.Share slot;
     private final Budget memory;
@@ -119,6 +120,7 @@ final class ClientConnection extends Connection implements ClientLink {
         super(channel, Limits.MAX_FRAME_BYTES);
         arrivals = InputWatch.of(channel);
         direct = new DirectWriter(channel);
+        deliveries = new DeliverySpacing(loop, write);
         this.node = node;
         this.gate = gate;
         this.caller = caller;
@@ -244,12 +246,13 @@ final class ClientConnection extends Connection implements ClientLink {
         if (closed) {
             return;
         }
+        boolean mayHold = deliveries.mayHold(responses, System.nanoTime());
         WireWriter out = SCRATCH.get();
         for (int next = 0; next < responses.size() && !closed; ) {
             out.clear();
             next = ClientCodec.writeResponseFrame(responses, next, out);
             loop.counters.clientFrames.increment();
-            if (!sendAtOnce(out)) {
+            if (mayHold || !sendAtOnce(out)) {
                 queue(out);
             }
         }
@@ -264,7 +267,9 @@ final class ClientConnection extends Connection implements ClientLink {
         if (outbox.isEmpty()) {
             return;
         }
-        if (loop.isCurrent()) {
+        if (mayHold && unsentBytes.get() < ALLOWANCE_BYTES) {
+            deliveries.writeLater();
+        } else if (loop.isCurrent()) {
             write();
         } else if (writeScheduled.compareAndSet(false, true)) {
             loop.execute(write);

@@ -4,13 +4,18 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.streamlift.protocol.Limits;
 import io.streamlift.server.loop.Sockets;
+import java.util.Arrays;
 
 /** Frames from one loop of a peer. Nothing goes back this way: answers take this node's own links. */
 final class PeerConnection extends Connection {
+    /** The last frame on a link that is closed only because it is idle. Every other frame is longer. */
+    static final byte[] GOODBYE = {'b', 'y', 'e'};
+
     private final Endpoint node;
     private final int peer;
     private final Intake intake;
     private final Runnable resume = this::updateReading;
+    private boolean saidGoodbye;
 
     PeerConnection(Channel channel, Endpoint node, int peer, Intake intake) {
         super(channel, Limits.MAX_FRAME_BYTES);
@@ -21,6 +26,10 @@ final class PeerConnection extends Connection {
 
     @Override
     void onFrame(byte[] payload) {
+        if (Arrays.equals(payload, GOODBYE)) {
+            saidGoodbye = true;
+            return;
+        }
         node.receive(payload);
         intake.handedOut(payload.length);
     }
@@ -37,6 +46,8 @@ final class PeerConnection extends Connection {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        node.linkBroke(peer);
+        if (!saidGoodbye) {
+            node.linkBroke(peer);
+        }
     }
 }

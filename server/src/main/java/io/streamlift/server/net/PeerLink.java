@@ -3,7 +3,9 @@ package io.streamlift.server.net;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslContext;
 import io.streamlift.protocol.wire.Frames;
@@ -45,6 +47,7 @@ final class PeerLink {
     private String address = "";
     private @Nullable Attempt attempt;
     private long pauseMillis;
+    private boolean used;
 
     PeerLink(Loop loop, int loopIndex, CompletableFuture<Endpoint> node, Optional<SslContext> tls, int peer) {
         this.tls = tls;
@@ -64,6 +67,21 @@ final class PeerLink {
             loop.schedule(pauseMillis, attempt::dialOnceServing);
         }
         attempt.send(frame);
+        used = true;
+    }
+
+    /** Whether nothing has been sent since the last call, and nothing waits. */
+    boolean takeIdle() {
+        boolean idle = !used && backlogBytes() == 0;
+        used = false;
+        return idle;
+    }
+
+    /** Closes the connection, and neither end takes the other for down. */
+    void hangUp() {
+        if (attempt != null) {
+            attempt.hangUp();
+        }
     }
 
     long backlogBytes() {
@@ -82,7 +100,7 @@ final class PeerLink {
         private long waitingBytes;
         private @Nullable Channel open;
         private @Nullable DirectWriter direct;
-        private boolean failed;
+        private boolean ended;
 
         void send(byte[] frame) {
             if (open == null) {
@@ -101,11 +119,20 @@ final class PeerLink {
             var _ = node.thenRunAsync(this::dial, loop);
         }
 
+        void hangUp() {
+            ended = true;
+            attempt = null;
+            if (open != null) {
+                write(open, PeerConnection.GOODBYE);
+                var _ = open.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+            }
+        }
+
         void fail() {
-            if (failed) {
+            if (ended) {
                 return;
             }
-            failed = true;
+            ended = true;
             attempt = null;
             pauseMillis = Math.clamp(2 * pauseMillis, FIRST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
             if (open != null) {
@@ -120,7 +147,7 @@ final class PeerLink {
         }
 
         private void dial() {
-            if (failed) {
+            if (ended) {
                 return;
             }
             CompletableFuture<Channel> dialling = Channels.dial(loop.eventLoop(), Sockets.connection(), address);
@@ -135,7 +162,7 @@ final class PeerLink {
         }
 
         private void connected(Channel channel) {
-            if (failed) {
+            if (ended) {
                 var _ = channel.close();
                 return;
             }

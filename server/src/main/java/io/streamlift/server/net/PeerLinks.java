@@ -4,17 +4,23 @@ import io.netty.handler.ssl.SslContext;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.server.loop.Loop;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** One loop's links to its peers, each made when first used. Only that loop may call. */
+/** One loop's links to its peers, each made when first used, and closed when idle if there are many. Only that loop may call. */
 public final class PeerLinks {
     /** More than the core lets build up for a peer that is keeping pace, and room for the largest frame. */
     private static final long LINK_LIMIT_BYTES = 48 << 20;
 
     /** A link with less waiting than this is never the one that is cut. */
     private static final long ALLOWANCE_BYTES = 2 << 20;
+
+    /** So many stay open however idle, so that a quiet stream's next append waits for no handshake. */
+    private static final int KEPT_LINKS = 16;
+
+    private static final long IDLE_MILLIS = 15_000;
 
     private final Loop loop;
     private final int loopIndex;
@@ -36,6 +42,7 @@ public final class PeerLinks {
         this.loopIndex = loopIndex;
         this.node = node;
         this.budgetBytes = budgetBytes;
+        loop.repeat(IDLE_MILLIS, () -> closeIdle(KEPT_LINKS));
     }
 
     /** Over the limits, the link is broken rather than the frame quietly lost, so that both ends hear of it. */
@@ -56,6 +63,17 @@ public final class PeerLinks {
     public long backlogBytes(int peer) {
         PeerLink link = links.get(peer);
         return link == null ? 0 : link.backlogBytes();
+    }
+
+    /** Closes links that have not been used since the last call, until only so many are left. */
+    void closeIdle(int kept) {
+        for (Iterator<PeerLink> each = links.values().iterator(); each.hasNext(); ) {
+            PeerLink link = each.next();
+            if (link.takeIdle() && links.size() > kept) {
+                link.hangUp();
+                each.remove();
+            }
+        }
     }
 
     private long totalBacklogBytes() {

@@ -94,6 +94,35 @@ class TransportTest {
     }
 
     @Test
+    void anIdleLinkIsClosedWithNoAlarmAndOpenedAgainWhenNeeded() throws Exception {
+        port.serve(receiver);
+        for (int size = 10; size < 13; size++) {
+            byte[] frame = noise(size);
+            senderLoop.execute(() -> links.send(peer(2), frame));
+            assertThat(receiver.frames.take()).hasSize(size);
+            assertThat(channelsAfter(() -> links.closeIdle(0))).as("just used").isOne();
+            assertThat(channelsAfter(() -> links.closeIdle(1)))
+                    .as("among the few that are kept")
+                    .isOne();
+            senderLoop.execute(() -> links.closeIdle(0));
+            while (channelsAfter(() -> {}) > 0) {
+                Thread.sleep(10);
+            }
+        }
+
+        senderLoop.execute(() -> links.send(peer(2), noise(20)));
+        assertThat(receiver.frames.take()).hasSize(20);
+        assertThat(sender.broken).isEmpty();
+        assertThat(receiver.broken).isEmpty();
+    }
+
+    /** The connections that the receiver holds once the sender has run that. */
+    private long channelsAfter(Runnable task) {
+        CompletableFuture.runAsync(task, senderLoop).join();
+        return port.connections();
+    }
+
+    @Test
     void historyIsReadOffTheShardsLoopsAndItsEndSaysNothingOfThePeer() throws Exception {
         Loop reader = new Loop("history");
         port.readHistoryOn(reader);

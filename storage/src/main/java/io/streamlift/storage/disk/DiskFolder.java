@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** A directory of the real file system. */
@@ -26,14 +27,14 @@ final class DiskFolder implements Folder {
 
     private final Path directory;
     private final boolean writable;
-    private final Runnable afterFlush;
+    private final Consumer<Boolean> afterFlush;
 
     DiskFolder(Path directory, boolean writable) {
-        this(directory, writable, () -> {});
+        this(directory, writable, _ -> {});
     }
 
-    /** {@code afterFlush} runs whenever a file has been flushed, on the thread that did it. */
-    DiskFolder(Path directory, boolean writable, Runnable afterFlush) {
+    /** {@code afterFlush} runs whenever a file has been flushed, on the thread that did it. It is told whether the file is a new one. */
+    DiskFolder(Path directory, boolean writable, Consumer<Boolean> afterFlush) {
         this.afterFlush = afterFlush;
         this.directory = directory;
         this.writable = writable;
@@ -60,6 +61,11 @@ final class DiskFolder implements Folder {
         return writable
                 ? open(name, StandardOpenOption.READ, StandardOpenOption.WRITE)
                 : open(name, StandardOpenOption.READ);
+    }
+
+    @Override
+    public OpenFile openToRead(String name) {
+        return Linux.IS_PRESENT ? LinuxTableFile.open(directory.resolve(name), () -> open(name)) : open(name);
     }
 
     @Override
@@ -97,7 +103,9 @@ final class DiskFolder implements Folder {
 
     private OpenFile open(String name, OpenOption... options) {
         Path path = directory.resolve(name);
-        return new ChannelFile(path, change("open", path, () -> openChannel(path, options)), afterFlush);
+        boolean isNew = List.of(options).contains(StandardOpenOption.CREATE);
+        return new ChannelFile(
+                path, change("open", path, () -> openChannel(path, options)), () -> afterFlush.accept(isNew));
     }
 
     private static FileChannel openChannel(Path path, OpenOption... options) throws IOException {
@@ -105,7 +113,7 @@ final class DiskFolder implements Folder {
     }
 
     /** As {@link #attempt}, for what may be tried again if the disk is full. */
-    private static <T> T change(String action, Path path, Operation<T> operation) {
+    static <T> T change(String action, Path path, Operation<T> operation) {
         try {
             return operation.run();
         } catch (IOException e) {
@@ -128,65 +136,11 @@ final class DiskFolder implements Folder {
         }
     }
 
-    private static <T> T attempt(String action, Path path, Operation<T> operation) {
+    static <T> T attempt(String action, Path path, Operation<T> operation) {
         try {
             return operation.run();
         } catch (IOException e) {
             throw new UncheckedIOException("cannot " + action + " " + path + ": " + e, e);
-        }
-    }
-
-    /** Goes through the page cache; direct I/O measured no better (journal/journal-format.md). */
-    private record ChannelFile(Path path, FileChannel channel, Runnable afterFlush) implements OpenFile {
-        @Override
-        public long size() {
-            return attempt("measure", path, channel::size);
-        }
-
-        @Override
-        public void read(long offset, byte[] into, int length) {
-            attempt("read", path, () -> {
-                ByteBuffer buffer = ByteBuffer.wrap(into, 0, length);
-                while (buffer.hasRemaining()) {
-                    if (channel.read(buffer, offset + buffer.position()) < 0) {
-                        throw new IOException("the file ends early");
-                    }
-                }
-                return buffer;
-            });
-        }
-
-        @Override
-        public void write(long offset, byte[] bytes, int length) {
-            change("write", path, () -> {
-                ByteBuffer buffer = ByteBuffer.wrap(bytes, 0, length);
-                while (buffer.hasRemaining()) {
-                    channel.write(buffer, offset + buffer.position());
-                }
-                return buffer;
-            });
-        }
-
-        @Override
-        public void flush() {
-            attempt("flush", path, () -> {
-                channel.force(false);
-                return channel;
-            });
-            afterFlush.run();
-        }
-
-        @Override
-        public void truncate(long size) {
-            change("shorten", path, () -> channel.truncate(size));
-        }
-
-        @Override
-        public void close() {
-            attempt("close", path, () -> {
-                channel.close();
-                return channel;
-            });
         }
     }
 }

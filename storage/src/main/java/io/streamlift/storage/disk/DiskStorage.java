@@ -69,6 +69,7 @@ public final class DiskStorage implements AutoCloseable {
                 pool("sealer", 1),
                 pool("flusher", 1),
                 pool("merger", 2),
+                pool("loader", Math.ceilDiv(readerThreads, 2)),
                 pool("reader", readerThreads),
                 pool("background", Math.ceilDiv(readerThreads, 2)),
                 pool("witness", 1),
@@ -91,7 +92,7 @@ public final class DiskStorage implements AutoCloseable {
      * Locks the directory, creating it if need be. Damage does not show here, but when the node starts.
      *
      * @param memoryBytes roughly what the sealed store may take of the heap
-     * @param readerThreads for reads that clients wait for; half as many again serve the background
+     * @param readerThreads for reads that clients wait for; half as many load states, and half as many serve the background
      * @param fatal told of a failure after which storage does nothing more. It must end the process, and must not wait
      *     for {@link #close}, since it runs on one of storage's threads
      * @throws UncheckedIOException with a message for the operator, if the directory is in use, is not a node's, or

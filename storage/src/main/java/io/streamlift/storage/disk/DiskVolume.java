@@ -32,6 +32,9 @@ final class DiskVolume implements Volume, AutoCloseable {
     /** Appends are refused by the free space, so while the disk is being written that must be fresh. */
     private static final long MEASURE_FREE_NANOS = 2_000_000;
 
+    /** The journal's flushes take no room, and appends would wait for the measuring. But something else may be filling the disk. */
+    private static final long MEASURE_AFTER_OVERWRITE_NANOS = 50_000_000;
+
     /** Listing the directory may take one part in so many of the time, but is done at least once a minute. */
     private static final int LISTING_SHARE = 100;
 
@@ -113,8 +116,8 @@ final class DiskVolume implements Volume, AutoCloseable {
         measureFree();
     }
 
-    private void measureFreeIfDue() {
-        if (System.nanoTime() - freeMeasuredNanos >= MEASURE_FREE_NANOS) {
+    private void measureFreeIfDue(boolean grown) {
+        if (System.nanoTime() - freeMeasuredNanos >= (grown ? MEASURE_FREE_NANOS : MEASURE_AFTER_OVERWRITE_NANOS)) {
             measureFree();
         }
     }

@@ -117,6 +117,11 @@ final class WaitingVolume implements Volume {
         }
 
         @Override
+        public OpenFile openToRead(String name) {
+            return folder.openToRead(name);
+        }
+
+        @Override
         public void rename(String from, String to) {
             make(() -> folder.rename(from, to));
         }
@@ -152,6 +157,11 @@ final class WaitingVolume implements Volume {
         @Override
         public void flush() {
             file.flush();
+        }
+
+        @Override
+        public void writeBack() {
+            file.writeBack();
         }
 
         @Override

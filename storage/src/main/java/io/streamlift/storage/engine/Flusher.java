@@ -32,6 +32,9 @@ final class Flusher {
     private static final double CALM_FULLNESS = 0.25;
     private static final double URGENT_FULLNESS = 0.6;
 
+    /** By this much, which leaves time to end the spill before seals have to wait. */
+    private static final double FULLNESS_RISE = 0.25;
+
     interface Listener {
         void bufferEmptied();
 
@@ -169,15 +172,19 @@ final class Flusher {
     }
 
     private void step(MemtableFlush spill) {
-        urgency = WritePacer.urgency(
-                store.fullness() - (1 - URGENT_FULLNESS) * spill.done(), CALM_FULLNESS, URGENT_FULLNESS);
-        if (spill.step(urgency)) {
+        if (spill.step(() -> measureUrgency(spill))) {
             urgency = 0;
             journal.release(spill.covers().replayFrom());
             finished(spill.covers());
         } else {
             lane.execute(() -> step(spill));
         }
+    }
+
+    private double measureUrgency(MemtableFlush spill) {
+        double allowance = FULLNESS_RISE * Math.min(1, spill.done());
+        urgency = WritePacer.urgency(store.fullness() - allowance, CALM_FULLNESS, URGENT_FULLNESS);
+        return urgency;
     }
 
     private synchronized void finished(Progress covered) {

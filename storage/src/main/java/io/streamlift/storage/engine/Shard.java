@@ -131,7 +131,12 @@ final class Shard implements ShardStorage {
     @Override
     public void load(List<StreamName> streams, Consumer<List<byte @Nullable []>> loaded) {
         List<StreamName> fixed = List.copyOf(streams);
-        read(workers.foreground(), () -> states.loadSmall(fixed), loaded);
+        read(workers.loader(), () -> states.loadSmall(fixed, upkeep::loadWaitedFor), loaded);
+    }
+
+    @Override
+    public byte @Nullable [] loadIfCached(StreamName stream) {
+        return states.loadIfCached(stream);
     }
 
     @Override

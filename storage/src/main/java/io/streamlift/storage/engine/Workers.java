@@ -14,6 +14,7 @@ import java.util.concurrent.Executor;
  * @param sealer hands seals to the store
  * @param flusher writes the store's buffer to disk
  * @param merger merges, reclaims and scrubs, two tasks at a time at most
+ * @param loader reads small states. Appends wait for it, so it does not share the queue of long reads
  * @param foreground reads for a waiting client
  * @param background reads for copying and scanning
  * @param witness saves other nodes' journal positions when the journal cannot take them. Their appends wait for it
@@ -26,6 +27,7 @@ public record Workers(
         Executor sealer,
         Executor flusher,
         Executor merger,
+        Executor loader,
         Executor foreground,
         Executor background,
         Executor witness,
@@ -34,7 +36,7 @@ public record Workers(
 
     /** One executor for everything. */
     public static Workers sharing(Executor all, Scheduler scheduler) {
-        return new Workers(all, all, all, all, all, all, all, all, all, scheduler, WritePacer.NONE);
+        return new Workers(all, all, all, all, all, all, all, all, all, all, scheduler, WritePacer.NONE);
     }
 
     Workers guardedBy(FailStop fuse) {
@@ -45,6 +47,7 @@ public record Workers(
                 fuse.guard(sealer),
                 fuse.guard(flusher),
                 fuse.guard(merger),
+                fuse.guard(loader),
                 fuse.guard(foreground),
                 fuse.guard(background),
                 fuse.guard(witness),

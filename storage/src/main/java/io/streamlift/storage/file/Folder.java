@@ -12,6 +12,11 @@ public interface Folder {
 
     OpenFile open(String name);
 
+    /** Opens a file that will only be read, here and there. */
+    default OpenFile openToRead(String name) {
+        return open(name);
+    }
+
     /** Renames atomically and durably, replacing any file that has the new name. */
     void rename(String from, String to);
 

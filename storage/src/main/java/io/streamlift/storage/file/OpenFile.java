@@ -14,11 +14,24 @@ public interface OpenFile extends AutoCloseable {
     /** The same, into the start of an array. Several threads may read at once. */
     void read(long offset, byte[] into, int length);
 
+    /** As {@link #read}, if that need not wait for the disk and does not fail. Otherwise it returns false. */
+    default boolean readIfCached(long offset, byte[] into, int length) {
+        return false;
+    }
+
+    /** Says that a range is about to be read, so that the disk can fetch several at once. */
+    default void prefetch(long offset, int length) {}
+
     /** Writes the first {@code length} of the bytes. */
     void write(long offset, byte[] bytes, int length);
 
     /** If it fails, what was written may still be read back, by the next process too, though no later flush writes it. */
     void flush();
+
+    /** Has the disk begin on what has been written, once it has taken what it was last given. This makes nothing durable. */
+    default void writeBack() {
+        flush();
+    }
 
     /** Shortens a file whose content no longer matters. */
     void truncate(long size);

@@ -22,19 +22,26 @@ final class Segments {
     private static final String DRAFT = "segment.draft";
     private static final int ZERO_FILL_BYTES = 128 << 10;
 
+    /** Of the spares that a journal may keep, at most one in this many is written for the purpose. */
+    private static final int WRITTEN_SHARE = 8;
+
     private final Folder folder;
     private final Geometry geometry;
     private final Executor preparer;
     private final WritePacer pacer;
 
-    /** The share of the last segment that the journal has used, or 0 if there is a spare. */
-    private volatile double usedOfLast;
+    /** That of writing a new segment. It rises as the journal nears the end of those that it has. */
+    private volatile double urgency;
 
     // Guarded by this, which is never held during I/O.
     private final NavigableSet<Long> ready;
     private long current;
     private long releasedBelow;
     private long waits;
+
+    /** How many spares are written ahead, if none can be recycled. It rises whenever one was only just in time. */
+    private int wantedSpares = 1;
+
     private boolean shrinking;
     private boolean busy;
     private @Nullable Runnable waitingWriter;
@@ -75,8 +82,9 @@ final class Segments {
                 beforePiece.accept(zeros.length);
                 file.write(offset, zeros, Math.min(zeros.length, geometry.segmentBytes() - offset));
                 // In steps, so that the journal's own flush never queues behind a whole segment.
-                file.flush();
+                file.writeBack();
             }
+            file.flush();
         }
         folder.rename(DRAFT, name(segment));
     }
@@ -103,11 +111,14 @@ final class Segments {
         current = geometry.segmentOf(position);
         shrinking = false;
         int room = geometry.segmentBytes() - geometry.offsetOf(position);
-        usedOfLast = spares() == 0 ? (double) geometry.offsetOf(position) / geometry.segmentBytes() : 0;
+        double lead = spares() + (double) room / geometry.segmentBytes();
+        urgency = WritePacer.urgency(1 - lead / wantedSpares, 0.25, 0.6);
         if (spares() == 0) {
             room -= geometry.blockBytes();
             waitingWriter = room == 0 ? retry : null;
             waits += room == 0 ? 1 : 0;
+        }
+        if (spares() < wantedSpares) {
             wake();
         }
         return room;
@@ -124,6 +135,7 @@ final class Segments {
 
     synchronized void shrink() {
         shrinking = true;
+        wantedSpares = 1;
         wake();
     }
 
@@ -151,13 +163,9 @@ final class Segments {
                 added(next);
             };
         }
-        if (spares() == 0) {
+        if (spares() < wantedSpares) {
             return () -> {
-                create(
-                        folder,
-                        geometry,
-                        next,
-                        bytes -> pacer.awaitTurn(bytes, WritePacer.urgency(usedOfLast, 0.25, 0.6)));
+                create(folder, geometry, next, bytes -> pacer.awaitTurn(bytes, urgency));
                 added(next);
             };
         }
@@ -175,6 +183,9 @@ final class Segments {
     }
 
     private synchronized void added(long segment) {
+        if (spares() == 0 && urgency >= WritePacer.BEHIND && !shrinking) {
+            wantedSpares = Math.min(2 * wantedSpares, Math.ceilDiv(geometry.spareSegments(), WRITTEN_SHARE));
+        }
         ready.add(segment);
         if (waitingWriter != null) {
             Runnable retry = waitingWriter;

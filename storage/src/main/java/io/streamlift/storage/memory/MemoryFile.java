@@ -29,7 +29,7 @@ final class MemoryFile {
     }
 
     void read(int offset, byte[] into, int length) {
-        if (refusedOffset >= offset && refusedOffset < offset + length) {
+        if (refuses(offset, length)) {
             throw new UncheckedIOException(new IOException("Input/output error"));
         }
         System.arraycopy(bytes, offset, into, 0, length);
@@ -37,6 +37,10 @@ final class MemoryFile {
             into[misreadOffset - offset] ^= 1;
             misreadsLeft--;
         }
+    }
+
+    boolean refuses(int offset, int length) {
+        return refusedOffset >= offset && refusedOffset < offset + length;
     }
 
     void refuseReads(int offset) {

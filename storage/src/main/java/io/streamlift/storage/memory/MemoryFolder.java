@@ -145,6 +145,16 @@ public final class MemoryFolder implements Folder {
             file.read(Math.toIntExact(offset), into, length);
         }
 
+        /** Half of all places count as cached, so that callers meet both answers. */
+        @Override
+        public boolean readIfCached(long offset, byte[] into, int length) {
+            boolean cached = Long.bitCount(offset) % 2 == 0 && !file.refuses(Math.toIntExact(offset), length);
+            if (cached) {
+                read(offset, into, length);
+            }
+            return cached;
+        }
+
         @Override
         public void write(long offset, byte[] bytes, int length) {
             change();
@@ -159,6 +169,11 @@ public final class MemoryFolder implements Folder {
             }
             change();
             file.flush();
+        }
+
+        @Override
+        public void writeBack() {
+            change();
         }
 
         @Override

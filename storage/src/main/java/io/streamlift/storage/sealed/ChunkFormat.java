@@ -43,6 +43,12 @@ final class ChunkFormat {
 
     /** Null unless the bytes are a chunk with those positions. */
     static @Nullable Chunk parse(long first, long end, byte[] buffer, int at, int length) {
+        Chunk chunk = parse(first, buffer, at, length);
+        return chunk != null && chunk.endPosition() == end ? chunk : null;
+    }
+
+    /** The same, for any number of events. */
+    static @Nullable Chunk parse(long first, byte[] buffer, int at, int length) {
         int labelLength = length < Integer.BYTES ? -1 : Bytes.getInt(buffer, at);
         if (labelLength < 0 || labelLength >= length - Integer.BYTES) {
             return null;
@@ -50,9 +56,7 @@ final class ChunkFormat {
         int eventsAt = at + Integer.BYTES + labelLength;
         try {
             EventBlock events = EventBlock.decode(Arrays.copyOfRange(buffer, eventsAt, at + length));
-            return events.count() == end - first
-                    ? new Chunk(first, Arrays.copyOfRange(buffer, at + Integer.BYTES, eventsAt), events)
-                    : null;
+            return new Chunk(first, Arrays.copyOfRange(buffer, at + Integer.BYTES, eventsAt), events);
         } catch (MalformedException e) {
             return null;
         }

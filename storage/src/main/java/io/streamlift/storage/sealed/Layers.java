@@ -4,6 +4,7 @@ import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.table.Entry;
 import io.streamlift.storage.table.Kind;
 import io.streamlift.storage.table.NameFilter;
+import io.streamlift.storage.table.NotCachedException;
 import io.streamlift.storage.table.SortedRun;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,19 @@ record Layers(List<Memtable> buffers, List<SortedRun> states, List<SortedRun> hi
             Memtable.Latest latest = buffer.latest(stream);
             if (latest != null) {
                 return latest;
+            }
+        }
+        return null;
+    }
+
+    /** As {@link #storedState}, but it throws {@link NotCachedException} instead of reading. */
+    @Nullable
+    Entry cachedState(byte[] name) {
+        long hash = NameFilter.hash(name);
+        for (SortedRun run : states) {
+            Entry entry = run.cachedState(name, hash);
+            if (entry != null) {
+                return entry;
             }
         }
         return null;

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Seals that are not on disk yet. It keeps no order unless asked, since most buffers are sorted only once, when they are spilled.
- * One thread adds, and any number read; none holds the lock for longer than one stream takes.
+ * One thread adds, and any number read; none holds the lock for longer than one stream takes, and reading a state takes none.
  */
 final class Memtable {
     /** What the index takes for a stream, beside its name. */
@@ -22,7 +22,11 @@ final class Memtable {
             Comparator.comparingLong(Place::end).thenComparingLong(place -> place.end() - place.first());
 
     /** A stream's last seal. */
-    record Latest(byte[] state, boolean unsettled) {}
+    record Latest(byte[] bytes, int at, int sizeBytes, boolean unsettled) {
+        byte[] state() {
+            return Arrays.copyOfRange(bytes, at, at + sizeBytes);
+        }
+    }
 
     /**
      * What a stream's seals do to its history.
@@ -31,11 +35,10 @@ final class Memtable {
      */
     record Added(RangeTombstone cut, List<Place.Buffered> chunks) {}
 
+    /** Each name's value is its last seal in the log. */
     private final NameIndex names;
-    private final SealLog log = new SealLog();
-    /** For each name's number, its last seal in the log. */
-    private int[] newest;
 
+    private final SealLog log = new SealLog();
     /** The number of a name for each time that it became unsettled. */
     private int[] unsettled = new int[16];
 
@@ -51,7 +54,6 @@ final class Memtable {
 
     Memtable(int expectedStreams) {
         names = new NameIndex(expectedStreams);
-        newest = new int[expectedStreams + 1];
     }
 
     void add(List<Seal> seals) {
@@ -64,22 +66,24 @@ final class Memtable {
     }
 
     private synchronized void add(Seal seal) {
-        int known = names.size();
-        int number = names.add(seal.stream());
-        if (number == known) {
-            newest = number < newest.length ? newest : Arrays.copyOf(newest, 2 * number);
-            newest[number] = SealLog.NONE;
+        int number = names.find(seal.stream());
+        int before = number == NameIndex.ABSENT ? SealLog.NONE : names.valueOf(number);
+        int added = log.add(seal, before);
+        if (number == NameIndex.ABSENT) {
+            number = names.add(seal.stream(), added);
             indexBytes += STREAM_OVERHEAD_BYTES + seal.stream().utf8().length;
+        } else {
+            names.setValue(number, added);
         }
-        if (seal.unsettled() && (number == known || !log.isUnsettled(newest[number]))) {
+        if (seal.unsettled() && (before == SealLog.NONE || !log.isUnsettled(before))) {
             unsettled = unsettledCount < unsettled.length ? unsettled : Arrays.copyOf(unsettled, 2 * unsettledCount);
             unsettled[unsettledCount++] = number;
         }
-        newest[number] = log.add(seal, newest[number]);
         sizeBytes = indexBytes + log.sizeBytes();
     }
 
-    synchronized @Nullable Latest latest(StreamName stream) {
+    @Nullable
+    Latest latest(StreamName stream) {
         int number = names.find(stream);
         return number == NameIndex.ABSENT ? null : latest(number);
     }
@@ -126,7 +130,7 @@ final class Memtable {
     void warm(int[] numbers, int from, int count) {
         int sum = touched;
         for (int i = from; i < Math.min(numbers.length, from + count); i++) {
-            sum += names.touch(numbers[i]) + log.touch(newest[numbers[i]]);
+            sum += names.touch(numbers[i]) + log.touch(names.valueOf(numbers[i]));
         }
         touched = sum;
     }
@@ -136,12 +140,12 @@ final class Memtable {
     }
 
     Latest latest(int number) {
-        return new Latest(log.state(newest[number]), log.isUnsettled(newest[number]));
+        return log.latest(names.valueOf(number));
     }
 
     Added added(int number) {
         List<Place.Buffered> chunks = new ArrayList<>(2);
-        RangeTombstone cut = log.collectChunks(newest[number], chunks);
+        RangeTombstone cut = log.collectChunks(names.valueOf(number), chunks);
         chunks.sort(RUN_ORDER);
         return new Added(cut, chunks);
     }

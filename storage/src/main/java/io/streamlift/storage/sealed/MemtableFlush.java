@@ -2,11 +2,13 @@ package io.streamlift.storage.sealed;
 
 import io.streamlift.protocol.Limits;
 import io.streamlift.storage.Chunk;
+import io.streamlift.storage.CompressedBlock;
 import io.streamlift.storage.table.Kind;
 import io.streamlift.storage.table.RunWriter;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a closed buffer as a new run of each tree, a piece at a time, so that its caller can set the pace. */
@@ -32,7 +34,7 @@ public final class MemtableFlush {
     }
 
     /** Writes about one piece. Returns true once all is durable, and the runs have taken the buffer's place. */
-    public boolean step(double urgency) {
+    public boolean step(DoubleSupplier urgency) {
         if (writing == null) {
             writing = new Writing();
         }
@@ -57,7 +59,7 @@ public final class MemtableFlush {
 
     void finish() {
         for (boolean finished = false; !finished; ) {
-            finished = step(1);
+            finished = step(() -> 1);
         }
     }
 
@@ -79,7 +81,7 @@ public final class MemtableFlush {
 
         boolean writeNext() {
             if (nextChunk < chunks.size()) {
-                writeChunk(chunks.get(nextChunk++));
+                writeChunks();
                 if (hasOwnTable && nextChunk == chunks.size()) {
                     history.endTable();
                 }
@@ -106,7 +108,7 @@ public final class MemtableFlush {
         private void begin(int stream) {
             name = buffer.name(stream);
             Memtable.Latest latest = buffer.latest(stream);
-            states.add(name, Kind.STATE, latest.unsettled(), 0, 0, latest.state());
+            states.add(name, Kind.STATE, latest.unsettled(), 0, 0, latest.bytes(), latest.at(), latest.sizeBytes());
             Memtable.Added added = buffer.added(stream);
             added.cut().writeTo(history, name);
             chunks = added.chunks();
@@ -121,10 +123,29 @@ public final class MemtableFlush {
             }
         }
 
-        private void writeChunk(Place.Buffered place) {
-            place.writeTo(history, name);
-            if (place instanceof Place.Whole(var large) && large.events().latestTimeMillis() >= idsSinceMillis) {
-                wantingIds.add(large);
+        /** Writes the next chunk, or the block that it came in. */
+        private void writeChunks() {
+            Place.Buffered next = chunks.get(nextChunk);
+            CompressedBlock block = next instanceof Place.Whole
+                    ? CompressedBlock.startingAt(chunks, nextChunk, Place.Buffered::chunk)
+                    : null;
+            if (block != null) {
+                history.add(name, block, ChunkFormat::length);
+                block.chunks().forEach(this::noteIds);
+                nextChunk += block.chunks().size();
+                return;
+            }
+            next.writeTo(history, name);
+            if (next instanceof Place.Whole(var large)) {
+                noteIds(large);
+            }
+            nextChunk++;
+        }
+
+        private void noteIds(Chunk chunk) {
+            if (chunk.events().sizeBytes() >= ChunkIds.WORTH_STORING_BYTES
+                    && chunk.events().latestTimeMillis() >= idsSinceMillis) {
+                wantingIds.add(chunk);
             }
         }
     }

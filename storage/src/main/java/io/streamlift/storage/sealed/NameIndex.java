@@ -3,13 +3,17 @@ package io.streamlift.storage.sealed;
 import static io.streamlift.protocol.Invariants.check;
 
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.protocol.wire.WireWriter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * Numbers names in the order they first come. It is all primitive arrays: with an object for each name, sorting and
- * collecting them cost more cache misses than the rest of a seal together. Not safe for several threads.
+ * Numbers names in the order they first come, and keeps a value for each. It is all primitive arrays: with an object for each name, sorting and
+ * collecting them cost more cache misses than the rest of a seal together.
+ *
+ * <p>One thread changes it. Any other may call {@link #find} and {@link #valueOf} meanwhile, without a lock: an array is complete before it
+ * replaces a smaller one, and a name's slot is written last.
  */
 final class NameIndex {
     static final int ABSENT = -1;
@@ -18,6 +22,9 @@ final class NameIndex {
     private static final int NUMBER_BITS = 24;
 
     private static final int SORT_BYTES = (Long.SIZE - NUMBER_BITS) / Byte.SIZE;
+
+    private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(long[].class);
+    private static final VarHandle VALUE = MethodHandles.arrayElementVarHandle(int[].class);
 
     /** The names so far. Adding more does not disturb it, so it may be read without a lock. */
     record Snapshot(byte[] names, int[] offsets, int size) {
@@ -59,16 +66,18 @@ final class NameIndex {
         }
     }
 
-    private final WireWriter names = new WireWriter();
+    private volatile byte[] names = new byte[0];
+    private volatile int[] values;
     /** Where each name starts, and then where the last ends. */
-    private int[] offsets;
+    private volatile int[] offsets;
     /** Open addressing. A slot holds a name's hash above its number plus one, or 0. */
-    private long[] slots;
+    private volatile long[] slots;
 
     private int size;
 
     NameIndex(int expected) {
         offsets = new int[expected + 2];
+        values = new int[expected + 2];
         slots = new long[4 * Integer.highestOneBit(expected + 1)];
     }
 
@@ -82,68 +91,78 @@ final class NameIndex {
     }
 
     int touch(int number) {
-        return names.array()[offsets[number]];
+        return names[offsets[number]];
     }
 
     int find(StreamName name) {
-        return (int) slots[slotOf(name)] - 1;
+        long[] table = slots;
+        int mask = table.length - 1;
+        for (int at = name.keyedHash() & mask; ; at = (at + 1) & mask) {
+            long slot = (long) SLOT.getAcquire(table, at);
+            if (slot == 0 || holds(slot, name)) {
+                return (int) slot - 1;
+            }
+        }
     }
 
-    /** The name's number, which is the former size if it is new. */
-    int add(StreamName name) {
-        int slot = slotOf(name);
-        if (slots[slot] != 0) {
-            return (int) slots[slot] - 1;
-        }
+    int valueOf(int number) {
+        return (int) VALUE.getAcquire(values, number);
+    }
+
+    void setValue(int number, int value) {
+        VALUE.setRelease(values, number, value);
+    }
+
+    /** Adds a name that is new, and returns its number. */
+    int add(StreamName name, int value) {
         check(size < 1 << NUMBER_BITS, "a buffer is spilled long before its numbers run out");
-        names.raw(name.utf8(), 0, name.utf8().length);
-        size++;
+        int number = size++;
+        int end = offsets[number] + name.utf8().length;
+        if (end > names.length) {
+            names = Arrays.copyOf(names, 2 * end);
+        }
         if (size == offsets.length) {
             offsets = Arrays.copyOf(offsets, 2 * size);
+            values = Arrays.copyOf(values, 2 * size);
         }
-        offsets[size] = names.size();
-        slots[slot] = (long) name.keyedHash() << Integer.SIZE | size;
+        System.arraycopy(name.utf8(), 0, names, offsets[number], name.utf8().length);
+        offsets[size] = end;
+        values[number] = value;
+        place((long) name.keyedHash() << Integer.SIZE | size, slots);
         if (3 * size > 2 * slots.length) {
             grow();
         }
-        return size - 1;
+        return number;
     }
 
     Snapshot snapshot() {
-        return new Snapshot(names.array(), offsets, size);
+        return new Snapshot(names, offsets, size);
     }
 
     private static int numberIn(long key) {
         return (int) key & ((1 << NUMBER_BITS) - 1);
     }
 
-    /** Where the name is, or would go. */
-    private int slotOf(StreamName name) {
-        int mask = slots.length - 1;
-        int slot = name.keyedHash() & mask;
-        while (slots[slot] != 0 && !holds(slots[slot], name)) {
-            slot = (slot + 1) & mask;
+    private static void place(long slot, long[] table) {
+        int mask = table.length - 1;
+        int at = (int) (slot >>> Integer.SIZE) & mask;
+        while (table[at] != 0) {
+            at = (at + 1) & mask;
         }
-        return slot;
+        SLOT.setRelease(table, at, slot);
     }
 
     private boolean holds(long slot, StreamName name) {
         int number = (int) slot - 1;
         return (int) (slot >>> Integer.SIZE) == name.keyedHash()
-                && Arrays.equals(
-                        names.array(), offsets[number], offsets[number + 1], name.utf8(), 0, name.utf8().length);
+                && Arrays.equals(names, offsets[number], offsets[number + 1], name.utf8(), 0, name.utf8().length);
     }
 
     private void grow() {
         long[] larger = new long[2 * slots.length];
-        int mask = larger.length - 1;
         for (long taken : slots) {
             if (taken != 0) {
-                int slot = (int) (taken >>> Integer.SIZE) & mask;
-                while (larger[slot] != 0) {
-                    slot = (slot + 1) & mask;
-                }
-                larger[slot] = taken;
+                place(taken, larger);
             }
         }
         slots = larger;

@@ -1,10 +1,12 @@
 package io.streamlift.storage.sealed;
 
 import io.streamlift.storage.Chunk;
+import io.streamlift.storage.CompressedBlock;
 import io.streamlift.storage.table.BlockCache;
 import io.streamlift.storage.table.Entry;
 import io.streamlift.storage.table.UnreadableException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +68,7 @@ final class Page {
 
     /** Takes the chunks up to the first that is damaged, and returns that one. */
     private @Nullable Place fetch(List<Place> places) {
+        prefetch(places);
         for (int start = 0, end; start < places.size(); start = end) {
             end = start + 1;
             if (places.get(start) instanceof Place.Buffered buffered) {
@@ -90,14 +93,57 @@ final class Page {
                 }
                 take(chunk, place.sizeBytes());
             }
+            if (extents != null && !backward) {
+                attachBlocks(places.subList(start, end), extents);
+            }
         }
         return null;
+    }
+
+    /** Has the disk fetch the scattered parts of a page together. The first is about to be read anyway. */
+    private void prefetch(List<Place> places) {
+        int budget = MAX_FETCH_BYTES;
+        for (int start = 0, end; start < places.size() && budget > 0; start = end) {
+            end = start + 1;
+            if (places.get(start) instanceof Place.Stored) {
+                while (end < places.size() && adjoin(places.get(end - 1), places.get(end))) {
+                    end++;
+                }
+                Entry lowest = entryOf(places.get(backward ? end - 1 : start));
+                int bytes = spanBytes(lowest, entryOf(places.get(backward ? start : end - 1)));
+                budget -= bytes;
+                if (start > 0) {
+                    lowest.prefetch(bytes);
+                }
+            }
+        }
+    }
+
+    private static int spanBytes(Entry lowest, Entry highest) {
+        return highest.offset() + highest.extentBytes() - lowest.offset();
+    }
+
+    /** Finds the blocks that lie wholly among the last chunks that were taken. The extents begin with that of the first place. */
+    private void attachBlocks(List<Place> places, byte[] extents) {
+        List<Chunk> taken = chunks.subList(chunks.size() - places.size(), chunks.size());
+        for (int start = 0, end; start < places.size(); start = end) {
+            Entry first = entryOf(places.get(start));
+            int bytes = 0;
+            for (end = start; end < places.size() && entryOf(places.get(end)).offset() == first.offset(); end++) {
+                bytes += places.get(end).sizeBytes();
+            }
+            if (bytes == first.blockBytes()) {
+                int at = first.offset() - entryOf(places.getFirst()).offset();
+                CompressedBlock.attach(
+                        Arrays.copyOfRange(extents, at, at + first.extentBytes()), taken.subList(start, end));
+            }
+        }
     }
 
     /** Null if the disk refuses, in which case only some of the chunks may be affected. */
     private static byte @Nullable [] readTogether(Entry lowest, Entry highest) {
         try {
-            return lowest.read(highest.offset() + highest.extentBytes() - lowest.offset());
+            return lowest.read(spanBytes(lowest, highest));
         } catch (UnreadableException e) {
             return null;
         }

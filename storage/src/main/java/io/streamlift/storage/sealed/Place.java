@@ -7,7 +7,6 @@ import io.streamlift.storage.table.Entry;
 import io.streamlift.storage.table.Kind;
 import io.streamlift.storage.table.RunWriter;
 import io.streamlift.storage.table.SortedRun;
-import java.util.Arrays;
 
 /** Where a chunk is. */
 sealed interface Place {
@@ -56,7 +55,7 @@ sealed interface Place {
 
         @Override
         public void writeTo(RunWriter out, byte[] name) {
-            out.add(name, Kind.CHUNK, false, end, (int) (end - first), Arrays.copyOfRange(bytes, at, at + sizeBytes));
+            out.add(name, Kind.CHUNK, false, end, (int) (end - first), bytes, at, sizeBytes);
         }
     }
 

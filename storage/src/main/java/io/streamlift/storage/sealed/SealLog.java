@@ -4,16 +4,17 @@ import static io.streamlift.protocol.Invariants.check;
 
 import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.storage.Chunk;
+import io.streamlift.storage.CompressedBlock;
 import io.streamlift.storage.Seal;
 import io.streamlift.storage.table.RangeTombstone;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * Seals, copied one after another into a few large arrays, so that the collector has nothing to trace. Each points to
- * its stream's one before. Large chunks are kept as they are. Not safe for several threads.
+ * its stream's one before. Large chunks, and those that came compressed, are kept as they are. Only {@link #latest} is safe beside another thread.
  *
  * <pre>
  * seal    the one before 4, flags 1, the state's length 4, state, the cut 16 if flagged, chunk count 4, chunks
@@ -23,8 +24,8 @@ import java.util.List;
 final class SealLog {
     static final int NONE = -1;
 
-    /** A seal is known by its slab's number, above this many bits of offset. */
-    private static final int OFFSET_BITS = 18;
+    /** A seal is known by its slab's number, above this many bits of offset. ZGC would put a larger slab in a page of another size. */
+    private static final int OFFSET_BITS = 17;
 
     private static final int FIRST_SLAB_BYTES = 1 << 10;
     private static final int FLAGS = Integer.BYTES;
@@ -37,7 +38,7 @@ final class SealLog {
     private static final int UNSETTLED = 1;
     private static final int HAS_CUT = 2;
 
-    private final List<byte[]> slabs = new ArrayList<>();
+    private final List<byte[]> slabs = new CopyOnWriteArrayList<>();
     private final List<Chunk> large = new ArrayList<>();
     private ByteBuffer open = ByteBuffer.allocate(0);
     private long sizeBytes;
@@ -49,9 +50,13 @@ final class SealLog {
     /** Returns how the seal is known from now on. */
     int add(Seal seal, int before) {
         int bytes = STATE + seal.state().length + CUT_BYTES + Integer.BYTES;
+        boolean hasBlocks = false;
+        for (Chunk chunk : seal.chunks()) {
+            hasBlocks |= chunk.begins() != null;
+        }
         for (Chunk chunk : seal.chunks()) {
             check(chunk.events().count() > 0, "a chunk holds events");
-            bytes += CHUNK_HEADER_BYTES + (isLarge(chunk) ? 0 : ChunkFormat.length(chunk));
+            bytes += CHUNK_HEADER_BYTES + (hasBlocks || isLarge(chunk) ? 0 : ChunkFormat.length(chunk));
         }
         makeRoom(bytes);
         int start = open.position();
@@ -63,7 +68,9 @@ final class SealLog {
             open.putLong(cut.upTo()).putLong(cut.above());
         }
         open.putInt(seal.chunks().size());
-        seal.chunks().forEach(this::add);
+        for (Chunk chunk : seal.chunks()) {
+            add(chunk, hasBlocks || isLarge(chunk));
+        }
         sizeBytes += open.position() - start;
         return (slabs.size() - 1) << OFFSET_BITS | start;
     }
@@ -82,9 +89,10 @@ final class SealLog {
         return (slabOf(seal)[offsetOf(seal) + FLAGS] & UNSETTLED) != 0;
     }
 
-    byte[] state(int seal) {
+    Memtable.Latest latest(int seal) {
         int at = offsetOf(seal);
-        return Arrays.copyOfRange(slabOf(seal), at + STATE, at + STATE + Bytes.getInt(slabOf(seal), at + STATE_LENGTH));
+        byte[] slab = slabOf(seal);
+        return new Memtable.Latest(slab, at + STATE, Bytes.getInt(slab, at + STATE_LENGTH), isUnsettled(seal));
     }
 
     /** Adds the chunks that remain of a stream's seals up to this one, and returns what they delete from older layers. */
@@ -117,12 +125,13 @@ final class SealLog {
         return newer;
     }
 
-    private void add(Chunk chunk) {
+    private void add(Chunk chunk, boolean whole) {
         open.putLong(chunk.endPosition()).putInt(chunk.events().count());
-        if (isLarge(chunk)) {
+        if (whole) {
             open.putInt(~large.size());
             large.add(chunk);
-            sizeBytes += chunk.events().sizeBytes();
+            CompressedBlock block = chunk.begins();
+            sizeBytes += chunk.events().sizeBytes() + (block == null ? 0 : block.bytes().length);
         } else {
             ChunkFormat.put(chunk, open.putInt(ChunkFormat.length(chunk)));
         }

@@ -252,6 +252,11 @@ public final class SealedStore implements AutoCloseable {
         historyFiles.close();
     }
 
+    /** For a reader that minds no retired table. */
+    Layers layers() {
+        return layers;
+    }
+
     /** Asks the present layers, and the next if a merge replaces a table meanwhile. */
     <T extends @Nullable Object> T read(Function<Layers, T> query) {
         while (true) {

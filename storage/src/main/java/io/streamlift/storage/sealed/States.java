@@ -9,13 +9,16 @@ import io.streamlift.storage.table.Entry;
 import io.streamlift.storage.table.Kind;
 import io.streamlift.storage.table.MergedCursor;
 import io.streamlift.storage.table.NameFilter;
+import io.streamlift.storage.table.NotCachedException;
 import io.streamlift.storage.table.SortedRun;
+import io.streamlift.storage.table.Table;
 import io.streamlift.storage.table.UnreadableException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +28,8 @@ public final class States {
     /** Stepping over this many entries costs about what a search of every run does. */
     private static final int STEPS_BEFORE_SEARCH = 256;
 
-    private static final byte[] TOO_LARGE = {};
+    /** Stands for a state that is left for a slower way of loading. */
+    private static final byte[] LEFT = {};
 
     private final SealedStore store;
 
@@ -59,13 +63,52 @@ public final class States {
         }
     }
 
-    /** As {@link ShardStorage#load}. */
-    public List<byte @Nullable []> loadSmall(List<StreamName> streams) {
-        List<byte @Nullable []> states = new ArrayList<>(streams.size());
-        for (StreamName stream : streams) {
-            states.add(store.<byte @Nullable []>read(layers -> load(layers, stream, SealedState.SMALL_BYTES)));
+    /** As {@link ShardStorage#load}. {@code waitedFor} is told the table of each state that could not be had at once. */
+    public List<byte @Nullable []> loadSmall(List<StreamName> streams, Consumer<Table> waitedFor) {
+        return store.read(layers -> {
+            List<byte @Nullable []> states = new ArrayList<>(streams.size());
+            // The disk is asked for all that it must fetch before any of that is waited for.
+            for (StreamName stream : streams) {
+                byte[] state = loadIfCached(layers, stream);
+                Entry entry = isLeft(state) ? layers.storedState(stream.utf8()) : null;
+                if (entry != null && entry.length() <= SealedState.SMALL_BYTES) {
+                    entry.prefetch(entry.length());
+                    waitedFor.accept(entry.table());
+                }
+                states.add(state);
+            }
+            for (int i = 0; i < states.size(); i++) {
+                if (isLeft(states.get(i))) {
+                    states.set(i, load(layers, streams.get(i), SealedState.SMALL_BYTES));
+                }
+            }
+            return states;
+        });
+    }
+
+    /** As {@link ShardStorage#loadIfCached}. */
+    public byte @Nullable [] loadIfCached(StreamName stream) {
+        return loadIfCached(store.layers(), stream);
+    }
+
+    private static byte @Nullable [] loadIfCached(Layers layers, StreamName stream) {
+        Memtable.Latest buffered = layers.bufferedState(stream);
+        if (buffered != null) {
+            return buffered.sizeBytes() > SealedState.SMALL_BYTES ? LEFT : buffered.state();
         }
-        return states;
+        try {
+            Entry entry = layers.cachedState(stream.utf8());
+            if (entry == null) {
+                return null;
+            }
+            return entry.length() > SealedState.SMALL_BYTES ? LEFT : entry.cachedValue();
+        } catch (NotCachedException e) {
+            return LEFT;
+        }
+    }
+
+    private static boolean isLeft(byte @Nullable [] state) {
+        return state != null && state.length == 0;
     }
 
     /** As {@link ShardStorage#loadLarge}. */
@@ -100,7 +143,7 @@ public final class States {
                 Memtable.Latest buffered = layers.bufferedState(stream);
                 if (buffered != null) {
                     states.add(buffered.state());
-                    bytes += buffered.state().length;
+                    bytes += buffered.sizeBytes();
                     continue;
                 }
                 byte[] name = stream.utf8();
@@ -171,13 +214,13 @@ public final class States {
     private static byte @Nullable [] load(Layers layers, StreamName stream, int maxBytes) {
         Memtable.Latest buffered = layers.bufferedState(stream);
         if (buffered != null) {
-            return buffered.state().length > maxBytes ? TOO_LARGE : buffered.state();
+            return buffered.sizeBytes() > maxBytes ? LEFT : buffered.state();
         }
         Entry entry = layers.storedState(stream.utf8());
         if (entry == null) {
             return null;
         }
-        return entry.length() > maxBytes ? TOO_LARGE : intact(entry.value(), entry);
+        return entry.length() > maxBytes ? LEFT : intact(entry.value(), entry);
     }
 
     /** Moves on to the name, or to the next that there is, unless that is far. */

@@ -10,8 +10,11 @@ import java.util.List;
  * are, each with its own checksum, and ever more of what follows is not even tried.
  */
 final class BlockBuilder {
-    /** A block must shrink to this share. Any less is not worth decompressing for, or losing several chunks to one bad bit. */
-    private static final double WORTHWHILE_SHARE = 0.75;
+    /**
+     * A block must shrink to this share. Any less is not worth decompressing for, or losing several chunks to one bad bit. Small events
+     * with random data shrink by a quarter for their headers alone.
+     */
+    private static final double WORTHWHILE_SHARE = 0.6;
 
     /** Of random bytes, about one block in this many is tried. */
     private static final int MAX_SKIPPED_BLOCKS = 64;

@@ -132,6 +132,11 @@ public final class Entry {
         return blockBytes > 0;
     }
 
+    /** The size of its block before compression, or 0 if it is not compressed. */
+    public int blockBytes() {
+        return blockBytes;
+    }
+
     /** What the entry itself takes in the two copies of the index. */
     public int indexBytes() {
         return 2 * encodedBytes;
@@ -152,6 +157,20 @@ public final class Entry {
         byte[] extents = new byte[size];
         table.read(offset, extents, size);
         return extents;
+    }
+
+    /** Says that {@link #read} is about to be called. */
+    public void prefetch(int size) {
+        table.prefetch(offset, size);
+    }
+
+    /** A state's value. Throws {@link NotCachedException} unless it can be had at once, and intact. */
+    public byte[] cachedValue() {
+        byte[] value = new byte[extentBytes];
+        if (isCompressed() || !TableFiles.readIfCached(table, offset, value) || !isIntact(value, 0)) {
+            throw new NotCachedException();
+        }
+        return value;
     }
 
     /** The value, or null if it is damaged or the disk refuses to read it. */

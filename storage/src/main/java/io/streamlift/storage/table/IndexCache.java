@@ -83,6 +83,11 @@ public final class IndexCache {
         return bytes;
     }
 
+    /** Whether parts that nobody has asked for yet may be added. */
+    boolean hasRoom() {
+        return sizeBytes() < limitBytes - limitBytes / 4;
+    }
+
     /** How many parts have had to be read from the disk. */
     public synchronized long misses() {
         return misses;
@@ -94,7 +99,7 @@ public final class IndexCache {
     }
 
     synchronized void add(Level level, Table table, Part part, Runnable forget) {
-        misses += level == Level.FILTER ? 0 : 1;
+        misses++;
         Clock own = clocks.get(level.ordinal());
         own.residents.add(new Resident(table, part, forget));
         own.sizeBytes += OVERHEAD_BYTES + part.sizeBytes();

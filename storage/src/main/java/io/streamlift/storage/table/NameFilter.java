@@ -35,10 +35,15 @@ public final class NameFilter {
     }
 
     static boolean admits(long[] words, long hash) {
-        return (bitsOf(hash) & ~words[wordOf(hash, words.length)]) == 0;
+        return admits(words[wordOf(hash, words.length)], hash);
     }
 
-    private static int wordOf(long hash, int words) {
+    /** The same, given only the {@link #wordOf word} that the name falls in. */
+    static boolean admits(long word, long hash) {
+        return (bitsOf(hash) & ~word) == 0;
+    }
+
+    static int wordOf(long hash, int words) {
         return (int) (((hash >>> Integer.SIZE) * words) >>> Integer.SIZE);
     }
 

@@ -1,12 +1,17 @@
 package io.streamlift.storage.table;
 
 import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.storage.Chunk;
+import io.streamlift.storage.CompressedBlock;
+import io.streamlift.storage.file.Checksums;
 import io.streamlift.storage.task.WritePacer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.DoubleSupplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Writes entries, in order, to as many tables as they need. A table ends between two streams unless one is very long. */
@@ -32,7 +37,7 @@ public final class RunWriter {
     private long returnedBytes;
     private long addedBytes;
     private byte[] lastName = {};
-    private double urgency;
+    private DoubleSupplier urgency = () -> 0;
     private @Nullable TableWriter table;
 
     public RunWriter(TableFiles files, StoreSizes sizes, WritePacer pacer, long expectedBytes) {
@@ -67,6 +72,35 @@ public final class RunWriter {
             block.flush(writer);
             writer.add(key, parts);
         }
+    }
+
+    /** Adds an entry whose value lies within an array. */
+    public void add(byte[] name, Kind kind, boolean flagged, long end, int count, byte[] bytes, int at, int length) {
+        Key key = new Key(name, kind, flagged, end, count);
+        TableWriter writer = tableFor(key, length);
+        if (block.wants(key, length)) {
+            block.begin(key, length, writer).raw(bytes, at, length);
+            block.end(false, writer);
+        } else {
+            block.flush(writer);
+            writer.add(key, bytes, at, length, Checksums.of(bytes, at, length));
+        }
+    }
+
+    /** Adds a stream's chunks as the block that holds just them. */
+    public void add(byte[] name, CompressedBlock chunks, ToIntFunction<Chunk> valueBytes) {
+        List<CompactSectionBuilder.Part> parts = new ArrayList<>();
+        int length = 0;
+        for (Chunk chunk : chunks.chunks()) {
+            Key key = new Key(
+                    name, Kind.CHUNK, false, chunk.endPosition(), chunk.events().count());
+            parts.add(new CompactSectionBuilder.Part(key, valueBytes.applyAsInt(chunk)));
+            length += parts.getLast().length();
+        }
+        TableWriter writer = tableFor(parts.getFirst().key(), length);
+        block.flush(writer);
+        byte[] bytes = chunks.bytes();
+        writer.addBlock(parts, bytes, 0, bytes.length, Checksums.of(bytes, 0, bytes.length));
     }
 
     /**
@@ -107,8 +141,8 @@ public final class RunWriter {
         return addedBytes + (table == null ? 0 : 2L * table.indexBytes());
     }
 
-    /** See {@link WritePacer}. At 1 the writer also flushes less often, at some cost to the journal's latency. */
-    public void setUrgency(double urgency) {
+    /** See {@link WritePacer}. It is asked before each piece, since ending a table writes many in one call. */
+    public void setUrgency(DoubleSupplier urgency) {
         this.urgency = urgency;
         if (table != null) {
             table.setUrgency(urgency);

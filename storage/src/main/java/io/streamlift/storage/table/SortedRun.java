@@ -90,12 +90,23 @@ public final class SortedRun {
 
     /** False if the run has nothing of the stream; seldom true if so. The hash is {@link NameFilter#hash}. */
     public boolean mayHold(byte[] name, long hash) {
+        Table table = tableAround(name);
+        return table != null && table.admits(hash);
+    }
+
+    /** The entry of a stream's state, or null if the run has none. Throws {@link NotCachedException} instead of reading. */
+    public @Nullable Entry cachedState(byte[] name, long hash) {
+        Table table = tableAround(name);
+        return table == null ? null : table.cachedState(name, hash);
+    }
+
+    private @Nullable Table tableAround(byte[] name) {
         int index = tableFor(name, Kind.STATE, 0);
         if (index == tables.size() || Arrays.compareUnsigned(name, from) < 0) {
-            return false;
+            return null;
         }
         Table table = tables.get(index);
-        return Arrays.compareUnsigned(name, table.info().firstName()) >= 0 && table.admits(hash);
+        return Arrays.compareUnsigned(name, table.info().firstName()) >= 0 ? table : null;
     }
 
     /** The stream's first entry of a kind that ends at or after a position, if it has one. */

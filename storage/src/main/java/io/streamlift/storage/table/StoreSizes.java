@@ -28,6 +28,18 @@ public record StoreSizes(
         return new StoreSizes(bufferBytes, cacheBytes, tableBytes, sectionBytes, pieceBytes, growth, ownTableBytes, 0);
     }
 
+    public StoreSizes withGrowthAtMost(int most) {
+        return new StoreSizes(
+                bufferBytes,
+                cacheBytes,
+                tableBytes,
+                sectionBytes,
+                pieceBytes,
+                Math.min(growth, most),
+                ownTableBytes,
+                blockBytes);
+    }
+
     /** For a real disk, in this much heap. */
     public static StoreSizes within(long memoryBytes) {
         long buffer = Math.min(memoryBytes / 4, 64 << 20);

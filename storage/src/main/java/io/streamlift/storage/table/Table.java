@@ -1,9 +1,9 @@
 package io.streamlift.storage.table;
 
-import io.streamlift.protocol.wire.Bytes;
+import static java.util.Objects.requireNonNull;
+
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.file.Checksums;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,14 +53,18 @@ public final class Table {
         }
     }
 
-    /** These are stored, and read, together. */
-    private record Loaded(Head head, Filter filter) {}
+    /** While it is open. Only {@link TableFiles} sets it. */
+    volatile @Nullable SharedFile file;
 
     private final TableFiles files;
     private final TableInfo info;
     private volatile @Nullable Head head;
     private volatile @Nullable Filter filter;
+    private volatile @Nullable HeadLayout layout;
     private volatile boolean retired;
+
+    /** How many pages of the filter have been read since the whole was. A lost update does no harm. */
+    private int pagesRead;
 
     Table(TableFiles files, TableInfo info) {
         this.files = files;
@@ -97,17 +101,69 @@ public final class Table {
         files.read(this, offset, into, length);
     }
 
+    /** Has the disk fetch a range, without waiting for it. */
+    public void prefetch(long offset, int length) {
+        files.prefetch(this, offset, length);
+    }
+
+    /** Judges a range by its last byte and by one in the middle. */
+    public boolean seemsInPageCache(long offset, int length) {
+        byte[] one = new byte[1];
+        return TableFiles.readIfCached(this, offset + length - 1, one)
+                && TableFiles.readIfCached(this, offset + length / 2, one);
+    }
+
+    /**
+     * The entry of a stream's state, or null if the table has none. The name must not be after the table's last.
+     *
+     * @throws NotCachedException if that would take a read
+     */
+    @Nullable
+    Entry cachedState(byte[] name, long hash) {
+        if (!NameFilter.admits(requireCached(filter).words, hash)) {
+            return null;
+        }
+        Head known = requireCached(head);
+        int sectionIndex = known.top.search(name, Kind.STATE, 0);
+        Section section = requireCached(sectionIndex < known.sections.length ? known.sections[sectionIndex] : null);
+        int index = section.search(name, Kind.STATE, 0);
+        Entry entry = index < section.count() ? section.entry(index) : null;
+        return entry != null && entry.is(name, Kind.STATE) ? entry : null;
+    }
+
+    private static <T extends IndexCache.Part> T requireCached(@Nullable T part) {
+        if (part == null) {
+            throw new NotCachedException();
+        }
+        part.used = true;
+        return part;
+    }
+
     /** False if the table has no entry of the name with that {@link NameFilter#hash}; seldom true if so. */
     boolean admits(long hash) {
         Filter known = filter;
-        known = known == null ? load().filter() : known;
+        if (known == null) {
+            // A filter that the cache has given up is read whole again once its pages have cost as much.
+            HeadLayout parts = layout;
+            if (parts != null && ++pagesRead < parts.pages()) {
+                return parts.admits(hash, this::headPart);
+            }
+            known = loadFilter();
+        }
         known.used = true;
         return NameFilter.admits(known.words, hash);
     }
 
     Head head() {
         Head known = head;
-        known = known == null ? load().head() : known;
+        if (known == null) {
+            if (layout == null) {
+                var _ = loadFilter();
+            }
+            known = new Head(new FixedSection(this, headPart(requireNonNull(layout).top), headAt()));
+            head = known;
+            files.cache().add(IndexCache.Level.HEAD, this, known, () -> head = null);
+        }
         known.used = true;
         return known;
     }
@@ -129,36 +185,42 @@ public final class Table {
         return section;
     }
 
+    /** Caches about that much of the index, from a section on, unless the cache is short of room. Returns the section to go on from. */
+    public int cacheSections(int from, int bytes) {
+        Head known = head();
+        int index = from;
+        for (int left = bytes;
+                left > 0 && index < known.sections.length && files.cache().hasRoom();
+                index++) {
+            left -= section(known, index, true).sizeBytes();
+        }
+        return index;
+    }
+
     @Override
     public String toString() {
         return files.nameOf(info.number());
     }
 
-    private Loaded load() {
-        Loaded loaded = readHead();
+    private Filter loadFilter() {
+        byte[] bytes = indexPart(headAt(), info.headBytes(), info.headCrc());
+        HeadLayout parts = new HeadLayout(this, bytes);
+        Filter loaded = new Filter(parts.filterIn(bytes));
+        layout = parts;
+        pagesRead = 0;
         if (filter == null) {
-            filter = loaded.filter();
-            files.cache().add(IndexCache.Level.FILTER, this, loaded.filter(), () -> filter = null);
-        }
-        if (head == null) {
-            head = loaded.head();
-            files.cache().add(IndexCache.Level.HEAD, this, loaded.head(), () -> head = null);
+            filter = loaded;
+            files.cache().add(IndexCache.Level.FILTER, this, loaded, () -> filter = null);
         }
         return loaded;
     }
 
-    private Loaded readHead() {
-        int sectionBytes = info.indexBytes() - info.headBytes();
-        byte[] bytes = indexPart(sectionBytes, info.headBytes(), info.headCrc());
-        int words = bytes.length < Integer.BYTES ? 0 : Bytes.getInt(bytes, bytes.length - Integer.BYTES);
-        if (words <= 0 || words > (bytes.length - Integer.BYTES) / Long.BYTES) {
-            throw new DamagedException("the filter of " + this + " is malformed");
-        }
-        int filterAt = bytes.length - Integer.BYTES - Long.BYTES * words;
-        long[] bits = new long[words];
-        ByteBuffer.wrap(bytes, filterAt, Long.BYTES * words).asLongBuffer().get(bits);
-        return new Loaded(
-                new Head(new FixedSection(this, Arrays.copyOf(bytes, filterAt), sectionBytes)), new Filter(bits));
+    private byte[] headPart(HeadLayout.Span span) {
+        return indexPart(headAt() + span.at(), span.length(), span.crc());
+    }
+
+    private int headAt() {
+        return info.indexBytes() - info.headBytes();
     }
 
     private byte[] indexPart(int offset, int length, int crc) {

@@ -1,5 +1,6 @@
 package io.streamlift.storage.table;
 
+import static io.streamlift.protocol.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.storage.DamagedException;
@@ -9,7 +10,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -24,22 +25,12 @@ public final class TableFiles implements AutoCloseable {
     private static final int MAX_OPEN = 128;
     private static final String DRAFT = ".draft";
 
-    private static final class Handle {
-        final OpenFile file;
-        int readers;
-        boolean evicted;
-
-        Handle(OpenFile file) {
-            this.file = file;
-        }
-    }
-
     private final Folder folder;
     private final String prefix;
     private final IndexCache cache;
 
     // Guarded by this, which is held to open and close files but never to read or write them.
-    private final LinkedHashMap<Table, Handle> open = new LinkedHashMap<>(16, 0.75f, true);
+    private final LinkedHashSet<Table> open = new LinkedHashSet<>();
     private final Map<Long, OpenFile> drafts = new HashMap<>();
     /** What was there at the start, until the manifest claims it. */
     private final Set<String> unclaimed = new TreeSet<>();
@@ -79,9 +70,8 @@ public final class TableFiles implements AutoCloseable {
             for (Table table : tables) {
                 table.retire();
                 doomed.add(table.toString());
-                Handle handle = open.remove(table);
-                if (handle != null) {
-                    evict(handle);
+                if (open.remove(table)) {
+                    evict(table);
                 }
             }
         }
@@ -127,7 +117,7 @@ public final class TableFiles implements AutoCloseable {
 
     @Override
     public synchronized void close() {
-        open.values().forEach(this::evict);
+        open.forEach(TableFiles::evict);
         open.clear();
         drafts.values().forEach(OpenFile::close);
         drafts.clear();
@@ -178,17 +168,39 @@ public final class TableFiles implements AutoCloseable {
     }
 
     void read(Table table, long offset, byte[] into, int length) {
-        Handle handle = acquire(table);
+        SharedFile handle = acquire(table);
         try {
             handle.file.read(offset, into, length);
         } catch (UncheckedIOException e) {
             requireLive(table);
             throw new UnreadableException(e);
         } finally {
-            release(handle);
+            handle.release();
         }
         // The file may have been shortened under the read.
         requireLive(table);
+    }
+
+    /** Takes no lock and never waits, so it is false for a table that is not open. */
+    static boolean readIfCached(Table table, long offset, byte[] into) {
+        SharedFile handle = table.file;
+        if (handle == null || !handle.acquire()) {
+            return false;
+        }
+        try {
+            return handle.file.readIfCached(offset, into, into.length);
+        } finally {
+            handle.release();
+        }
+    }
+
+    void prefetch(Table table, long offset, int length) {
+        SharedFile handle = acquire(table);
+        try {
+            handle.file.prefetch(offset, length);
+        } finally {
+            handle.release();
+        }
     }
 
     private static void requireLive(Table table) {
@@ -197,25 +209,41 @@ public final class TableFiles implements AutoCloseable {
         }
     }
 
-    private synchronized Handle acquire(Table table) {
+    private SharedFile acquire(Table table) {
+        SharedFile handle = table.file;
+        return handle != null && handle.acquire() ? handle : openAndAcquire(table);
+    }
+
+    private synchronized SharedFile openAndAcquire(Table table) {
         requireLive(table);
-        Handle handle = open.get(table);
+        SharedFile handle = table.file;
         if (handle == null) {
-            handle = new Handle(openWhole(table));
-            open.put(table, handle);
-            if (open.size() > MAX_OPEN) {
-                evict(requireNonNull(open.pollFirstEntry()).getValue());
+            handle = new SharedFile(openWhole(table));
+            if (open.size() == MAX_OPEN) {
+                closeOne();
             }
+            table.file = handle;
+            open.add(table);
         }
-        handle.readers++;
+        check(handle.acquire(), "a file is closed only under this lock");
         return handle;
+    }
+
+    /** By a clock, which spares those that have been read since it last passed. */
+    private void closeOne() {
+        for (int chances = MAX_OPEN; chances > 0 && requireNonNull(open.getFirst().file).used; chances--) {
+            Table spared = open.removeFirst();
+            requireNonNull(spared.file).used = false;
+            open.add(spared);
+        }
+        evict(open.removeFirst());
     }
 
     private OpenFile openWhole(Table table) {
         if (missing.contains(table)) {
             throw new DamagedException(table + " is missing");
         }
-        OpenFile file = folder.open(table.toString());
+        OpenFile file = folder.openToRead(table.toString());
         if (file.size() < table.info().storedBytes() + TableInfo.GAP_BYTES) {
             file.close();
             throw new DamagedException(table + " has been cut short");
@@ -223,16 +251,8 @@ public final class TableFiles implements AutoCloseable {
         return file;
     }
 
-    private synchronized void release(Handle handle) {
-        if (--handle.readers == 0 && handle.evicted) {
-            handle.file.close();
-        }
-    }
-
-    private void evict(Handle handle) {
-        handle.evicted = true;
-        if (handle.readers == 0) {
-            handle.file.close();
-        }
+    private static void evict(Table table) {
+        requireNonNull(table.file).release();
+        table.file = null;
     }
 }

@@ -4,14 +4,15 @@ import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.storage.file.OpenFile;
 import io.streamlift.storage.task.WritePacer;
 import java.util.List;
+import java.util.function.DoubleSupplier;
 import java.util.zip.CRC32C;
 
-/** Writes one {@link Table}, flushing each piece, so that the disk never has much of it to take at once. */
+/** Writes one {@link Table}, handing each piece to the disk, so that the disk never has much of it to take at once. */
 final class TableWriter {
     private static final byte[] GAP = new byte[TableInfo.GAP_BYTES];
 
-    /** A flush waits its turn at the disk, so one for each piece would hold a writer to about 100 MB/s. */
-    private static final int HURRIED_PIECES_PER_FLUSH = 16;
+    /** A writer that must hurry hands over this many pieces at a time. */
+    private static final int HURRIED_PIECES = 4;
 
     private final TableFiles files;
     private final WritePacer pacer;
@@ -22,8 +23,8 @@ final class TableWriter {
     private final CRC32C crc = new CRC32C();
     private long writtenBytes;
     private int inPiece;
-    private int unflushedPieces;
-    private double urgency;
+    private int heldPieces;
+    private DoubleSupplier urgency = () -> 0;
 
     TableWriter(TableFiles files, WritePacer pacer, int sectionBytes, byte[] piece, Key first) {
         this.pacer = pacer;
@@ -34,7 +35,7 @@ final class TableWriter {
         file = files.draft(number);
     }
 
-    void setUrgency(double urgency) {
+    void setUrgency(DoubleSupplier urgency) {
         this.urgency = urgency;
     }
 
@@ -88,7 +89,7 @@ final class TableWriter {
         if (inPiece > 0) {
             writePiece();
         }
-        flush();
+        file.flush();
         return files.publish(index.describe(number, valueBytes));
     }
 
@@ -109,19 +110,14 @@ final class TableWriter {
     }
 
     private void writePiece() {
-        pacer.awaitTurn(inPiece, urgency);
+        double now = urgency.getAsDouble();
+        pacer.awaitTurn(inPiece, now);
         file.write(writtenBytes, piece, inPiece);
         writtenBytes += inPiece;
         inPiece = 0;
-        if (++unflushedPieces >= (urgency >= 1 ? HURRIED_PIECES_PER_FLUSH : 1)) {
-            flush();
-        }
-    }
-
-    private void flush() {
-        if (unflushedPieces > 0) {
-            file.flush();
-            unflushedPieces = 0;
+        if (++heldPieces >= (now >= 1 ? HURRIED_PIECES : 1)) {
+            file.writeBack();
+            heldPieces = 0;
         }
     }
 }

@@ -46,7 +46,7 @@ public final class Zstd {
     }
 
     /** Null unless the bytes are a block of just that size. */
-    static byte @Nullable [] decompress(byte[] bytes, int at, int length, int blockBytes) {
+    public static byte @Nullable [] decompress(byte[] bytes, int at, int length, int blockBytes) {
         byte[] block = new byte[blockBytes];
         try {
             return DECOMPRESSORS.get().decompressByteArray(block, 0, blockBytes, bytes, at, length) == blockBytes

@@ -154,7 +154,7 @@ final class Compaction {
 
     /** Does about a piece's worth of work, and returns true if that was the last. */
     boolean step(double urgency) {
-        writer.setUrgency(urgency);
+        writer.setUrgency(() -> urgency);
         newerCuts = null;
         long work = 0;
         for (Entry entry; (entry = cursor.entry()) != null; ) {

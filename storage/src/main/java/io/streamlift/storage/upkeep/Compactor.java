@@ -6,6 +6,7 @@ import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.sealed.Tree;
 import io.streamlift.storage.table.Entry;
 import io.streamlift.storage.table.SortedRun;
+import io.streamlift.storage.table.StoreSizes;
 import io.streamlift.storage.table.Table;
 import io.streamlift.storage.task.Lane;
 import io.streamlift.storage.task.WritePacer;
@@ -44,6 +45,7 @@ final class Compactor {
 
     private static final double LEAD = 1.25;
     private static final int MAX_MERGES = 4;
+    private static final int CLOSE_GROWTH = 3;
 
     /** How many pieces are freed for each that is written. */
     private static final int DELETED_PIECES = 16;
@@ -130,6 +132,7 @@ final class Compactor {
     private final List<Job> jobs = new ArrayList<>();
     private final Set<Table> toRewrite = new LinkedHashSet<>();
     private boolean wantsOneRun;
+    private boolean wantsFewRuns;
     private boolean running;
     private boolean awaitingRoom;
     private int holds;
@@ -233,6 +236,12 @@ final class Compactor {
     /** Merges all the runs, as soon as none is in use. */
     void mergeAll() {
         wantsOneRun = true;
+        consider();
+    }
+
+    /** Merges, this once, runs whose result is only three times the largest. A cold page costs a read for each run that has part of it. */
+    void mergeClosely() {
+        wantsFewRuns = true;
         consider();
     }
 
@@ -352,6 +361,7 @@ final class Compactor {
             start(chosen, null);
         }
         waitingBytes = CompactionPolicy.bytesOf(chosen);
+        wantsFewRuns &= !chosen.isEmpty();
         toRewrite.removeIf(Table::isRetired);
         if (!toRewrite.isEmpty() && jobs.stream().noneMatch(job -> job.merge.isRewrite())) {
             planRewrite();
@@ -387,9 +397,10 @@ final class Compactor {
 
     /** Leaves out the oldest runs, which are the largest, until there is room. */
     private List<SortedRun> chooseWithinRoom(List<SortedRun> runs, boolean replacesOldest) {
-        List<SortedRun> chosen = CompactionPolicy.choose(runs, replacesOldest, store.sizes());
+        StoreSizes sizes = wantsFewRuns ? store.sizes().withGrowthAtMost(CLOSE_GROWTH) : store.sizes();
+        List<SortedRun> chosen = CompactionPolicy.choose(runs, replacesOldest, sizes);
         while (!chosen.isEmpty() && !hasRoomFor(chosen)) {
-            chosen = CompactionPolicy.choose(runs.subList(0, runs.indexOf(chosen.getLast())), false, store.sizes());
+            chosen = CompactionPolicy.choose(runs.subList(0, runs.indexOf(chosen.getLast())), false, sizes);
         }
         return chosen;
     }

@@ -149,6 +149,8 @@ final class Scrubber {
         if (tree == Tree.STATES) {
             // States hold events too, so a replaced one must not stay for good either.
             merger.mergeAll();
+        } else if (store.runs(tree).size() > store.sizes().growth()) {
+            merger.mergeClosely();
         }
         lane.after(times.nextScrubMillis(), this::beginPass);
     }

@@ -3,6 +3,7 @@ package io.streamlift.storage.upkeep;
 import io.streamlift.storage.DamagedRange;
 import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.sealed.Tree;
+import io.streamlift.storage.table.Table;
 import io.streamlift.storage.task.Lane;
 import io.streamlift.storage.task.Scheduler;
 import java.time.InstantSource;
@@ -19,6 +20,7 @@ public final class Upkeep {
     private final Compactor historyMerger;
     private final StateRoom stateRoom;
     private final StateTidier tidier;
+    private final StateWarmer warmer;
     private final Reclaimer reclaimer;
     private final Scrubber stateScrubber;
     private final Scrubber historyScrubber;
@@ -62,6 +64,7 @@ public final class Upkeep {
         historyMerger = new Compactor(
                 store, Tree.HISTORY, historyLane, clock, findings, spareBytes, stateRoom::bytes, this::historyMerged);
         tidier = new StateTidier(store, stateMerger, stateLane, times.reclaimMillis());
+        warmer = new StateWarmer(store, stateLane, clock);
         reclaimer = new Reclaimer(store, historyMerger, historyLane, times.reclaimMillis());
         stateScrubber = new Scrubber(store, Tree.STATES, stateMerger, findings, stateLane, times, clock);
         historyScrubber = new Scrubber(store, Tree.HISTORY, historyMerger, findings, historyLane, times, clock);
@@ -92,6 +95,11 @@ public final class Upkeep {
         if (lookups > 0) {
             stateLane.execute(() -> tidier.wasted(lookups));
         }
+    }
+
+    /** Says that a state in that table was not in memory when it was wanted. */
+    public void loadWaitedFor(Table table) {
+        warmer.missed(table);
     }
 
     /** Starts scrubbing, for good. The listener runs on a worker. */

@@ -17,6 +17,7 @@ import io.streamlift.storage.table.StoreSizes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,27 +27,26 @@ import org.junit.jupiter.api.Test;
 class EveryBitTest {
     private static final int EVENTS = 6;
 
+    private static final int DATA_BYTES = 120;
     private static final StreamName DROPPED = StreamName.of("dropped");
     private static final List<StreamName> STREAMS =
             Stream.of("a", "b", "e").map(StreamName::of).toList();
 
     private final MemoryFolder folder = new MemoryFolder();
 
-    private int dataBytes;
+    private UnaryOperator<Chunk> form = UnaryOperator.identity();
 
     /** Random data of this size does not compress. */
     @Test
     void aBitCostsOnlyTheValueThatItIsIn() {
-        dataBytes = 120;
         Map<String, List<Entry>> needed = fill();
         assertThat(needed.values().stream().flatMap(List::stream)).noneMatch(Entry::isCompressed);
         flipEachBit(needed);
     }
 
-    /** These events are nearly all header, which compresses. */
     @Test
     void orTheCompressedBlock() {
-        dataBytes = 3;
+        form = Samples::compressible;
         Map<String, List<Entry>> needed = fill();
         assertThat(needed.values().stream().flatMap(List::stream).filter(entry -> entry.kind() == Kind.CHUNK))
                 .allMatch(Entry::isCompressed);
@@ -75,7 +75,7 @@ class EveryBitTest {
     private Map<String, List<Entry>> fill() {
         SealedStore.format(folder, 0);
         SealedStore store = new SealedStore(folder, StoreSizes.TINY);
-        store.apply(List.of(Samples.adding(DROPPED, List.of(Samples.chunk(DROPPED, 0, 1, dataBytes)))), 0, 0);
+        store.apply(List.of(Samples.adding(DROPPED, List.of(Samples.chunk(DROPPED, 0, 1, DATA_BYTES)))), 0, 0);
         seal(store, 0);
         store.apply(List.of(Samples.dropping(DROPPED)), 0, 0);
         seal(store, EVENTS / 2);
@@ -88,7 +88,7 @@ class EveryBitTest {
     private void seal(SealedStore store, int from) {
         for (StreamName stream : STREAMS) {
             List<Chunk> chunks = IntStream.range(from, from + EVENTS / 2)
-                    .mapToObj(at -> Samples.chunk(stream, at, at + 1, dataBytes))
+                    .mapToObj(at -> form.apply(Samples.chunk(stream, at, at + 1, DATA_BYTES)))
                     .toList();
             store.apply(List.of(new Seal(stream, new byte[] {(byte) from}, Seal.KEEP_ALL, 0, chunks, true)), 0, 0);
         }

@@ -14,7 +14,7 @@ class NameIndexTest {
         assertThat(withTheSameHashCode(1)).hasSameHashCodeAs(withTheSameHashCode(2));
         NameIndex index = new NameIndex(0);
         for (int i = 0; i < 1 << 18; i++) {
-            assertThat(index.add(withTheSameHashCode(i))).isEqualTo(i);
+            assertThat(index.add(withTheSameHashCode(i), 0)).isEqualTo(i);
         }
     }
 

@@ -6,6 +6,7 @@ import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.Samples;
 import io.streamlift.storage.ShuffledTasks;
 import io.streamlift.storage.memory.MemoryFolder;
+import io.streamlift.storage.sealed.History;
 import io.streamlift.storage.sealed.ScrubProgress;
 import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.sealed.Tree;
@@ -51,6 +52,31 @@ class ScrubPaceTest {
 
         tasks.runFor(TIMES.nextScrubMillis() + LONGEST_PASS_MILLIS);
         assertThat(upkeep.scrubAgeMillis()).isZero();
+    }
+
+    @Test
+    void aPassEndsByMergingRunsThatWouldOtherwiseStayApart() {
+        SealedStore.format(folder, 0);
+        SealedStore store =
+                new SealedStore(folder, new StoreSizes(1 << 20, 1 << 20, 4 << 10, 128, 2 << 10, 10, 1 << 20, 0));
+        int end = 0;
+        for (int events : new int[] {40, 40, 40, 40, 40, 40, 4, 4, 4, 4, 4, 4}) {
+            store.apply(
+                    List.of(Samples.adding(STREAM, List.of(Samples.chunk(STREAM, end, end + events, 1_000)))), 0, 0);
+            store.spillNow(Samples.NOW_MILLIS);
+            end += events;
+        }
+        Upkeep upkeep = upkeepOf(store);
+        upkeep.spilled(false);
+        tasks.runFor(LONGEST_PASS_MILLIS);
+        assertThat(store.runs(Tree.HISTORY)).hasSize(12);
+
+        upkeep.scrub(_ -> {});
+        tasks.runFor(FIRST_MILLIS + 2 * LONGEST_PASS_MILLIS);
+
+        assertThat(store.runs(Tree.HISTORY)).hasSize(1);
+        assertThat(new History(store).read(STREAM, 0, end, false, Integer.MAX_VALUE))
+                .hasSize(12);
     }
 
     private Upkeep upkeepOf(SealedStore store) {

@@ -23,7 +23,7 @@ import tools.jackson.databind.json.JsonMapper;
 @Command(
         name = "compare-kafka",
         header = "Put the same load on Streamlift and on Kafka, one after the other, and check every answer.",
-        description = "Prints a table. docs/kafka.md says what is run and how Kafka is tuned.")
+        description = "Prints a table. testing/kafka-comparison/README.md says what is run and how Kafka is tuned.")
 public final class Main implements Callable<Integer> {
     private static final JsonMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

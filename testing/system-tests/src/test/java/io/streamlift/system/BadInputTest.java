@@ -6,6 +6,7 @@ import io.streamlift.client.AppendResult;
 import io.streamlift.client.Credentials;
 import io.streamlift.client.Events;
 import io.streamlift.local.LocalProcess;
+import io.streamlift.local.Ports;
 import io.streamlift.local.Probe;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ClientCodec;
@@ -17,8 +18,6 @@ import io.streamlift.protocol.wire.Frames;
 import io.streamlift.protocol.wire.Hello;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.ByteBuffer;
@@ -215,10 +214,8 @@ class BadInputTest {
                 + freeAddress() + " --data-dir " + dataDir + " --registry " + registry);
     }
 
-    private static String freeAddress() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return "127.0.0.1:" + socket.getLocalPort();
-        }
+    private static String freeAddress() {
+        return "127.0.0.1:" + Ports.nextPair();
     }
 
     private Socket connect() throws IOException {

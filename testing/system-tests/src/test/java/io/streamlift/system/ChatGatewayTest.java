@@ -9,7 +9,8 @@ class ChatGatewayTest {
     void itsUsersMissNothingThroughAWaveAndTheDeathOfItsNode() throws Exception {
         NodeJs.install();
         try (TestCluster cluster = new TestCluster("chat-gateway", 4)) {
-            cluster.cli("stream defaults --prefix channel/ --max-age 90d").succeeded();
+            cluster.cli("stream defaults --prefix channel/ --max-age 90d --existing")
+                    .succeeded();
             NodeJs.run(
                     "gateway/gateway.test.js",
                     Map.of(

@@ -94,6 +94,10 @@ class CommandLineTest {
         JsonNode wave = json("wave start --prefix chat/ --factor 3 --watch");
         assertThat(wave.get("state").asString()).isEqualTo("done");
         assertThat(json("wave list").at("/waves/0/id")).isEqualTo(wave.get("id"));
+        assertThat(wave.get("streams_per_second").asDouble()).isPositive();
+        JsonNode needless = json("wave start --prefix chat/ --factor 3 --watch");
+        assertThat(needless.get("upgraded").asInt()).isEqualTo(1);
+        assertThat(needless.get("streams_per_second").asDouble()).isZero();
         assertThat(json("stream info chat/1").get("replicas").findValuesAsString("end"))
                 .containsExactly("3", "3", "3");
         eventually(

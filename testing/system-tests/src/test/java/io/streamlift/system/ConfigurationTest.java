@@ -26,7 +26,7 @@ import picocli.CommandLine.Model.OptionSpec;
 /** What is written about options, against the options themselves. */
 class ConfigurationTest {
     private static final Path ROOT = Path.of("../..");
-    private static final Path REFERENCE = ROOT.resolve("docs/configuration.md");
+    private static final Path REFERENCE = ROOT.resolve("docs/reference/configuration.md");
     private static final Pattern TABLE = Pattern.compile("(?s)(<!-- options: ([a-z ]+) -->\n).*?(<!-- end -->)");
     private static final Pattern VARIABLE = Pattern.compile("STREAMLIFT_[A-Z_]+");
 

@@ -16,8 +16,8 @@ class InstallationTest {
         Installation installed = Installation.in(home);
 
         assertThat(installed.bash("find ."))
-                .contains("./docs/operations.md")
-                .doesNotContain("streamlift-fault-run", "grpc-netty", "./journal", "./docs/results");
+                .contains("./docs/operations/install.md", "./examples/chat-gateway/gateway.js")
+                .doesNotContain("streamlift-fault-run", "grpc-netty", "./journal");
         assertThat(installed.bash("! bin/streamlift faults run")).contains("not part of an installation");
         assertThat(installed.bash("STREAMLIFT_JAVA_OPTS=-XshowSettings:properties bin/streamlift bench --secure"
                         + " --streams 500 --nodes 3 --rate 100 --seconds 1 --dir ."))

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The container image and the manifests, as far as they can be tried without a container engine. See docs/kubernetes.md. */
+/** The container image and the manifests, as far as they can be tried without a container engine. See docs/operations/kubernetes.md. */
 class KubernetesTest {
     @Test
     void theManifestsFitTheirSchema() throws Exception {

@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.AppendResult;
 import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.RegistryReply;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -129,6 +131,36 @@ class LostRegistryTest {
             withoutTheLost.failedSaying("the node with id " + lost + ":");
             assertThat(withoutTheLost.err()).containsOnlyOnce("the node with id");
         }
+    }
+
+    @Test
+    void aRetirementIsKnownAsSoonAsItIsAnswered() throws Exception {
+        try (TestCluster old = new TestCluster("lost-registry-just-retired", 4)) {
+            List<LocalProcess> nodes = old.local.nodes();
+            old.appendToEach(TestCluster.names("many/", 200));
+            old.cli("node drain node-4 --watch").succeeded();
+            nodes.get(3).stop();
+
+            old.client
+                    .admin()
+                    .send(new AdminRequest.Retire("node-4", false, false), RegistryReply.Done.class)
+                    .join();
+            old.local.kill(old.local.processes());
+
+            salvage(nodes.subList(0, 3)).succeeded();
+        }
+    }
+
+    /** The release's node 4 had been retired, and its directories do not show that. */
+    @Test
+    void theFirstReleasesDirectoriesAreNotSaidToShowThatANodeIsMissing() throws Exception {
+        Path old = Release.unpack("stopped", dir);
+
+        Cli salvage = Cli.run("backup salvage %s %2$s/node-1/data %2$s/node-2/data %2$s/node-3/data %2$s/node-4/data"
+                .formatted(dir.resolve("all"), old));
+
+        salvage.failedSaying("the first release noted no retirements");
+        assertThat(salvage.err()).containsOnlyOnce("the node with id");
     }
 
     private static void awaitNoteOfVacancy(List<LocalProcess> nodes) throws InterruptedException {

@@ -47,7 +47,8 @@ class ManyMachinesTest {
         install();
         try {
             onEveryMachine("load");
-            onEveryMachine("run --start-at " + Instant.now().plusSeconds(30).getEpochSecond());
+            onEveryMachine("run --time-limit 220 --start-at "
+                    + Instant.now().plusSeconds(30).getEpochSecond());
         } finally {
             onEveryMachine("stop");
         }
@@ -67,6 +68,33 @@ class ManyMachinesTest {
         assertThat(report.at("/phases/wave/machines").findValuesAsString("name"))
                 .containsExactlyInAnyOrder("runner-0", "runner-1", "registry-1", "machine-1", "machine-2");
         assertThat(dir.resolve("data/1")).isEmptyDirectory();
+        assertNoProcessIsLeft();
+    }
+
+    @Test
+    void aRunnerThatOutlastsTheTimeLimitSaysWhereItWaitedAndIsEnded() throws Exception {
+        install();
+        Path launcher = dir.resolve("bin/streamlift");
+        Files.writeString(launcher, """
+                #!/usr/bin/env bash
+                trap 'echo the threads' QUIT
+                for ((i = 0; i < 300; i++)); do sleep 0.2; done
+                """);
+
+        Process machine = launch(
+                0,
+                "run --time-limit 3 --start-at "
+                        + Instant.now().plusSeconds(600).getEpochSecond());
+        int status = machine.waitFor();
+        String said = Files.readString(dir.resolve("0.log"));
+        onEveryMachine("stop");
+
+        assertThat(status).isOne();
+        assertThat(said).contains("the threads", "--time-limit of 3 s");
+        assertNoProcessIsLeft();
+    }
+
+    private void assertNoProcessIsLeft() {
         assertThat(ProcessHandle.allProcesses().flatMap(process -> process.info().commandLine().stream()))
                 .noneMatch(command -> command.contains(dir.toString()));
     }
@@ -79,7 +107,7 @@ class ManyMachinesTest {
         }
         Files.writeString(
                 bin.resolve("streamlift"),
-                "#!/bin/sh\nCLASSPATH='%s' exec '%s/bin/java' -Xmx512m -XX:+UseSerialGC io.streamlift.cli.Main \"$@\"\n"
+                "#!/bin/sh\nCLASSPATH='%s' exec '%s/bin/java' --enable-native-access=ALL-UNNAMED -Xmx512m -XX:+UseSerialGC io.streamlift.cli.Main \"$@\"\n"
                         .formatted(System.getProperty("java.class.path"), System.getProperty("java.home")));
         Files.setPosixFilePermissions(bin.resolve("streamlift"), PosixFilePermissions.fromString("rwx------"));
         Files.write(dir.resolve("hosts"), HOSTS);
@@ -89,22 +117,24 @@ class ManyMachinesTest {
     private void onEveryMachine(String step) throws IOException, InterruptedException {
         List<Process> machines = new ArrayList<>();
         for (int place = 0; place < HOSTS.size(); place++) {
-            String command = "bash bin/many-machines " + step + " --hosts hosts --place " + place + " --data data/"
-                    + place + " --out out/" + place + " --port " + (ports + 2) + " --node-port " + (ports + 10)
-                    + " --join-at 0 -- small.json --chat-events --connections 32";
-            machines.add(new ProcessBuilder(command.split(" ", -1))
-                    .directory(dir.toFile())
-                    .redirectErrorStream(true)
-                    .redirectOutput(dir.resolve(place + ".log").toFile())
-                    .start());
+            machines.add(launch(place, step));
         }
-        for (Process machine : machines) {
-            machine.waitFor();
-        }
+        StringBuilder said = new StringBuilder();
         for (int place = 0; place < HOSTS.size(); place++) {
-            assertThat(machines.get(place).exitValue())
-                    .as(Files.readString(dir.resolve(place + ".log")))
-                    .isZero();
+            machines.get(place).waitFor();
+            said.append(Files.readString(dir.resolve(place + ".log")));
         }
+        assertThat(machines).as("%s", said).allMatch(machine -> machine.exitValue() == 0);
+    }
+
+    private Process launch(int place, String step) throws IOException {
+        String command = "bash bin/many-machines " + step + " --hosts hosts --place " + place + " --data data/"
+                + place + " --out out/" + place + " --port " + (ports + 2) + " --node-port " + (ports + 10)
+                + " --join-at 0 -- small.json --chat-events --connections 32";
+        return new ProcessBuilder(command.split(" ", -1))
+                .directory(dir.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(dir.resolve(place + ".log").toFile())
+                .start();
     }
 }

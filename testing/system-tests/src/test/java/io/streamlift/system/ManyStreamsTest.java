@@ -196,6 +196,22 @@ class ManyStreamsTest {
     }
 
     @Test
+    void oneChangeLimitsEveryStreamOfAPrefix() {
+        List<String> streams = TestCluster.names("aging/", 1_000);
+        cluster.appendToMany(streams);
+        cluster.appendToMany(streams);
+
+        cluster.cli("stream defaults --prefix aging/ --max-count 1 --existing").succeeded();
+
+        assertThat(cluster.blocking.heads(streams))
+                .isEqualTo(streams.stream()
+                        .map(stream -> new Head.Found(stream, 1, 2))
+                        .toList());
+        cluster.cli("stream defaults --prefix aging/ --remove --existing").failedSaying("--existing needs");
+        cluster.cli("stream defaults --prefix aging/ --remove").succeeded();
+    }
+
+    @Test
     void readsAndTailsBeginAtATime() {
         Token token = reader("time/");
         // Positions 0 to 99, two at each even second.

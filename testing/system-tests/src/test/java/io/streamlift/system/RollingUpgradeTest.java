@@ -3,11 +3,16 @@ package io.streamlift.system;
 import static io.streamlift.system.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.contentOf;
 
+import io.streamlift.client.AppendResult;
 import io.streamlift.local.Build;
 import io.streamlift.local.LocalProcess;
 import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.protocol.stream.Event;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -17,95 +22,168 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.stream.Gatherers;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Follows the runbook in docs/upgrades.md under appends: forward, back, forward, and finalize. The newer build is this one, pretending
- * to be the next release. To roll to a real one, name the directory of its jars with {@code -Dstreamlift.test.newerBuild}.
+ * Follows the runbook in docs/operations/upgrades.md between this build and a {@link NextRelease}, whose journal and peer frames differ. The
+ * whole cluster goes forward, back and forward, and is finalized, under load and during one wave.
  */
 class RollingUpgradeTest {
     private static final Build OLDER = Build.own();
-    private static final String NEWER_JARS = System.getProperty("streamlift.test.newerBuild", "");
-    private static final Build NEWER = NEWER_JARS.isEmpty()
-            ? Build.own("-D" + ClusterVersion.PRETEND_NEXT + "=true")
-            : Build.in(Path.of(NEWER_JARS));
     private static final int FROM = ClusterVersion.CURRENT;
     private static final String REFUSAL = "the cluster is at version " + (FROM + 1) + ", ";
-    private static final List<String> STREAMS = TestCluster.names("chat/", 30);
+    private static final String NEW_FORMAT = " of the next version";
+
+    /** At this cap the wave would take about an hour. */
+    private static final long CAP_BYTES_PER_SECOND = 8 << 10;
+
+    private static final List<String> MOVING = TestCluster.names("moving/", 2_000);
+    private static final int MOVING_EVENT_BYTES = 20_000;
 
     @Test
-    void aClusterRollsForwardAndBackWithNoFailedAppendUntilItIsFinalized() throws Exception {
+    void aClusterRollsForwardAndBackWithNoFailedRequestUntilItIsFinalized(@TempDir Path scratch) throws Exception {
+        Build newer = NextRelease.compileIn(scratch);
         try (TestCluster cluster = new TestCluster("rolling-upgrade", 3)) {
             LocalProcess member = cluster.local.registry().getLast();
             LocalProcess node = cluster.local.nodes().getLast();
-            cluster.appendToEach(STREAMS);
-            cluster.wave("chat/", 3);
+            long wave = startSlowWave(cluster);
             cluster.cli("settings --default-factor 3").succeeded();
-            AtomicBoolean done = new AtomicBoolean();
-            CompletableFuture<Integer> rounds = CompletableFuture.supplyAsync(() -> appendUntil(done, cluster));
-            try {
-                for (LocalProcess process : cluster.local.registry()) {
-                    restart(cluster, process, NEWER);
-                }
-                restart(cluster, member, OLDER);
-                for (LocalProcess process : cluster.local.nodes()) {
-                    restart(cluster, process, NEWER);
-                }
-                cluster.cli("cluster finalize").failedSaying("not been reported by " + member.name() + ".");
-                restart(cluster, member, NEWER);
-                restart(cluster, node, OLDER);
+            try (var _ = new SteadyLoad(cluster, TestCluster.names("chat/", 30))) {
+                roll(cluster, wave, allBut(node, cluster), newer);
                 cluster.cli("cluster finalize").failedSaying("not been reported by " + node.name() + ".");
                 assertThat(cluster.cli("node list").succeeded().out())
                         .contains("at version " + FROM + ". 5 of 6 servers");
-                restart(cluster, node, NEWER);
+                restart(cluster, node, newer);
 
+                roll(cluster, wave, cluster.local.processes().reversed(), OLDER);
+
+                roll(cluster, wave, allBut(member, cluster), newer);
+                cluster.cli("cluster finalize").failedSaying("not been reported by " + member.name() + ".");
+                restart(cluster, member, newer);
+
+                assertThat(cluster.local.nodes()).noneMatch(each -> hasLogged(each, NEW_FORMAT));
                 follow(cluster, "cluster versions", node);
                 follow(cluster, "cluster finalize", node);
-            } finally {
-                done.set(true);
-            }
+                usesTheNewFormats(cluster);
+                finish(cluster, wave);
 
-            int appended = 1 + rounds.join();
-            assertThat(STREAMS).allMatch(stream -> cluster.readAll(stream).size() == appended);
-            assertThat(cluster.json("cluster versions").get("cluster").asInt()).isEqualTo(FROM + 1);
-            assertThat(statusByHttp(node))
-                    .contains("\"cluster_version\":" + (FROM + 1), "\"versions\":[" + FROM + "," + (FROM + 1) + "]");
-            for (LocalProcess process : List.of(node, member)) {
-                refusesToGoBack(cluster, process);
+                assertThat(cluster.json("cluster versions").get("cluster").asInt())
+                        .isEqualTo(FROM + 1);
+                assertThat(statusByHttp(node))
+                        .contains(
+                                "\"cluster_version\":" + (FROM + 1), "\"versions\":[" + FROM + "," + (FROM + 1) + "]");
+                refusesToGoBack(cluster, node, newer);
+                assertThat(hasLogged(node, "Read a JOURNAL_BATCH" + NEW_FORMAT)).isTrue();
+                refusesToGoBack(cluster, member, newer);
             }
         }
     }
 
-    private static void refusesToGoBack(TestCluster cluster, LocalProcess process) throws Exception {
+    private static long startSlowWave(TestCluster cluster) {
+        MOVING.stream()
+                .map(stream -> cluster.client.waitingForRoom().append(stream, List.of(eventOf(stream))))
+                .toList()
+                .forEach(result -> assertThat(result.join()).isInstanceOf(AppendResult.Appended.class));
+        WaveSpec spec = WaveSpec.of(Selection.ofPrefix("moving/"), 3).withCap(CAP_BYTES_PER_SECOND);
+        return cluster.client.admin().startWave(spec).join().id();
+    }
+
+    private static void finish(TestCluster cluster, long wave) throws InterruptedException {
+        assertThat(upgraded(cluster, wave)).as("the wave outlasts the upgrade").isLessThan(MOVING.size());
+        cluster.cli("wave cap " + wave + " 0").succeeded();
+        eventually("the wave ends", () -> upgraded(cluster, wave) == MOVING.size());
+        readsWhole(cluster);
+    }
+
+    private static void readsWhole(TestCluster cluster) {
+        MOVING.stream()
+                .gather(Gatherers.mapConcurrent(64, stream -> Map.entry(stream, cluster.blocking.read(stream, 0, 2))))
+                .forEach(read -> assertThat(read.getValue())
+                        .extracting(stored -> stored.event().data())
+                        .containsExactly(eventOf(read.getKey()).data()));
+    }
+
+    private static Event eventOf(String stream) {
+        byte[] data = new byte[MOVING_EVENT_BYTES];
+        new SplittableRandom(stream.hashCode()).nextBytes(data);
+        return new Event(UUID.randomUUID(), "test", new byte[0], data, false);
+    }
+
+    private static long upgraded(TestCluster cluster, long wave) {
+        return cluster.client.admin().wave(wave).join().upgraded();
+    }
+
+    private static List<LocalProcess> allBut(LocalProcess left, TestCluster cluster) {
+        return cluster.local.processes().stream()
+                .filter(each -> !each.equals(left))
+                .toList();
+    }
+
+    /** The wave must go on, and that build must serve all that either has stored. */
+    private static void roll(TestCluster cluster, long wave, List<LocalProcess> processes, Build build)
+            throws Exception {
+        long before = upgraded(cluster, wave);
+        for (LocalProcess process : processes) {
+            restart(cluster, process, build);
+        }
+        eventually("the wave has gone on", () -> upgraded(cluster, wave) > before);
+        readsWhole(cluster);
+        assertThat(cluster.status().nodes()).as("no disk has been set aside").hasSize(3);
+    }
+
+    private static void usesTheNewFormats(TestCluster cluster) throws Exception {
+        for (String use : List.of("Wrote a JOURNAL_BATCH", "Wrote a PEER_FRAME", "Read a PEER_FRAME")) {
+            eventually(use, () -> cluster.local.nodes().stream().allMatch(node -> hasLogged(node, use + NEW_FORMAT)));
+        }
+    }
+
+    private static boolean hasLogged(LocalProcess process, String words) {
+        return contentOf(process.log().toFile()).contains(words);
+    }
+
+    private static void refusesToGoBack(TestCluster cluster, LocalProcess process, Build newer) throws Exception {
         cluster.expectHalt(process, REFUSAL);
-        process.stop();
+        awaitSafeToRestart(cluster, process);
+        process.kill();
         process.use(OLDER);
         assertThatThrownBy(process::start).isInstanceOf(IllegalStateException.class);
         assertThat(Files.readString(process.log())).contains(REFUSAL).doesNotContain("damaged");
 
-        process.use(NEWER);
+        process.use(newer);
         process.start();
         eventually("the cluster is healthy", () -> cluster.status().isHealthy());
         assertThat(cluster.status().nodes()).as("no disk has been set aside").hasSize(3);
     }
 
-    private static void restart(TestCluster cluster, LocalProcess process, Build build) throws Exception {
+    private static void awaitSafeToRestart(TestCluster cluster, LocalProcess process) throws InterruptedException {
         eventually(
                 "every member is up",
                 () -> cluster.status().members().stream().allMatch(ClusterStatus.MemberStatus::up));
         if (cluster.local.nodes().contains(process)) {
             eventually(
                     "it is safe to restart",
-                    () -> cluster.cli("node safe-to-restart " + process.name()).exitCode() == 0);
+                    () -> cluster.cli("node safe-to-restart --allow-unreplicated " + process.name())
+                                    .exitCode()
+                            == 0);
         }
-        process.stop();
+    }
+
+    /** The way back begins with a crash, so that the older build has the newer one's journal to replay. */
+    private static void restart(TestCluster cluster, LocalProcess process, Build build) throws Exception {
+        awaitSafeToRestart(cluster, process);
+        if (build.equals(OLDER)) {
+            process.kill();
+        } else {
+            process.stop();
+        }
         process.use(build);
         process.start();
         eventually("the cluster is healthy", () -> cluster.status().isHealthy());
-        if (build.equals(NEWER)) {
+        if (!build.equals(OLDER)) {
             follow(cluster, cluster.local.nodes().contains(process) ? "node list" : "registry members", process);
         }
     }
@@ -115,16 +193,6 @@ class RollingUpgradeTest {
                 "upgrades.md",
                 line -> line.contains(command),
                 Map.of("10.0.1.1:7400", cluster.local.nodes().getFirst().address(), "NAME", process.name()));
-    }
-
-    /** Fails if any append does. */
-    private static int appendUntil(AtomicBoolean done, TestCluster cluster) {
-        int rounds = 0;
-        for (; !done.get(); rounds++) {
-            cluster.appendToEach(STREAMS);
-            LockSupport.parkNanos(100_000_000);
-        }
-        return rounds;
     }
 
     private static String statusByHttp(LocalProcess node) throws IOException, InterruptedException {

@@ -4,9 +4,8 @@ import static io.streamlift.system.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.local.LocalProcess;
+import io.streamlift.local.Ports;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,7 +15,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
-/** The routine of docs/operations.md, from the command line. */
+/** The routine of docs/operations/routine.md, from the command line. */
 class RoutineTest {
     @Test
     void steerAWaveThenRebalanceOntoANewNode() throws Exception {
@@ -108,10 +107,7 @@ class RoutineTest {
     }
 
     private static Process startMember(TestCluster cluster, String name) throws IOException {
-        int port;
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            port = socket.getLocalPort();
-        }
+        int port = Ports.nextPair();
         String seeds =
                 cluster.local.registry().stream().map(LocalProcess::address).collect(Collectors.joining(","));
         String line = "registry run --name %s --listen 127.0.0.1:%d --registry %s --data-dir %s"

@@ -19,7 +19,7 @@ final class Runbook {
 
     /** Each chosen command must succeed, once the keys in it have been replaced by their values. */
     static void run(String page, Predicate<String> chosen, Map<String, String> replacements) throws IOException {
-        List<String> commands = Files.readAllLines(Path.of("../../docs", page)).stream()
+        List<String> commands = Files.readAllLines(Path.of("../../docs/operations", page)).stream()
                 .filter(line -> line.startsWith("bin/streamlift "))
                 .filter(chosen)
                 .toList();

@@ -294,10 +294,11 @@ class SalvageTest {
         }
         // The first owner stays a member, or it would keep a whole copy that has left.
         LocalProcess owner = cluster.homeOf("s");
-        List<LocalProcess> nodes = Stream.concat(Stream.of(owner), cluster.local.nodes().stream())
-                .distinct()
-                .limit(3)
-                .toList();
+        // Repair would part two members that share a zone, with no cap, and so make the third node a member.
+        Stream<LocalProcess> elsewhere =
+                cluster.local.nodes().stream().filter(node -> !node.zone().equals(owner.zone()));
+        List<LocalProcess> nodes =
+                Stream.concat(Stream.of(owner), elsewhere).limit(3).toList();
         List<String> names = nodes.stream().map(LocalProcess::name).toList();
         cluster.wave("", 2, names.get(0), names.get(1));
         WaveSpec slowly = WaveSpec.of(Selection.EVERYTHING, 3).withOnto(names).withCap(50_000);

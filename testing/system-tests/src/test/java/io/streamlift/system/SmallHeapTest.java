@@ -34,7 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 
 /**
- * Hostile callers push at each limit of docs/limits.md, on a node with a heap of 256 MiB. Each test is one attack. While
+ * Hostile callers push at each limit of docs/reference/limits.md, on a node with a heap of 256 MiB. Each test is one attack. While
  * the attacker still holds all that it can, a well-behaved caller must be served at every port, on new connections and
  * on the tails that it had open before. All callers share one address.
  */

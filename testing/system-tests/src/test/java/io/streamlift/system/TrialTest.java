@@ -78,6 +78,15 @@ class TrialTest {
     }
 
     @Test
+    void aLostNodeIsRepairedUnderLoad() {
+        JsonNode figures = bench("repair --streams 300 --tails 100 --rate 200 --seconds 30");
+
+        assertThat(figures.get("repaired_replicas").asLong())
+                .isPositive()
+                .isEqualTo(figures.get("lost_replicas").asLong());
+    }
+
+    @Test
     void aFailoverIsTimedForEachWayToLoseALeader() {
         JsonNode figures = bench("failover --streams 60 --tails 200 --rate 400 --seconds 4");
         assertThat(Stream.of("pause", "partition", "kill"))

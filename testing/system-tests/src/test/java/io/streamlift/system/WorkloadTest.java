@@ -122,6 +122,22 @@ class WorkloadTest {
     }
 
     @Test
+    void aRunnerMayBeLateOnlyForAWarmUp() throws IOException {
+        String timed = SMALL.formatted(1, "", "");
+        Path strict = Files.writeString(dir.resolve("timed.json"), timed);
+        Path lenient = Files.writeString(
+                dir.resolve("warm.json"), timed.replace("\"only\", \"seconds\": 4", "\"warmup\", \"seconds\": 24"));
+        try (LocalCluster cluster = LocalCluster.start(dir.resolve("cluster"), ClusterOptions.of(3))) {
+            String connect = " --connections 4 --connect " + String.join(",", cluster.addresses());
+            String late = connect + " --preloaded --report " + dir + "/r.json --start-at ";
+            streamlift(0, "workload preload " + strict + connect);
+            streamlift(1, "workload run " + strict + late + Instant.now().minusSeconds(1));
+            streamlift(0, "workload run " + lenient + late + Instant.now().minusSeconds(1));
+        }
+        assertThat(json("r.json").at("/phases/warmup/appends").asLong()).isGreaterThan(24 * 180);
+    }
+
+    @Test
     void theDemoLosesNothing() {
         assertThat(streamlift(0, "demo --streams 2000 --rate 200 --hot-rate 200 --seconds 2"))
                 .contains("console: http://127.0.0.1:", "deleted its disk", "events of 2,000 streams are still there");

@@ -1,17 +1,17 @@
 package io.streamlift.local;
 
+import java.io.File;
 import java.nio.file.Path;
-import java.util.List;
 
 /** The code that a process is started with, so that a test can mix releases. */
-public record Build(String classpath, List<String> javaFlags) {
+public record Build(String classpath) {
     /** That of the present process. */
-    public static Build own(String... javaFlags) {
-        return new Build(System.getProperty("java.class.path"), List.of(javaFlags));
+    public static Build own() {
+        return new Build(System.getProperty("java.class.path"));
     }
 
-    /** The jars in a directory, such as the {@code lib} of an unpacked archive. */
-    public static Build in(Path jars) {
-        return new Build(jars.toAbsolutePath() + "/*", List.of());
+    /** This one, with the classes in that directory in place of its own. */
+    public Build overlaidWith(Path classes) {
+        return new Build(classes.toAbsolutePath() + File.pathSeparator + classpath);
     }
 }

@@ -41,6 +41,10 @@ public record ClusterOptions(
         return new ClusterOptions(nodes, registryMembers, zones, basePort, loops, mib, faults, detached, small);
     }
 
+    public ClusterOptions inOneZone() {
+        return new ClusterOptions(nodes, registryMembers, 1, basePort, loops, heapMib, faults, detached, small);
+    }
+
     public ClusterOptions withFaults() {
         return new ClusterOptions(nodes, registryMembers, zones, basePort, loops, heapMib, true, detached, small);
     }

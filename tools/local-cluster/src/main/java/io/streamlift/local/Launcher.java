@@ -73,7 +73,6 @@ final class Launcher {
         command.add(JAVA);
         command.add(marker(home));
         command.addAll(moreFlags);
-        command.addAll(build.javaFlags());
         command.addAll(javaFlags(entry, home));
         command.add(MAIN);
         command.addAll(entry.registry() ? registryArguments(start == Start.FIRST) : nodeArguments(entry, start));
@@ -141,8 +140,11 @@ final class Launcher {
         // These and the collector's are explained in bin/streamlift.
         flags.addAll(List.of("-XX:MaxInlineLevel=6", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"));
         if (overrides.stream().noneMatch(flag -> flag.matches("-XX:\\+Use\\w+GC"))) {
-            String timer = "-XX:ZCollectionIntervalMinor=" + (entry.registry() ? 10 : 40);
-            flags.addAll(List.of("-XX:+UseZGC", timer, "-XX:ZUncommitDelay=20"));
+            flags.addAll(List.of(
+                    "-XX:+UseZGC",
+                    "-XX:InitialRAMPercentage=0",
+                    "-XX:ZCollectionIntervalMinor=15",
+                    "-XX:ZUncommitDelay=20"));
         }
         flags.addAll(overrides);
         return flags;

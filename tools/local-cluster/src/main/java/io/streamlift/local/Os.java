@@ -27,11 +27,14 @@ final class Os {
         }
     }
 
-    /** Whether its ports and locks are free. The JDK calls a zombie alive, and in a container nobody may reap it. */
+    /**
+     * Whether its ports and locks are free. The JDK calls a zombie alive, and in a container nobody may reap it. Once this is true it
+     * stays so: the JDK is asked last, since a zombie that is reaped meanwhile has no status to read.
+     */
     static boolean hasEnded(ProcessHandle process) {
-        return !process.isAlive()
-                || (status(process, "State").startsWith("Z")
-                        && status(process, "Threads").equals("1"));
+        // While the kernel reaps it, its state is X and it may have no thread.
+        boolean dead = status(process, "State").matches("[ZX].*");
+        return (dead && status(process, "Threads").matches("[01]")) || !process.isAlive();
     }
 
     static boolean isPaused(ProcessHandle process) {

@@ -58,11 +58,14 @@ public final class Ports {
         for (int attempt = 0; attempt < 1000; attempt++) {
             int first = BLOCK * ThreadLocalRandom.current().nextInt(LOWEST / BLOCK, limit / BLOCK);
             try {
+                // First, since trying a port of another JVM's block could take it from a process that restarts.
+                ServerSocket claim = listen(first);
                 // A detached cluster outlives the claim of the JVM that started it.
                 if (IntStream.range(1, BLOCK / 2).allMatch(pair -> isPairFree(first + 2 * pair))) {
-                    CLAIMS.add(listen(first));
+                    CLAIMS.add(claim);
                     return first;
                 }
+                claim.close();
             } catch (IOException claimed) {
                 last = claimed;
             }

@@ -42,6 +42,8 @@ public final class InterfacesTrial {
 
     private static final int APPEND_STREAMS = 2_000;
     private static final int APPENDERS = 192;
+    private static final int LARGE_APPENDS = 300;
+    private static final int LARGE_EVENT_BYTES = 1_000_000;
     private static final int READERS = 6;
     private static final int PAGE_EVENTS = 1_000;
     private static final int HISTORY_PAGES = 100;
@@ -85,6 +87,7 @@ public final class InterfacesTrial {
             apis.put("http_sets", () -> new HttpCaller(cluster, true));
             apis.forEach((name, api) ->
                     measure("deliveries_" + name, api, each -> deliveries(each, name), cluster, display));
+            measureLargeAppends(cluster, display);
         }
         figures.put("failed", failed.sum());
         figures.put("passed", wrong.sum() == 0);
@@ -131,6 +134,24 @@ public final class InterfacesTrial {
             if (name.contains("one_stream")) {
                 figures.put(name + "_per_second", aSecond);
             }
+        }
+    }
+
+    private void measureLargeAppends(LocalCluster cluster, Display display) {
+        String name = "loop_ms_per_large_append";
+        if (!only.matcher(name).find()) {
+            return;
+        }
+        String json = '"' + "x".repeat(LARGE_EVENT_BYTES) + '"';
+        try (Api api = new JavaApi(cluster)) {
+            Runnable appends = () ->
+                    IntStream.range(0, LARGE_APPENDS).forEach(index -> await(api.append("large-" + index % 10, json)));
+            appends.run();
+            double before = ServerCpu.loopSeconds(cluster);
+            appends.run();
+            double millis = Math.round((ServerCpu.loopSeconds(cluster) - before) * 1e5 / LARGE_APPENDS / NODES) / 100.0;
+            display.say(name + ": " + millis + " on each replica.");
+            figures.put(name, millis);
         }
     }
 

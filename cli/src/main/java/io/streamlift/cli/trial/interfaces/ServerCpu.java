@@ -18,29 +18,37 @@ final class ServerCpu {
     private ServerCpu() {}
 
     static double seconds(LocalCluster cluster) {
-        return cluster.cpuSeconds()
-                - cluster.processes().stream()
-                        .mapToDouble(ServerCpu::compilerSeconds)
-                        .sum();
+        return cluster.cpuSeconds() - secondsOf(" Compiler", cluster);
     }
 
-    private static double compilerSeconds(LocalProcess process) {
+    /** That of the nodes' event loops alone, or 0 if the system does not tell. */
+    static double loopSeconds(LocalCluster cluster) {
+        return secondsOf("(shard-", cluster);
+    }
+
+    private static double secondsOf(String inName, LocalCluster cluster) {
+        return cluster.processes().stream()
+                .mapToDouble(process -> secondsOf(inName, process))
+                .sum();
+    }
+
+    private static double secondsOf(String inName, LocalProcess process) {
         Path threads = Path.of("/proc", Long.toString(process.pid().orElseThrow()), "task");
         if (!Files.isDirectory(threads)) {
             return 0;
         }
         try (Stream<Path> all = Files.list(threads)) {
-            return all.mapToLong(ServerCpu::ticksIfCompiler).sum() / TICKS_A_SECOND;
+            return all.mapToLong(thread -> ticksIfNamed(inName, thread)).sum() / TICKS_A_SECOND;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private static long ticksIfCompiler(Path thread) {
+    private static long ticksIfNamed(String inName, Path thread) {
         try {
             String stat = Files.readString(thread.resolve("stat"));
             String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
-            return stat.contains(" Compiler")
+            return stat.contains(inName)
                     ? Long.parseLong(fields[USER_TICKS]) + Long.parseLong(fields[USER_TICKS + 1])
                     : 0;
         } catch (IOException ended) {

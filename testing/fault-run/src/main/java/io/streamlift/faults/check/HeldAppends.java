@@ -8,7 +8,7 @@ import io.streamlift.faults.history.Outcome;
 import java.util.stream.Stream;
 
 /**
- * The one case in which a stream's appends may wait for the registry (docs/retention.md): a change that has a condition,
+ * The one case in which a stream's appends may wait for the registry (docs/guide/retention.md): a change that has a condition,
  * or loosens a count, was under way as the registry failed. It holds appends from when it is asked for until the
  * registry has settled it, and no longer.
  */

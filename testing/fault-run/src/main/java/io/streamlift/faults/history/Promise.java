@@ -1,6 +1,6 @@
 package io.streamlift.faults.history;
 
-/** What a violation breaks. The first eight are those of docs/guarantees.md; docs/fault-runs.md explains them all. */
+/** What a violation breaks. The first eight are those of docs/reference/guarantees.md; testing/fault-run/README.md explains them all. */
 public enum Promise {
     P1("acknowledged events are never lost, reordered or split"),
     P2("reads are gap-free, committed and fresh"),

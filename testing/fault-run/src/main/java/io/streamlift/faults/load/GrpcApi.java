@@ -108,7 +108,7 @@ record GrpcApi(GrpcLink link, List<GrpcLink> everyLink, String token, Payloads p
         }
     }
 
-    /** The statuses of docs/kurrent.md. One with a cause was made on this side, of a connection that broke. */
+    /** The statuses of docs/guide/kurrent.md. One with a cause was made on this side, of a connection that broke. */
     static Outcome outcome(GrpcLink.End end) {
         return switch (end.trailer("exception")) {
             case "stream-deleted" -> Outcome.DELETED;

@@ -9,9 +9,18 @@ import io.streamlift.faults.history.Recorder;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.access.Token;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 
@@ -112,24 +121,46 @@ final class Intruders implements AutoCloseable {
     private boolean revoke(Token token, Holder holder) throws InterruptedException {
         operator.insist(() -> operator.client().admin().revokeToken(token.id()));
         long dueNanos = System.nanoTime() + REVOKED_WITHIN.toNanos();
-        List<Api> trusting = new ArrayList<>(holder.visitor().web());
-        boolean known = Operator.eventually(() -> {
-            trusting.removeIf(node -> {
-                boolean overdue = System.nanoTime() - dueNanos >= 0;
-                Outcome outcome =
-                        node.read(population.busySteadyStream(), 0, 1, false).outcome();
-                if (overdue) {
-                    recorder.expect(
-                            Promise.ACCESS,
-                            outcome != Outcome.OK,
-                            "no node serves token " + token.id() + " a minute after its revocation");
-                }
-                return outcome == Outcome.DENIED;
-            });
-            return trusting.isEmpty();
-        });
-        recorder.expect(Promise.ACCESS, known, "every node comes to turn down the revoked token " + token.id());
-        return known;
+        Map<Api, Long> trustingSince = new LinkedHashMap<>();
+        holder.visitor().web().forEach(node -> trustingSince.put(node, System.nanoTime()));
+        do {
+            trustingSince.keySet().removeIf(node -> turnsDown(node, token, dueNanos));
+            // A node that the run keeps stopped, as through a recovery's four minutes, can turn nothing down.
+            if (!trustingSince.isEmpty()) {
+                Thread.sleep(200);
+                boolean faultsGoOn = tasks.rest(0);
+                trustingSince.replaceAll((node, since) -> faultsGoOn && isStopped(node) ? System.nanoTime() : since);
+            }
+        } while (!trustingSince.isEmpty()
+                && System.nanoTime() - Collections.min(trustingSince.values()) < Operator.PATIENCE.toNanos());
+        recorder.expect(
+                Promise.ACCESS,
+                trustingSince.isEmpty(),
+                "every node comes to turn down the revoked token " + token.id());
+        return trustingSince.isEmpty();
+    }
+
+    private boolean turnsDown(Api node, Token token, long dueNanos) {
+        boolean overdue = System.nanoTime() - dueNanos >= 0;
+        Outcome outcome = node.read(population.busySteadyStream(), 0, 1, false).outcome();
+        if (overdue) {
+            recorder.expect(
+                    Promise.ACCESS,
+                    outcome != Outcome.OK,
+                    "no node serves token " + token.id() + " a minute after its revocation");
+        }
+        return outcome == Outcome.DENIED;
+    }
+
+    /** Whether its port refuses connections. That of a paused or slow process does not. */
+    private static boolean isStopped(Api node) {
+        URI url = URI.create(node.name());
+        try (Socket socket = new Socket(Proxy.NO_PROXY)) {
+            socket.connect(new InetSocketAddress(url.getHost(), url.getPort()), 1_000);
+            return false;
+        } catch (IOException e) {
+            return e instanceof ConnectException;
+        }
     }
 
     private void trespass(Holder holder, SplittableRandom random) {

@@ -10,6 +10,11 @@ public interface Timing {
         return 0;
     }
 
+    /** What comes on top of that for an event that was stored between those two moments, if nobody ever heard its node's count. */
+    default long unreportedMillis(long begunNanos, long placedNanos) {
+        return 0;
+    }
+
     /** Whether any timer has run fast, which is the only excuse for an early expiry. */
     default boolean hasHadAFastTimer() {
         return false;

@@ -53,6 +53,7 @@ final class Convergence {
                 .filter(stream -> stream.record().exists())
                 .toList();
         eventually("progress", this::unspokenLoss);
+        cluster.runUntil(() -> !excuses.mayReportAStaleBreak());
         cluster.statuses().requireLostShown();
         requireAppends(streams);
         requireReads(streams);

@@ -5,6 +5,7 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.DamagedException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -16,9 +17,14 @@ import java.util.function.IntPredicate;
 
 /**
  * Every exception that the checks make, in one place. Each is earned by a fault that was really injected, and reaches
- * only as far as docs/guarantees.md says that fault may.
+ * only as far as docs/reference/guarantees.md says that fault may.
  */
 final class Excuses {
+    private static final Duration HELD_UP = Duration.ofMillis(100);
+
+    /** A ping, and two heartbeats. */
+    private static final Duration BREAK_SHOWS = Duration.ofMillis(1_200);
+
     private record Replica(int node, StreamName stream) {}
 
     private final SimulatedCluster cluster;
@@ -51,6 +57,7 @@ final class Excuses {
     private final Set<Integer> restarted = new HashSet<>();
 
     private long lastHarmNanos = Long.MIN_VALUE;
+    private long staleBreakUntilNanos;
 
     Excuses(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -219,6 +226,18 @@ final class Excuses {
 
     boolean mayFindDamage(SimNode machine) {
         return damaged.contains(machine.id());
+    }
+
+    void brokenLinkNoticed(long brokeNanos) {
+        long now = cluster.world().nowNanos();
+        if (now - brokeNanos > HELD_UP.toNanos()) {
+            staleBreakUntilNanos = now + BREAK_SHOWS.toNanos();
+        }
+    }
+
+    /** Whether a node has just been told of a link that broke long ago, and so may report a sound peer as unreachable. */
+    boolean mayReportAStaleBreak() {
+        return cluster.world().nowNanos() < staleBreakUntilNanos;
     }
 
     boolean wasAnyHarmedSince(long nanos) {

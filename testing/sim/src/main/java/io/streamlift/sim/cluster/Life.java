@@ -135,7 +135,11 @@ final class Life implements Node.Listener {
 
     /** Sends word from that machine that the connection to that peer is no more. */
     void refusedBy(SimNode other, int peer) {
-        other.endpoint().to(machine.endpoint()).carry(0, () -> linkBroke(peer));
+        long sentNanos = world.nowNanos();
+        other.endpoint().to(machine.endpoint()).carry(0, () -> {
+            machine.cluster.excuses().brokenLinkNoticed(sentNanos);
+            linkBroke(peer);
+        });
     }
 
     void linkBroke(int peer) {

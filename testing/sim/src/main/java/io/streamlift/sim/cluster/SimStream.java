@@ -50,6 +50,7 @@ public final class SimStream {
     /** Every machine that a record of the stream has listed. */
     private final Set<SimNode> holders = new LinkedHashSet<>();
 
+    private final List<TimeFaults.Loss> losses = new ArrayList<>();
     private StreamRecord record = StreamRecord.NONE;
     private long settledAtNanos = -1;
     private Runnable onRecovery = () -> {};
@@ -61,7 +62,7 @@ public final class SimStream {
         this.cluster = cluster;
         this.name = name;
         this.history =
-                new StreamHistory(cluster.world(), name, cluster.timeFaults().of(holders));
+                new StreamHistory(cluster.world(), name, cluster.timeFaults().of(holders, losses));
         this.dice = cluster.world().forkDice();
     }
 
@@ -255,6 +256,8 @@ public final class SimStream {
         if (request.losesIds() && waited.toMillis() < Limits.ID_MEMORY_MILLIS) {
             throw new Violation("P6", name + ": a recovery that loses ids was made only " + waited + " after the loss");
         }
+        record.quorum().filter(cluster.registry().view()::isRetired).stream()
+                .forEach(id -> losses.add(cluster.timeFaults().lossOf(id)));
         onRecovery.run();
         onRecovery = () -> {};
     }

@@ -60,6 +60,8 @@ public final class SimulatedCluster {
     private boolean cachesAreFull;
     private boolean relaysRegistryTraffic;
 
+    private BiConsumer<Integer, Integer> frameListener = (_, _) -> {};
+
     public SimulatedCluster(World world) {
         this.world = world;
         this.dice = world.forkDice();
@@ -315,8 +317,14 @@ public final class SimulatedCluster {
         return all;
     }
 
+    /** The listener is given the ids of the sender and the target of every frame between nodes. */
+    public void onFrame(BiConsumer<Integer, Integer> listener) {
+        frameListener = listener;
+    }
+
     void sentTo(SimNode target, byte[] frame) {
         PeerFrame decoded = PeerFrame.decode(frame);
+        frameListener.accept(decoded.sender().node(), target.id());
         for (PeerMessage message : decoded.messages()) {
             for (StreamMessage aboutStream : longForms.of(message, decoded.sender(), target.id())) {
                 eavesdroppers.forEach(listener -> listener.accept(target, aboutStream));

@@ -1,5 +1,8 @@
 package io.streamlift.sim.cluster;
 
+import static java.util.Objects.requireNonNull;
+
+import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.sim.check.StreamHistory;
 import io.streamlift.sim.check.Timing;
 import io.streamlift.sim.world.Wire;
@@ -14,10 +17,10 @@ import java.util.stream.Stream;
 
 /**
  * Records when each machine could not measure time, which bounds how late an event may expire. It goes only by the faults
- * that were injected, never by what a node says of itself.
+ * that were injected, and by which peers a node has been told of.
  *
  * <p>A machine is excused while its node is down or paused, while its disk or a link to a peer holds work up, and while no
- * other node runs and the registry does not answer either. Every machine is excused by as much as any timer is wrong. A
+ * other node that it knows of runs and the registry does not answer either. Every machine is excused by as much as any timer is wrong. A
  * wrong time of day excuses nothing, and nor does an outage of the registry alone.
  */
 final class TimeFaults {
@@ -35,7 +38,12 @@ final class TimeFaults {
         }
     }
 
+    /** A retired id, from which a stream was recovered. It stored nothing after {@code endedTick}. */
+    record Loss(int reportedTick, int endedTick, int recoveredTick) {}
+
     private final SimulatedCluster cluster;
+    private final Map<Integer, Integer> lastReportTickOfId = new HashMap<>();
+    private final Map<Integer, Integer> endedTickOfId = new HashMap<>();
     private final Map<SimNode, BitSet> blindTicks = new HashMap<>();
     private final Map<SimNode, Integer> lastWrongClockTick = new HashMap<>();
     private final Map<SimNode, Integer> lastReportTick = new HashMap<>();
@@ -53,9 +61,8 @@ final class TimeFaults {
     void patrol() {
         timerErrorNanos.add(timerErrorNanos());
         List<SimNode> machines = cluster.nodes();
-        boolean alone = machines.stream().filter(TimeFaults::isAwake).count() == 1;
         for (SimNode machine : machines) {
-            if (!isAwake(machine) || machine.disk().isSlow() || (alone && !reachesRegistry(machine))) {
+            if (!isAwake(machine) || machine.disk().isSlow() || (!reachesRegistry(machine) && isAlone(machine))) {
                 interrupted(machine);
             }
             if (reachesRegistry(machine)) {
@@ -65,6 +72,11 @@ final class TimeFaults {
             }
             if (tickNow() - reachedSinceTick.getOrDefault(machine, tickNow()) >= TICKS_TO_RECOVER) {
                 lastReportTick.put(machine, tickNow());
+                if (isAwake(machine)
+                        && !machine.disk().isSlow()
+                        && !cluster.registry().view().isRetired(machine.id())) {
+                    lastReportTickOfId.put(machine.id(), tickNow() - TICKS_TO_RECOVER);
+                }
             }
             clockRead(machine);
         }
@@ -88,6 +100,15 @@ final class TimeFaults {
     void processEnded(SimNode machine) {
         int since = Math.max(lastReportTick.getOrDefault(machine, 0), tickNow() - TICKS_TO_SAVE);
         blindTicks.computeIfAbsent(machine, _ -> new BitSet()).set(since, tickNow() + 1);
+        endedTickOfId.put(machine.id(), tickNow());
+    }
+
+    /** A stream that this retired id held is being recovered now. */
+    Loss lossOf(int id) {
+        int ended = cluster.machineOf(id).id() == id && cluster.machineOf(id).isServing()
+                ? tickNow()
+                : endedTickOfId.getOrDefault(id, tickNow());
+        return new Loss(lastReportTickOfId.getOrDefault(id, 0), ended, tickNow());
     }
 
     void clockRead(SimNode machine) {
@@ -96,17 +117,29 @@ final class TimeFaults {
         }
     }
 
-    /** The faults of these machines. The set may grow. */
-    Timing of(Set<SimNode> holders) {
+    /** The faults of these machines. The set and the list may grow. */
+    Timing of(Set<SimNode> holders, List<Loss> losses) {
         return new Timing() {
             @Override
             public long unmeasuredMillis(long sinceNanos) {
                 int since = tickAt(sinceNanos);
-                BitSet blind = new BitSet();
-                holders.forEach(machine -> blind.or(blindTicks.getOrDefault(machine, new BitSet())));
+                BitSet blind = blindTicksOf(holders);
                 blind.clear(0, since);
                 long wrong = timerErrorNanos() - timerErrorNanos.get(Math.max(0, since - TICKS_TO_RECOVER));
                 return (blind.cardinality() * TICK_NANOS + wrong) / 1_000_000;
+            }
+
+            // A retired id stays down, even if its machine joins again.
+            @Override
+            public long unreportedMillis(long begunNanos, long placedNanos) {
+                BitSet down = new BitSet();
+                for (Loss loss : losses) {
+                    if (tickAt(placedNanos) >= loss.reportedTick && tickAt(begunNanos) <= loss.endedTick) {
+                        down.set(loss.endedTick, loss.recoveredTick);
+                    }
+                }
+                down.andNot(blindTicksOf(holders));
+                return down.cardinality() * TICK_NANOS / 1_000_000;
             }
 
             @Override
@@ -123,9 +156,22 @@ final class TimeFaults {
         };
     }
 
+    private BitSet blindTicksOf(Set<SimNode> machines) {
+        BitSet blind = new BitSet();
+        machines.forEach(machine -> blind.or(blindTicks.getOrDefault(machine, new BitSet())));
+        return blind;
+    }
+
     private void interrupted(Link link) {
         interrupted(link.from);
         interrupted(link.to);
+    }
+
+    /** Only the registry can tell a node of one that has joined after it. */
+    private boolean isAlone(SimNode machine) {
+        ClusterView view = requireNonNull(machine.life()).node.view();
+        return cluster.nodes().stream()
+                .noneMatch(peer -> !peer.equals(machine) && isAwake(peer) && view.node(peer.id()) != null);
     }
 
     private static boolean isAwake(SimNode machine) {

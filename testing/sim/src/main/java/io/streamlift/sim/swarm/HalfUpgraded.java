@@ -109,7 +109,7 @@ public record HalfUpgraded(int streams, int gateways, Loss loss, boolean registr
         requireServed(owed, loss.limit);
         if (!owedAfterSearch.isEmpty()) {
             // The search waits once for the registry, and a tenth of a second at each node that does not hold the
-            // stream (docs/client.md).
+            // stream (docs/guide/java.md).
             int asked = cluster.nodes().size() - FACTOR;
             Duration search = Duration.ofMillis(
                     Math.min(RegistryClient.PATIENCE_MILLIS * asked, RegistryClient.PATIENCE_MILLIS + 100L * asked));

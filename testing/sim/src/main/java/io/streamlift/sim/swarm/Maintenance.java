@@ -20,7 +20,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An operator who walks in as a storm ends, and carries out one procedure of docs/operations.md at the first instant that
+ * An operator who walks in as a storm ends, and carries out one procedure of docs/operations/routine.md at the first instant that
  * the tools allow it. Nodes may be down, paused, cut off or just restarted, and clients and waves go on. No further
  * fault begins unless the procedure says so, so whatever goes wrong is the fault of a status that was not true.
  */

@@ -6,6 +6,7 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * The part of {@code bin/planted-bugs} that runs whatever build is on the class path, and judges how it fails.
  *
  * <p>Its arguments are the promises that should break, with commas between them, and then any number of trials: a
- * scenario as {@code Class.method}, or {@code Class.method.CONSTANT} if it takes an enum, or a number of seeds. For each
+ * scenario as {@code Class.method}, or {@code Class.method.first.second} if it takes arguments, or a number of seeds. For each
  * it prints the verdict, the check, the place and the evidence, with tabs between them.
  */
 final class Hunt {
@@ -53,18 +54,26 @@ final class Hunt {
         }
     }
 
+    private static Object parse(Class<?> type, String text) {
+        if (type.isEnum()) {
+            return Stream.of(type.getEnumConstants())
+                    .filter(constant -> constant.toString().equals(text))
+                    .findAny()
+                    .orElseThrow();
+        }
+        return type == boolean.class ? (Object) Boolean.valueOf(text) : Long.valueOf(text);
+    }
+
     private static @Nullable Throwable play(String scenario) throws ReflectiveOperationException {
-        String[] names = scenario.split("\\.", 3);
+        String[] names = scenario.split("\\.", -1);
         Class<?> type = Class.forName("io.streamlift.sim.scenario." + names[0]);
         Constructor<?> constructor = type.getDeclaredConstructor();
         Method method = Stream.of(type.getDeclaredMethods())
                 .filter(each -> each.getName().equals(names[1]))
                 .findAny()
                 .orElseThrow(() -> new NoSuchMethodException(scenario));
-        Object[] arguments = Stream.of(method.getParameterTypes())
-                .flatMap(parameter -> Stream.of(parameter.getEnumConstants()))
-                .filter(constant -> constant.toString().equals(names[2]))
-                .toArray();
+        Object[] arguments = new Object[method.getParameterCount()];
+        Arrays.setAll(arguments, i -> parse(method.getParameterTypes()[i], names[2 + i]));
         constructor.setAccessible(true);
         method.setAccessible(true);
         try {

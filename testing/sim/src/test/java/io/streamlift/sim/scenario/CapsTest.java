@@ -1,12 +1,15 @@
 package io.streamlift.sim.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.List;
@@ -134,6 +137,69 @@ class CapsTest {
         var _ = cluster.registry().administer(new AdminRequest.SetWaveCap(first, 0));
         cluster.runFor(ofSeconds(20));
         assertThat(stream.quorum()).hasSize(3);
+    }
+
+    /** The registry lists a wave only to the first node of a quorum, and any member may lead. */
+    @Test
+    void aCapBindsALeaderThatHasNoShareInTheWave() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = cluster.createStreamOn("a");
+        stream.moveAndAwaitSettled("a", "b");
+        Traffic.fill(stream, 4_096);
+        cluster.node("a").disk().slowTo(ofMillis(400));
+        for (int i = 0; i < 50; i++) {
+            stream.appendAndAwaitAck("more");
+        }
+        assertThat(stream.inspectOn("b").leading()).isTrue();
+
+        long wave = cluster.startWave(waveOf(stream).withCap(1_000));
+        cluster.runFor(ofSeconds(20));
+        assertThat(copiedBy(cluster.node("b"))).isLessThan(300 << 10);
+        assertThat(stream.isMoving()).isTrue();
+
+        var _ = cluster.registry().administer(new AdminRequest.SetWaveCap(wave, 0));
+        cluster.runFor(ofSeconds(30));
+        assertThat(stream.quorum()).hasSize(3);
+    }
+
+    /** The registry gives nobody the streams that lack a majority, as far as it knows. */
+    @Test
+    void aCapBindsALeaderWhileTheWaveIsNotListedToIt() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = cluster.createStreamOn("a");
+        stream.moveAndAwaitSettled("a", "b");
+        Traffic.fill(stream, 4_096);
+        cluster.startWave(waveOf(stream).withCap(1_000));
+        cluster.runUntil(stream::isMoving);
+
+        cluster.cut(cluster.node("b").endpoint(), cluster.registry().endpoint());
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(copiedBy(cluster.node("a"))).isLessThan(300 << 10);
+    }
+
+    /** A member that is only restarting needs no repair. The registry says when one does. */
+    @Test
+    void aCapHoldsWhileAMemberIsSilentUntilItsGracePeriodEnds() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c", "d", "e", "f");
+        SimStream stream = cluster.createStreamOn("a");
+        stream.moveAndAwaitSettled("a", "b", "c");
+        Traffic.fill(stream, 4_096);
+        cluster.runFor(ofSeconds(3));
+        var _ = cluster.registry().administer(new AdminRequest.SetGracePeriod(60_000));
+        cluster.startWave(waveOf(stream).withOnto(List.of("a", "b", "d")).withCap(1_000));
+        cluster.runUntil(stream::isMoving);
+
+        cluster.node("c").crash();
+        cluster.runFor(ofSeconds(30));
+        assertThat(copiedBy(cluster.node("a"))).isLessThan(300 << 10);
+
+        cluster.runFor(ofSeconds(50));
+        assertThat(stream.quorum()).containsExactlyInAnyOrder("a", "b", "d");
+    }
+
+    private static Long copiedBy(SimNode node) {
+        return requireNonNull(node.stats().get("copied_bytes_total"));
     }
 
     private static WaveSpec waveOf(SimStream stream) {

@@ -355,15 +355,15 @@ class ChangeInDoubtTest {
         cluster.runFor(ofSeconds(10));
 
         assertThat(asked)
-                .noneMatch(change -> change instanceof RecordChange.Retain retain
-                        && retain.epoch() < epoch
-                        && retain.retention().firstPosition() > 0);
+                .noneMatch(change -> change instanceof RecordChange.OfRetention each
+                        && each.retain().epoch() < epoch
+                        && each.retain().retention().firstPosition() > 0);
         cluster.healAndVerify();
     }
 
     private void askUntilTheRegistryHears(Kind kind) {
         AtomicBoolean heard = new AtomicBoolean();
-        cluster.registry().onAsked(change -> heard.compareAndSet(false, change instanceof RecordChange.Retain));
+        cluster.registry().onAsked(change -> heard.compareAndSet(false, change instanceof RecordChange.OfRetention));
         deleter.retain(stream, kind.expected(), kind.change(), _ -> {});
         cluster.runUntil(heard::get);
         cluster.nodes().forEach(node -> cluster.cut(deleter.endpoint(), node.endpoint()));

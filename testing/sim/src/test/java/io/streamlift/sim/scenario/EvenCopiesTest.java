@@ -46,29 +46,62 @@ class EvenCopiesTest {
 
     @Test
     void aHotStreamIsRepairedAheadOfThousandsOfOthers() {
-        int home = cluster.node("a").id();
-        List<SimStream> others = IntStream.iterate(0, number -> number + 1)
-                .mapToObj(number -> StreamName.of("idle/" + number))
-                .filter(name -> cluster.registry().view().slotOf(name).get(0) == home)
-                .limit(3_000)
-                .map(cluster::stream)
-                .toList();
-        others.stream().map(stream -> stream.append("first")).toList().forEach(cluster::await);
+        List<SimStream> others = streamsOnA("idle/", 3_000);
         SimStream hot = hot(cluster.createStreamOn("a"), 30);
         long wave = cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 3).withOnto(List.of("a", "b", "c")));
         cluster.runUntil(() -> cluster.wave(wave).hasEnded());
         // With every disk strained, repairs get little more than their floor. A slower one could not read that fast.
         cluster.nodes().forEach(node -> node.disk().slowTo(ofMillis(3), ofMillis(4)));
 
-        cluster.node("c").retire();
-        cluster.runUntil(() -> !hot.quorum().contains("c"));
+        int lost = retire("c");
+        cluster.runUntil(() -> !hot.record().quorum().contains(lost));
 
         assertThat(others.stream()
-                        .filter(stream -> !stream.quorum().contains("c"))
+                        .filter(stream -> !stream.record().quorum().contains(lost))
                         .count())
                 .isLessThan(1_000);
-        cluster.runUntil(
-                () -> others.stream().noneMatch(stream -> stream.quorum().contains("c")));
+        cluster.runUntil(() ->
+                others.stream().noneMatch(stream -> stream.record().quorum().contains(lost)));
+    }
+
+    /** Each read of its history takes milliseconds, during which the copy asks for nothing. */
+    @Test
+    void aHotStreamKeepsItsShareOfTheBudgetForRepairsBesideShortOnesAndAWave() {
+        List<SimStream> others = streamsOnA("repaired/", 3_000);
+        streamsOnA("upgraded/", 2_000);
+        SimStream hot = hot(streamsOnA("repaired/hot/", 1).getFirst(), 60);
+        WaveSpec first = WaveSpec.of(Selection.ofPrefix("repaired/"), 3).withOnto(List.of("a", "b", "c"));
+        long wave = cluster.startWave(first);
+        cluster.runUntil(() -> cluster.wave(wave).hasEnded());
+        cluster.runFor(ofSeconds(5));
+        cluster.nodes().forEach(node -> node.disk().slowTo(ofMillis(2), ofMillis(3)));
+        cluster.startWave(WaveSpec.of(Selection.ofPrefix("upgraded/"), 3).withOnto(List.of("a", "b", "d")));
+
+        int lost = retire("c");
+        cluster.runFor(ofSeconds(5));
+        assertThat(hot.record().quorum().contains(lost)).isFalse();
+
+        cluster.runFor(ofSeconds(4));
+        assertThat(others).noneMatch(stream -> stream.record().quorum().contains(lost));
+    }
+
+    /** Returns its id. Its machine soon joins again under the same name, and may then be given streams. */
+    private int retire(String node) {
+        int id = cluster.node(node).id();
+        cluster.node(node).retire();
+        return id;
+    }
+
+    private List<SimStream> streamsOnA(String prefix, int count) {
+        int home = cluster.node("a").id();
+        List<SimStream> streams = IntStream.iterate(0, number -> number + 1)
+                .mapToObj(number -> StreamName.of(prefix + number))
+                .filter(name -> cluster.registry().view().slotOf(name).get(0) == home)
+                .limit(count)
+                .map(cluster::stream)
+                .toList();
+        streams.stream().map(stream -> stream.append("first")).toList().forEach(cluster::await);
+        return streams;
     }
 
     /** Gives it a past of that many megabytes, and then 2 MB a second. */

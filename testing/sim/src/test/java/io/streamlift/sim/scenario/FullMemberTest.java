@@ -4,6 +4,7 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
@@ -26,6 +27,35 @@ class FullMemberTest {
         cluster.node("a").killProcess();
         cluster.node("a").start();
         cluster.runFor(ofSeconds(10));
+        assertThat(stream.readAll()).hasSize(30);
+        stream.appendAndAwaitAck("more");
+    }
+
+    @Test
+    void aLeaderThatRunsOnServesReadsBesideItAndRefusesAppends() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c", "d");
+        SimStream stream = leaveBehind(cluster);
+
+        cluster.node("b").crash();
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(stream.readAll()).hasSize(30);
+        assertThat(cluster.await(stream.append("more"))).isEqualTo(SimClient.Outcome.REFUSED);
+    }
+
+    @Test
+    void aLeaderThatHasRestartedServesAgainOnceTheFullMemberHasRoom() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c", "d");
+        SimStream stream = leaveBehind(cluster);
+        cluster.node("b").crash();
+        cluster.node("a").killProcess();
+        cluster.node("a").start();
+        cluster.runFor(ofSeconds(10));
+        assertThat(stream.tryReadAll()).isEmpty();
+        assertThat(cluster.registry().status().waiting()).isEqualTo(1);
+
+        cluster.node("c").disk().setCapacity(Long.MAX_VALUE);
+
         assertThat(stream.readAll()).hasSize(30);
         stream.appendAndAwaitAck("more");
     }

@@ -394,15 +394,27 @@ class HandBackTest {
     }
 
     @Test
-    void aWitnessWhoseDiskHangsCostsOneHedgeAndIsThenLeftAlone() {
+    void anAppendAsksEveryWitness() {
+        assertThat(questionsForTwentyPromptAppends()).isEqualTo(3 * 20);
+    }
+
+    @Test
+    void aWitnessWhoseDiskHangsDelaysNoAppendAndIsSoonLeftAlone() {
         stream.appendAndAwaitAck("held");
         holders().getFirst().disk().stall();
 
+        // It gets the first question, and then one a second.
+        assertThat(questionsForTwentyPromptAppends()).isLessThanOrEqualTo(2 * 20 + 2);
+    }
+
+    private long questionsForTwentyPromptAppends() {
+        long questions = count("witness_questions_total");
         for (int i = 0; i < 20; i++) {
             var append = stream.append("next");
             cluster.runFor(ofMillis(30));
             assertThat(append).isCompletedWithValue(SimClient.Outcome.STORED);
         }
+        return count("witness_questions_total") - questions;
     }
 
     private void use(int nodes) {

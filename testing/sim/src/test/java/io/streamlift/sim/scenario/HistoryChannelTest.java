@@ -5,11 +5,17 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.core.RetentionChange;
+import io.streamlift.node.peer.PeerFrame;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import io.streamlift.sim.world.Trace;
 import io.streamlift.sim.world.Weather;
+import io.streamlift.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -51,6 +57,24 @@ class HistoryChannelTest {
 
         assertThat(importedBy(cluster)).isBetween(HISTORY_BYTES * 8 / 10, HISTORY_BYTES);
         assertThat(stream.readAll()).isEqualTo(appended.subList(10, EVENTS));
+    }
+
+    @Test
+    void whatIsStoredCompressedTravelsSo() {
+        SimulatedCluster cluster = new SimulatedCluster(new World(1, Trace.OFF));
+        cluster.addNode("a", new Hardware("zone", 1, 256 << 20, false, true));
+        cluster.addNode("b", Hardware.ordinary("zone", 1));
+        cluster.startAll();
+        SimStream stream = longStreamOnA(cluster);
+
+        stream.moveAndAwaitSettled("b");
+
+        WireWriter sent = new WireWriter();
+        pieces.forEach(each -> PeerFrame.add(new StreamMessage(stream.name(), StreamRecord.NONE, each), sent));
+        assertThat(importedBy(cluster)).isGreaterThan(HISTORY_BYTES);
+        assertThat((long) sent.size()).isLessThan(HISTORY_BYTES / 20);
+        assertThat(stream.readAll()).isEqualTo(appended);
+        cluster.healAndVerify();
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.sim.cluster.Backup;
@@ -76,6 +77,29 @@ class LeftCopiesTest {
     }
 
     @Test
+    void theRegistryLearnsOfAFreedCopyThoughTheNextProcessIsLongCutOffFromIt() {
+        fillAndSeal();
+        stream.moveAndAwaitSettled("b");
+        cluster.runFor(ofMillis(Limits.LEFT_COPY_MILLIS - 1_000));
+        cluster.runUntil(() -> a.stats().getOrDefault("copies_dropped_total", 0L) > 0);
+        cluster.registry().stop();
+        cluster.runFor(BEYOND_THE_SLACK);
+        a.crash();
+        b.wipeDisk();
+        cluster.registry().start();
+        b.retire();
+        a.start();
+        cluster.runUntil(a::isServing);
+        a.endpoint().to(cluster.registry().endpoint()).cut(Wire.Cut.DROPS);
+        cluster.runFor(BEYOND_THE_SLACK.multipliedBy(3));
+        assertThat(cluster.registry().toDrop(a.id())).hasSize(1);
+
+        cluster.healAndVerify();
+
+        assertThat(cluster.registry().toDrop(a.id())).isEmpty();
+    }
+
+    @Test
     void aCopyIsKeptWhileTheNewOwnerCannotBeAsked() {
         fillAndSeal();
         stream.moveAndAwaitSettled("b");
@@ -101,6 +125,58 @@ class LeftCopiesTest {
                 .isInstanceOf(RegistryReply.Rejected.class);
 
         stream.recover(stream.planRecovery(List.of()), c);
+
+        assertThat(stream.quorum()).containsExactly("a");
+        assertThat(stream.tryReadAll().map(List::size)).hasValue(EVENTS);
+        cluster.healAndVerify();
+    }
+
+    /** Neither node has heard of the retirement when the owner says that it holds the stream. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCopyIsNotFreedOnTheWordOfAnOwnerThatHasBeenRetired(boolean cutOff) {
+        fillAndSeal();
+        stream.moveAndAwaitSettled("b");
+        cluster.runFor(ofSeconds(3));
+        stream.moveTo("b", "a");
+        cluster.runUntil(() -> stream.record().isMoving());
+        b.endpoint().to(a.endpoint()).cut(Wire.Cut.HOLDS);
+        cluster.runFor(ofMillis(200));
+        if (cutOff) {
+            cluster.cut(a.endpoint(), cluster.registry().endpoint());
+        }
+        b.retire();
+        assertThat(stream.isLost()).isTrue();
+
+        b.endpoint().to(a.endpoint()).mend();
+        cluster.runFor(ofSeconds(3));
+        cluster.network().heal();
+        cluster.runFor(BEYOND_THE_SLACK);
+
+        stream.recover(stream.planRecovery(List.of()), c);
+        assertThat(stream.quorum()).containsExactly("a");
+        assertThat(stream.tryReadAll().map(List::size)).hasValue(EVENTS);
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void aLateAnswerOfTheRegistryFreesNoCopyThatARecoveryHasChosen() {
+        fillAndSeal();
+        stream.moveAndAwaitSettled("b");
+        CompletableFuture<RecordChange> asked = new CompletableFuture<>();
+        cluster.registry().onAsked(change -> {
+            if (change instanceof RecordChange.MayFree && asked.complete(change)) {
+                cluster.registry().endpoint().to(a.endpoint()).cut(Wire.Cut.HOLDS);
+            }
+        });
+        cluster.await(asked);
+        cluster.runFor(ofMillis(50));
+        b.crash();
+        b.retire();
+
+        stream.recover(stream.planRecovery(List.of()), c);
+        cluster.network().heal();
+        cluster.runFor(ofSeconds(5));
 
         assertThat(stream.quorum()).containsExactly("a");
         assertThat(stream.tryReadAll().map(List::size)).hasValue(EVENTS);

@@ -191,7 +191,8 @@ class OverloadTest {
     @Test
     void moreRequestsThanMayWaitForOneReplicaToLoad() {
         StreamName cold = StreamName.of("cold");
-        flood(110_000, id -> List.of(new Request.Inspect(id, cold)));
+        // The first loads of a turn may be made at once, so others go first.
+        flood(110_000, id -> List.of(new Request.Inspect(id, id <= 100 ? StreamName.of("other/" + id) : cold)));
         cluster.runFor(ofSeconds(1));
 
         assertThat(flooded).hasSize(110_000).anyMatch(Response.Failure.class::isInstance);

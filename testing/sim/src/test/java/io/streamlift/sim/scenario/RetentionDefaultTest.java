@@ -8,6 +8,7 @@ import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.SetRetentionDefault;
+import io.streamlift.protocol.registry.AdminRequest.SetRetentionDefault.Action;
 import io.streamlift.protocol.registry.RetentionDefault;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
@@ -88,7 +89,7 @@ class RetentionDefaultTest {
 
     private static SimStream streamWithDefault(SimulatedCluster cluster) {
         var wanted = new RetentionDefault("chat/", LIMITS.maxAgeMillis(), LIMITS.maxCount(), 0);
-        cluster.registry().administer(new SetRetentionDefault(wanted, false, SetRetentionDefault.ANY_VERSION));
+        cluster.registry().administer(new SetRetentionDefault(wanted, Action.SET, SetRetentionDefault.ANY_VERSION));
         SimStream stream = cluster.stream("chat/1");
         stream.history().keeping().restoredWith(LIMITS);
         return stream;

@@ -131,6 +131,34 @@ class RetentionTest {
         assertThat(stream.readAll()).containsExactly("kept");
     }
 
+    /** A node looks up its unsettled streams as it starts, which usually ends the doubt before a read can be served. */
+    @Test
+    void norDoesItAnswerWhileTheRegistryIsDown() {
+        stream.appendAndAwaitAck("secret", "kept");
+        // Witnesses that still held the events would not testify before the boot.
+        cluster.runFor(ofSeconds(3));
+        cluster.registry().slowBy(Duration.ofMillis(500));
+        CompletableFuture<Response> change = stream.retain(Request.ANY_POSITION, before(1));
+        cluster.runFor(Duration.ofMillis(250));
+        Backup backup = a.backUp();
+        assertThat(cluster.await(change)).isInstanceOf(Response.Retained.class);
+        a.restore(backup);
+        cluster.runFor(ofSeconds(5));
+
+        a.start();
+        cluster.runUntil(a::isServing);
+        cluster.registry().stop();
+        cluster.runFor(ofSeconds(1));
+        Response.Inspected copy = stream.inspectOn("a");
+        assertThat(copy.record().epoch()).isLessThan(stream.record().epoch());
+        assertThat(copy.lacksWitnesses()).isFalse();
+        a.door().readOne(stream, 0, false, true);
+        cluster.runFor(ofSeconds(2));
+
+        cluster.registry().start();
+        assertThat(stream.readAll()).containsExactly("kept");
+    }
+
     @Test
     void aChangeWhoseAnswerIsLostStillReachesEveryReplica() {
         cluster.registry()

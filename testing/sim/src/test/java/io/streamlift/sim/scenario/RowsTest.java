@@ -69,6 +69,21 @@ class RowsTest {
         cluster.healAndVerify();
     }
 
+    /** A stream's first seal after a move merges its ballots, and so is not spliced. */
+    @Test
+    void aSplicedSealRemembersThatAMemberIsBehind() {
+        comeToRest(3);
+        cluster.isolate("c");
+        cluster.runFor(ofSeconds(15));
+        requireOnRows(1, () -> stream.appendAndAwaitAck("missed"));
+        cluster.runFor(ofSeconds(15));
+        assertThat(a.stats().get("rows_spliced_total")).isPositive();
+
+        cluster.network().heal();
+        cluster.runUntil(() -> stream.inspectOn("c").end() == 2);
+        cluster.healAndVerify();
+    }
+
     @Test
     void aRetryOnARowIsStoredOnce() {
         comeToRest(3);
@@ -98,6 +113,19 @@ class RowsTest {
         cluster.runFor(ofSeconds(3));
         assertThat(stream.inspectOn("c").end()).isEqualTo(2);
         cluster.healAndVerify();
+    }
+
+    /** Pongs need no flush. If they made entries seem lost, a slow disk would double the cost of every append. */
+    @Test
+    void anEntryThatWaitsForASlowFlushIsNotTakenForLost() {
+        comeToRest(3);
+        List.of(b, c).forEach(node -> node.disk().stall());
+        var append = stream.append("slow");
+        cluster.runFor(ofMillis(600));
+        List.of(b, c).forEach(node -> node.disk().recover());
+
+        assertThat(cluster.await(append)).isEqualTo(SimClient.Outcome.STORED);
+        assertThat(count("rows_taken_up")).isZero();
     }
 
     @Test
@@ -254,6 +282,7 @@ class RowsTest {
         a.disk().slowTo(ofMillis(400));
         var _ = other.append("slow");
         cluster.runUntil(() -> count("replicas_sealed") > sealed);
+        assertThat(count("rows_spliced")).isPositive();
 
         assertThat(stream.readAll()).containsExactly("at rest", "x".repeat(2_000));
         cluster.healAndVerify();
@@ -266,7 +295,7 @@ class RowsTest {
         List<SimTail> tails = List.of(stream.subscribe(0), stream.subscribe(Request.END));
 
         for (int round = 1; round <= 4; round++) {
-            cluster.runFor(ofSeconds(round * 25L));
+            cluster.runFor(ofSeconds(round * 26L));
             long delivered = count("appends_delivered_by_rows");
             stream.appendAndAwaitAck("x".repeat(600), "y");
             cluster.runFor(ofMillis(20));
@@ -277,6 +306,20 @@ class RowsTest {
             stream.readAll();
         }
         cluster.healAndVerify();
+    }
+
+    @Test
+    void aRowThatCommitsAppendsNeedsNoRoundForItsTails() {
+        comeToRest(3);
+        stream.subscribe(0);
+        cluster.runFor(ofSeconds(20));
+        long resumed = count("ballots_resumed");
+        for (int i = 0; i < 8; i++) {
+            stream.appendAndAwaitAck("next");
+            cluster.runFor(ofSeconds(30));
+        }
+
+        assertThat(count("ballots_resumed")).isEqualTo(resumed);
     }
 
     @Test
@@ -324,6 +367,20 @@ class RowsTest {
                         .containsEntry("cached_replicas", 0L)
                         .containsEntry("cached_bytes", 0L));
         assertThat(stream.readAll()).containsExactly("at rest", "last");
+    }
+
+    @Test
+    void idleRowsAreKeptWhileTheNodeHasOtherLoad() {
+        comeToRest(3);
+        SimStream idle = stream;
+        stream = cluster.createStreamOn("a");
+        comeToRest(3);
+        for (int i = 0; i < 15; i++) {
+            stream.appendAndAwaitAck("load");
+            cluster.runFor(ofSeconds(20));
+        }
+
+        requireOnRows(2, () -> idle.appendAndAwaitAck("after five minutes"));
     }
 
     private void requireNoAckWithoutFlushes(int factor, List<SimNode> stalled) {

@@ -24,6 +24,7 @@ import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** {@code stream recover --from-dir}: a lost stream comes back from the disk that its node has set aside. */
@@ -128,7 +129,8 @@ class SalvageTest {
         stream.appendAndAwaitAck(LONG, "one");
         stream.appendAndAwaitAck(LONG, "two");
         cluster.runFor(ofSeconds(20));
-        a.flipBit(SimDisk.Part.HISTORY);
+        // One bit may hit only the ids beside a chunk, which nothing needs.
+        IntStream.range(0, 40).forEach(_ -> a.rotHistory());
         var plan = stream.planRecovery(List.of(setAside(a)));
         assertThat(plan.reusesPositions()).isTrue();
 

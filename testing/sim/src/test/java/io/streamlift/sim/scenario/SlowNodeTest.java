@@ -62,6 +62,24 @@ class SlowNodeTest {
     }
 
     @Test
+    void norIsAClientSentAwayToMembersThatAreAsSlow() {
+        SimStream cold = cluster.createStreamOn("a");
+        cold.moveAndAwaitSettled("a", "b", "c");
+        cold.appendAndAwaitAck("before");
+        cluster.runFor(ofSeconds(100));
+        var traffic = new Traffic(cluster, stream, ofMillis(20));
+        cluster.nodes().forEach(node -> node.disk().slowTo(ofMillis(200)));
+        cluster.runUntil(
+                () -> cluster.nodes().stream().allMatch(node -> count(node, "fitness") == Fitness.SLOW.ordinal()));
+        cluster.runFor(ofSeconds(2));
+
+        var answer = cluster.await(a.door().append(cold, cold.prepare(Request.ANY_POSITION, "after"), false));
+
+        assertThat(answer).isInstanceOf(Response.Appended.class);
+        traffic.finishWithNothingLost();
+    }
+
+    @Test
     void aNodeThatHasJustReturnedLeavesTheElectionToAFitMember() {
         // Once it is sealed as settled, nothing but a request makes anyone lead it.
         cluster.runFor(ofSeconds(20));

@@ -69,8 +69,8 @@ class UnansweredNodeTest {
         four.runFor(ofSeconds(8));
         replicated.appendAndAwaitAck("served");
 
-        var answering = new ReplicaReport("a", "member", "up", 1, 1L, 1L, List.of(), "", null, false, true);
-        var silent = new ReplicaReport("c", "member", "down", null, null, null, null, null, null, false, true);
+        var answering = new ReplicaReport("a", "member", "up", 1, 1L, 1L, List.of(), "", null, false, true, false);
+        var silent = new ReplicaReport("c", "member", "down", null, null, null, null, null, null, false, true, false);
         List<ReplicaReport> reports = replicated.record().quorum().stream()
                 .mapToObj(id -> id == four.node("c").id() ? silent : answering)
                 .toList();
@@ -111,7 +111,7 @@ class UnansweredNodeTest {
     }
 
     private List<String> awaited() {
-        var answering = new ReplicaReport("a", "leader", "up", 1, 1L, 1L, List.of(), "", null, false, true);
+        var answering = new ReplicaReport("a", "leader", "up", 1, 1L, 1L, List.of(), "", null, false, true, false);
         return ReplicaReport.awaited(cluster.registry().status(), stream.record(), List.of(answering));
     }
 }

@@ -62,6 +62,21 @@ class WavePacingTest {
         assertThat(cluster.wave(held).upgraded()).isLessThan(500);
     }
 
+    @Test
+    void aSlowRegistryIsNotGivenALongQueueOfMoves() {
+        streamsOnA("idle/", 2_000);
+        cluster.registry().slowBy(ofMillis(300));
+
+        long wave = cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 3).withFinishIn(1_000));
+
+        cluster.runUntil(() -> {
+            assertThat(count("moves_planned_total") - count("moves_promoted_total"))
+                    .isLessThan(512);
+            return cluster.wave(wave).hasEnded();
+        });
+        assertThat(cluster.wave(wave).upgraded()).isEqualTo(2_000);
+    }
+
     /** Left alone, the pace would fall to its floor until the slower disk had been learnt. */
     @Test
     void aDeadlineIsKeptOnAStrainedNode() {

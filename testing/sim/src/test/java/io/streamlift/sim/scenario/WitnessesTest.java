@@ -71,7 +71,12 @@ class WitnessesTest {
             a.restore(backup);
         }
         cluster.registry().start();
-        cluster.nodes().forEach(SimNode::start);
+        if (diskIsOld) {
+            // It asks first, so it is found out before it can testify. Testimony that came sooner would count.
+            a.start();
+            cluster.runFor(ofMillis(500));
+        }
+        cluster.nodes().stream().filter(node -> !node.isRunning()).forEach(SimNode::start);
         cluster.runFor(ofSeconds(20));
 
         assertThat(stream.isLost()).isEqualTo(diskIsOld);
@@ -82,6 +87,34 @@ class WitnessesTest {
         }
         ofB.appendAndAwaitAck("after");
         ofC.appendAndAwaitAck("after");
+        cluster.healAndVerify();
+    }
+
+    /** Here the others ask first, or all at once. The old disk may then testify for them before it is found out. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5, 20, 100, 500, 5_000})
+    void anOldDiskIsFoundOutHoweverLateItStartsAfterAPowerCutOfEveryMachine(int lateMillis) {
+        List<SimStream> others = List.of(cluster.createStreamOn("b"), cluster.createStreamOn("c"));
+        cluster.registry().stop();
+        Backup backup = a.backUp();
+        appendTwo("last");
+        others.forEach(other -> other.appendAndAwaitAck("before"));
+
+        cluster.nodes().forEach(SimNode::crash);
+        a.restore(backup);
+        cluster.registry().start();
+        cluster.node("b").start();
+        cluster.node("c").start();
+        cluster.runFor(ofMillis(lateMillis));
+        a.start();
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(stream.isLost()).isTrue();
+        assertThat(others).noneMatch(SimStream::isLost);
+        cluster.vouching().vouch();
+        others.forEach(other -> other.appendAndAwaitAck("after"));
+        assertThat(others).allSatisfy(other -> assertThat(other.readAll()).containsExactly("before", "after"));
+        assertThat(stream.isLost()).isTrue();
         cluster.healAndVerify();
     }
 

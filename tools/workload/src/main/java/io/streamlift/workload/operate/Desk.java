@@ -15,8 +15,11 @@ import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.workload.display.Display;
+import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The operator's means: a client, and the processes if they are the runner's own. Any thread may use it. */
@@ -29,6 +32,8 @@ public final class Desk {
     private final boolean paced;
     private final long capBytesPerSecond;
     private final long finishInMillis;
+    private final AtomicReference<ClusterView> newestView;
+    private final List<String> firstNodeNames;
     private volatile String obstacle = "";
     private volatile boolean closed;
 
@@ -45,6 +50,8 @@ public final class Desk {
         this.display = display;
         this.paced = paced;
         this.capBytesPerSecond = capBytesPerSecond;
+        this.newestView = new AtomicReference<>(BlockingClient.await(client.view()));
+        this.firstNodeNames = view().nodes().stream().map(NodeInfo::name).toList();
     }
 
     /** Asks until the registry answers, as it may be down for longer than a client waits. Throws if it says no. */
@@ -94,8 +101,16 @@ public final class Desk {
         return new WaveSpec(selection, factor, onto, capBytesPerSecond, paced, finishInMillis);
     }
 
+    /** Never older than one that it gave before, though each comes from any node, and nodes hear of a change at different times. */
     ClusterView view() {
-        return BlockingClient.await(client.view());
+        return newestView.accumulateAndGet(
+                BlockingClient.await(client.view()),
+                BinaryOperator.maxBy(Comparator.comparingLong(ClusterView::version)));
+    }
+
+    /** Of the nodes that there were before the run, up or not. */
+    List<String> firstNodeNames() {
+        return firstNodeNames;
     }
 
     /** Of the nodes that are up. */

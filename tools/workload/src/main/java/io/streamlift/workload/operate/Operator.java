@@ -35,6 +35,7 @@ import java.util.function.Supplier;
 /** Starts each action and fault at its time, and sees them to their end. One thread calls it. */
 public final class Operator {
     public static final long PATIENCE_NANOS = 600 * RunClock.SECOND;
+    static final long NEWCOMERS_NANOS = 120 * RunClock.SECOND;
 
     private final Stage stage;
     private final Desk desk;
@@ -58,7 +59,7 @@ public final class Operator {
         this.targets = new Targets(stage, desk);
         this.saboteur = new Saboteur(stage, desk, targets, happenings::add);
         this.waves = new Waves(stage, desk, streams);
-        this.knownNodes = Collections.synchronizedSet(new HashSet<>(desk.nodeNames()));
+        this.knownNodes = Collections.synchronizedSet(new HashSet<>(desk.firstNodeNames()));
     }
 
     /**
@@ -160,7 +161,7 @@ public final class Operator {
 
     private List<String> awaitNewcomers(int count) {
         desk.display().say("Waiting for someone to start " + count + " more nodes.");
-        long deadline = stage.clock().now() + PATIENCE_NANOS / 5;
+        long deadline = stage.clock().now() + NEWCOMERS_NANOS;
         Supplier<List<String>> newcomers = () -> desk.nodeNames().stream()
                 .filter(name -> !knownNodes.contains(name))
                 .limit(count)

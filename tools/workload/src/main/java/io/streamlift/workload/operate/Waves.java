@@ -33,6 +33,9 @@ import java.util.stream.Stream;
 final class Waves {
     private static final int SPOT_CHECKS = 50;
 
+    /** How long the other runners wait for the leading one to submit a wave. It may first wait for added nodes. */
+    private static final long SUBMISSION_NANOS = Operator.NEWCOMERS_NANOS + Stage.PATIENCE.toNanos();
+
     private final Stage stage;
     private final Desk desk;
     private final IntSupplier streams;
@@ -117,6 +120,7 @@ final class Waves {
     }
 
     private List<Long> recognise(int before, int count) {
+        long deadline = stage.clock().now() + SUBMISSION_NANOS;
         while (true) {
             List<Long> ids = listed().stream()
                     .filter(this::isOfThisWorkload)
@@ -127,7 +131,10 @@ final class Waves {
             if (ids.size() == count) {
                 return ids;
             }
-            desk.pause();
+            if (stage.clock().now() > deadline) {
+                throw new IllegalStateException("runner 0 never started it, so see that runner's log");
+            }
+            pause();
         }
     }
 
@@ -146,12 +153,19 @@ final class Waves {
             if (parts.stream().allMatch(WaveStatus::hasEnded)) {
                 throw new IllegalStateException("someone cancelled it");
             }
-            desk.pause();
+            pause();
         }
         double seconds = RunClock.seconds(run.window().end() - run.window().start());
         desk.display()
                 .say("Upgraded " + Words.count(run.upgraded()) + " streams in " + Words.seconds(seconds) + ", "
                         + Words.count(run.upgraded() / seconds) + " a second.");
+    }
+
+    /** The leading runner times the wave. The others ask less often, the more they are, to spare the registry. */
+    private void pause() {
+        for (int i = stage.share().leads() ? 1 : Math.ceilDiv(stage.share().of(), 4); i > 0; i--) {
+            desk.pause();
+        }
     }
 
     /** A wave that calls itself done too soon would be very fast, so a few of its streams are looked up. */

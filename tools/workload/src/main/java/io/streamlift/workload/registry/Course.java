@@ -9,7 +9,6 @@ import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.registry.link.RegistryLink;
-import io.streamlift.registry.raft.ReplicatedRegistry;
 import io.streamlift.workload.display.Display;
 import io.streamlift.workload.report.JsonReport;
 import io.streamlift.workload.traffic.RunClock;
@@ -19,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
+import org.HdrHistogram.Histogram;
 
 /** The steps of a {@link RegistryTrial}, and their figures. */
 final class Course {
@@ -90,8 +89,7 @@ final class Course {
         display.say("Restarting nodes, by turns cleanly and after a crash.");
         ledger.heartbeatMicros.reset();
         ledger.countsViews = true;
-        double applyBefore = ThreadCpu.seconds(leader, ReplicatedRegistry.APPLY_THREAD);
-        double cpuBefore = leader.cpuSeconds();
+        MemberUsage before = MemberUsage.of(leader);
         List<PretendNode> nodes = crowd.sample(NODE_RESTARTS);
         double seconds = timed(() -> {
             for (int i = 0; i < nodes.size(); i++) {
@@ -104,10 +102,9 @@ final class Course {
         note(
                 "restarts_view_bytes_per_node_and_change",
                 (double) ledger.viewBytes.sum() / Math.max(1, ledger.viewChanges.sum()));
-        note("restarts_leader_cores", (leader.cpuSeconds() - cpuBefore) / seconds);
-        note(
-                "restarts_apply_thread_share",
-                (ThreadCpu.seconds(leader, ReplicatedRegistry.APPLY_THREAD) - applyBefore) / seconds);
+        MemberUsage used = before.since();
+        note("restarts_leader_cores", used.cpuSeconds() / seconds);
+        note("restarts_apply_thread_share", used.applySeconds() / seconds);
         await(crowd.any().agent()::hasFollowedRightly);
     }
 
@@ -128,10 +125,15 @@ final class Course {
         display.say("Taking " + trial.wave() + " streams to factor 3.");
         ledger.heartbeatMicros.reset();
         ledger.lookupMicros.reset();
+        ledger.freshLookupMicros.reset();
         long looked = ledger.lookups.sum();
         double seconds = measureChanges("wave", () -> {
             long began = clock.now();
-            long wave = startWave(crowd, Selection.ofRange(null, Ledger.name(trial.wave())));
+            long wave = startWave(
+                    crowd,
+                    trial.wave() == trial.records()
+                            ? Selection.EVERYTHING
+                            : Selection.ofRange(null, Ledger.name(trial.wave())));
             await(() -> ledger.promotions.sum() > 0);
             note("wave_first_move_seconds", RunClock.seconds(clock.now() - began));
             await(() -> statusOf(crowd, wave).hasEnded());
@@ -145,7 +147,12 @@ final class Course {
         note(
                 "wave_heartbeat_p99_ms",
                 ledger.heartbeatMicros.getIntervalHistogram().getValueAtPercentile(99) / 1e3);
-        note("wave_lookup_p99_ms", ledger.lookupMicros.getIntervalHistogram().getValueAtPercentile(99) / 1e3);
+        Histogram lookups = ledger.lookupMicros.getIntervalHistogram();
+        note("wave_lookup_p50_ms", lookups.getValueAtPercentile(50) / 1e3);
+        note("wave_lookup_p99_ms", lookups.getValueAtPercentile(99) / 1e3);
+        note(
+                "wave_fresh_lookup_p99_ms",
+                ledger.freshLookupMicros.getIntervalHistogram().getValueAtPercentile(99) / 1e3);
         note(
                 "member_resident_mib",
                 cluster.registry().stream()
@@ -157,17 +164,23 @@ final class Course {
 
     /** Returns the seconds taken. The processor time is all that a member used meanwhile, for lookups and heartbeats too. */
     private double measureChanges(String name, Runnable work) {
-        Map<LocalProcess, Double> cpuBefore =
-                cluster.registry().stream().collect(Collectors.toMap(member -> member, LocalProcess::cpuSeconds));
+        List<MemberUsage> usedBefore =
+                cluster.registry().stream().map(MemberUsage::of).toList();
         long before = ledger.changes.sum();
         double seconds = timed(work);
         long changes = ledger.changes.sum() - before;
-        DoubleSummaryStatistics cpu = cpuBefore.entrySet().stream()
-                .mapToDouble(member -> member.getKey().cpuSeconds() - member.getValue())
-                .summaryStatistics();
+        List<MemberUsage> used = usedBefore.stream().map(MemberUsage::since).toList();
+        DoubleSummaryStatistics cpu =
+                used.stream().mapToDouble(MemberUsage::cpuSeconds).summaryStatistics();
+        DoubleSummaryStatistics applying =
+                used.stream().mapToDouble(MemberUsage::applySeconds).summaryStatistics();
+        DoubleSummaryStatistics written =
+                used.stream().mapToDouble(MemberUsage::writtenBytes).summaryStatistics();
         note(name + "_changes_per_second", changes / seconds);
         note(name + "_busiest_member_cores", cpu.getMax() / seconds);
         note(name + "_member_cpu_us_per_change", cpu.getAverage() * 1e6 / changes);
+        note(name + "_apply_thread_us_per_change", applying.getAverage() * 1e6 / changes);
+        note(name + "_written_bytes_per_change", written.getAverage() / changes);
         return seconds;
     }
 

@@ -48,6 +48,7 @@ final class Ledger {
 
     final Recorder heartbeatMicros = new Recorder(2);
     final Recorder lookupMicros = new Recorder(2);
+    final Recorder freshLookupMicros = new Recorder(2);
 
     private final byte[] epochs;
     private final AtomicLong wrong = new AtomicLong();

@@ -3,7 +3,6 @@ package io.streamlift.workload.registry;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.protocol.cluster.ClusterView;
-import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.ViewChange;
 import io.streamlift.protocol.registry.Activity;
@@ -69,7 +68,7 @@ final class PretendAgent {
     private volatile long panelVersion;
     private volatile List<WitnessSet.Testimony> testimonies = List.of();
 
-    /** A real node looks for each that is down, and then reports and shuns it. */
+    /** A real node looks for those that the registry names, and then reports and shuns them. */
     private volatile NodeList down = NodeList.EMPTY;
 
     /** Only one node keeps its view, since thousands of them would not fit. */
@@ -178,7 +177,7 @@ final class PretendAgent {
         viewVersion = booted.view().version();
         panelVersion = booted.panel().version();
         down = NodeList.EMPTY;
-        noteStates(booted.view().nodes());
+
         return booted.node();
     }
 
@@ -219,6 +218,7 @@ final class PretendAgent {
         }
         registryPosition = pulse.registryPosition();
         jobs = pulse.jobs();
+        down = pulse.sought();
         panelVersion = pulse.panel().version();
         testimonies = pulse.inquiries().stream()
                 .map(closing -> closing.testimonyFrom(WITNESSED, NodeList.EMPTY))
@@ -240,21 +240,11 @@ final class PretendAgent {
             ledger.viewChanges.add(change.version() - viewVersion);
         }
         viewVersion = change.version();
-        noteStates(change.nodes());
+
         ClusterView view = followed;
         if (view != null) {
             followed = change.applyTo(view);
         }
-    }
-
-    private void noteStates(List<NodeInfo> nodes) {
-        NodeList known = down;
-        for (NodeInfo node : nodes) {
-            known = node.state() == NodeInfo.State.DOWN
-                    ? known.union(NodeList.of(node.id()))
-                    : known.filter(other -> other != node.id());
-        }
-        down = known;
     }
 
     private NodeRequest.Heartbeat heartbeat(long number, long knownView, boolean farewell) {

@@ -86,8 +86,9 @@ final class PretendNode implements AutoCloseable {
         long gap = (long) (STREAMS_A_LOOKUP * 1e9 / perSecond);
         for (long due = System.nanoTime() + random.nextLong(gap); ; due += gap) {
             PretendLink.pause(due - System.nanoTime());
-            verify(view, random.ints(STREAMS_A_LOOKUP, 0, ledger.records()).toArray(), random.nextBoolean());
-            ledger.lookupMicros.recordValue((System.nanoTime() - due) / 1_000);
+            boolean fresh = random.nextBoolean();
+            verify(view, random.ints(STREAMS_A_LOOKUP, 0, ledger.records()).toArray(), fresh);
+            (fresh ? ledger.freshLookupMicros : ledger.lookupMicros).recordValue((System.nanoTime() - due) / 1_000);
             ledger.lookups.add(STREAMS_A_LOOKUP);
         }
     }
@@ -100,19 +101,22 @@ final class PretendNode implements AutoCloseable {
                 do {
                     Work page =
                             insist(new NodeRequest.FindWork(id(), job.id(), after, PAGE, NodeList.EMPTY), Work.class);
-                    for (int from = 0;
-                            from < page.items().size() && agent.jobs().contains(job);
-                            from += BATCH) {
+                    for (int from = 0; from < page.items().size() && isListed(job); from += BATCH) {
                         move(
                                 job,
                                 page.items().subList(from, Math.min(page.items().size(), from + BATCH)));
                     }
                     after = page.resumeAfter();
-                } while (after != null && agent.jobs().contains(job));
+                } while (after != null && isListed(job));
                 working = false;
             }
             PretendLink.pause(TimeUnit.MILLISECONDS.toNanos(300));
         }
+    }
+
+    /** Its count of the streams that are left changes with every heartbeat. */
+    private boolean isListed(Job job) {
+        return agent.jobs().stream().anyMatch(other -> other.id() == job.id() && other.kind() == job.kind());
     }
 
     private void move(Job job, List<WorkItem> items) {

@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record RegistryTrial(int records, int nodes, int wave, int lookups, boolean faults) {
     public RegistryTrial {
-        if (nodes < Ledger.FACTOR || wave < 1 || wave >= records || lookups < 1) {
+        if (nodes < Ledger.FACTOR || wave < 1 || wave > records - (faults ? 1 : 0) || lookups < 1) {
             throw new IllegalArgumentException(
-                    "it takes at least 3 nodes, a lookup a second, and a wave of some of the records but not all");
+                    "it takes at least 3 nodes, a lookup a second, and a wave that leaves some records for the faults");
         }
     }
 

@@ -5,7 +5,7 @@ import java.util.List;
 
 /** One of a node's own histograms, over a phase or a wave. Times are in milliseconds, and as coarse as its buckets. */
 public record Wait(long count, double p50, double p99, double p999, double max) {
-    /** The metrics, without their prefix and unit. See docs/monitoring.md. */
+    /** The metrics, without their prefix and unit. See docs/operations/monitoring.md. */
     public static final List<String> NAMES = List.of(
             "append_duration",
             "append_queue",

@@ -2,6 +2,7 @@ package io.streamlift.workload.run;
 
 import io.streamlift.client.BlockingClient;
 import io.streamlift.client.Credentials;
+import io.streamlift.client.StreamliftException;
 import io.streamlift.local.LocalCluster;
 import io.streamlift.local.Probe;
 import io.streamlift.protocol.cluster.NodeInfo;
@@ -12,6 +13,7 @@ import io.streamlift.workload.check.Checker;
 import io.streamlift.workload.check.Violations;
 import io.streamlift.workload.display.Display;
 import io.streamlift.workload.format.Payloads;
+import io.streamlift.workload.format.Phase;
 import io.streamlift.workload.format.Population;
 import io.streamlift.workload.format.Share;
 import io.streamlift.workload.format.Workload;
@@ -137,12 +139,6 @@ public final class Runner implements AutoCloseable {
 
     private Recording play(
             Recording.Preload preload, boolean cachesDropped, @Nullable OwnCluster own, @Nullable Instant agreedStart) {
-        if (agreedStart != null) {
-            awaitNearly(agreedStart);
-        }
-        Remarks remarks = new Remarks();
-        int nodes = confirmPreload(remarks);
-        RunClock clock = new RunClock();
         LocalCluster cluster = own == null ? null : own.processes();
         Desk desk = new Desk(
                 connections.operator(),
@@ -151,6 +147,12 @@ public final class Runner implements AutoCloseable {
                 plan.paced(),
                 plan.capBytesPerSecond(),
                 plan.finishInMillis());
+        if (agreedStart != null) {
+            awaitNearly(agreedStart);
+        }
+        Remarks remarks = new Remarks();
+        int nodes = confirmPreload(remarks);
+        RunClock clock = new RunClock();
         try (Recorder recorder = Recorder.start()) {
             recorder.factors().set(0, 0, population.size(), workload.factor());
             Stage stage = new Stage(workload, population, share, clock, recorder, checker, violations, remarks);
@@ -188,14 +190,20 @@ public final class Runner implements AutoCloseable {
                 preload);
     }
 
+    /** A runner that is late catches up, if it can do so well within a warm-up. */
     private void awaitNearly(Instant start) {
         Duration left = Duration.between(Instant.now(), start);
-        if (left.isNegative()) {
+        Phase first = workload.phases().getFirst();
+        double mostLateSeconds = first.timed() ? 0 : first.seconds() / 3;
+        if (RunClock.seconds(left.negated().toNanos()) > mostLateSeconds) {
             throw new IllegalStateException(
                     "this runner was ready " + left.negated().toSeconds()
                             + " s after the agreed start; agree on a later one, and add --preloaded if all have loaded");
         }
-        display.say("Waiting " + left.toSeconds() + " s for the agreed start.");
+        display.say(
+                left.isNegative()
+                        ? "Starting " + left.negated().toSeconds() + " s late."
+                        : "Waiting " + left.toSeconds() + " s for the agreed start.");
         new RunClock().sleepUntil(left.minus(PREPARATION).toNanos());
     }
 
@@ -204,8 +212,7 @@ public final class Runner implements AutoCloseable {
         if (share.leads()) {
             setDefaultFactor(1);
         }
-        ClusterStatus status =
-                BlockingClient.await(connections.operator().admin().status());
+        ClusterStatus status = status();
         long loaded = status.streamsByFactor().get(workload.factor() - 1);
         if (loaded < workload.streams()) {
             remarks.omit("the preloading: only " + loaded + " streams were at factor " + workload.factor());
@@ -217,6 +224,17 @@ public final class Runner implements AutoCloseable {
 
     private void setDefaultFactor(int factor) {
         AdminRequest request = new AdminRequest.SetDefaultFactor(factor);
-        BlockingClient.await(connections.operator().admin().send(request, RegistryReply.Done.class));
+        try {
+            BlockingClient.await(connections.operator().admin().send(request, RegistryReply.Done.class));
+        } catch (StreamliftException e) {
+            // All runners set it at once, and the registry refuses a request that a later one has overtaken.
+            if (status().defaultFactor() != factor) {
+                throw e;
+            }
+        }
+    }
+
+    private ClusterStatus status() {
+        return BlockingClient.await(connections.operator().admin().status());
     }
 }

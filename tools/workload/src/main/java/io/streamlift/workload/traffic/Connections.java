@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 
 /** The runner's clients. Each has its own connections to every node, and its own idea of where streams are. */
 public final class Connections implements AutoCloseable {
-    static final int LEAST_CLIENTS = 4;
     private static final int MOST_SUBSCRIBER_CLIENTS = 20;
 
     private final List<StreamliftClient> writers;
@@ -25,7 +24,7 @@ public final class Connections implements AutoCloseable {
 
     /** Returns once every client has found the cluster. */
     public Connections(List<String> seeds, Credentials credentials, Workload workload, Clients clients) {
-        int writerCount = workload.phases().stream().mapToInt(Phase::mostRacers).reduce(LEAST_CLIENTS, Math::max);
+        int writerCount = workload.phases().stream().mapToInt(Phase::mostRacers).reduce(clients.least(), Math::max);
         // An open loop must be able to run far ahead of a store that has stalled: here, by two million small appends.
         // Beyond that they fail at once. Waiting for room would make every later one too late to count.
         int bytesInFlight = (int) Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4 / writerCount);
@@ -34,8 +33,9 @@ public final class Connections implements AutoCloseable {
                 .withDeadline(Stage.PATIENCE)
                 .withMaxBytesInFlight(bytesInFlight);
         writers = connect(writerCount, options.withConnectionsPerNode(clients.connectionsPerNode()));
-        subscribers =
-                connect(subscriberClients(workload), options.withConnectionsPerNode(clients.connectionsPerNode()));
+        subscribers = connect(
+                subscriberClients(workload, clients.least()),
+                options.withConnectionsPerNode(clients.connectionsPerNode()));
         operator = StreamliftClient.connect(options);
         try {
             all().map(StreamliftClient::view).toList().forEach(BlockingClient::await);
@@ -85,13 +85,13 @@ public final class Connections implements AutoCloseable {
     }
 
     /** Clients are cut whole, so this is the fewest that come closest to every {@code reconnect_share}. */
-    private static int subscriberClients(Workload workload) {
+    private static int subscriberClients(Workload workload, int least) {
         IntFunction<Long> errorPerMille = clients -> Math.round(1000
                 * workload.phases().stream()
                         .mapToDouble(Phase::reconnectShare)
                         .map(share -> Math.abs(share - (double) Subscribers.clientsToCut(share, clients) / clients))
                         .sum());
-        return IntStream.rangeClosed(LEAST_CLIENTS, MOST_SUBSCRIBER_CLIENTS)
+        return IntStream.rangeClosed(least, MOST_SUBSCRIBER_CLIENTS)
                 .reduce((best, next) -> errorPerMille.apply(next) < errorPerMille.apply(best) ? next : best)
                 .orElseThrow();
     }

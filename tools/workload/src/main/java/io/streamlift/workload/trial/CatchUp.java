@@ -33,7 +33,7 @@ public record CatchUp(int tails, int rate, int behindSeconds, int seconds, boole
                                 Loads.tailed("warmup", behindSeconds, rate, 0, 0),
                                 Loads.tailed("opening", OPENING_SECONDS, rate, tails, 0),
                                 Loads.tailed("open", seconds - OPENING_SECONDS, rate, tails, 0)))
-                .with(new Clients(1, true));
+                .with(new Clients(Clients.USUAL.least(), 1, true));
         rig.preload(plan);
         Recording recording = rig.play(plan);
         Timeline timeline = new Timeline(recording);

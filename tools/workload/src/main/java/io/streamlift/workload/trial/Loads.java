@@ -17,6 +17,11 @@ final class Loads {
     static final int HEARTHLINE_EVENT_BYTES = 426;
 
     private static final double HEARTHLINE_ZIPF = 0.8;
+
+    /** The histories of hearthline.json, without the longest thousandth. */
+    static final Distribution SHORT_HISTORIES =
+            Distribution.table(new double[][] {{0, 1}, {0.5, 2}, {0.9, 10}, {0.99, 80}, {1, 1000}});
+
     private static final double SAMPLED_SHARE = 0.01;
 
     private Loads() {}

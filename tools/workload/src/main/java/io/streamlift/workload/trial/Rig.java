@@ -1,5 +1,6 @@
 package io.streamlift.workload.trial;
 
+import io.streamlift.client.Admin;
 import io.streamlift.client.BlockingClient;
 import io.streamlift.client.ClientOptions;
 import io.streamlift.client.StreamliftClient;
@@ -53,6 +54,10 @@ public final class Rig implements AutoCloseable {
 
     BlockingClient client() {
         return client.blocking();
+    }
+
+    Admin admin() {
+        return client.admin();
     }
 
     ClusterStatus.NodeStatus statusOf(String node) {

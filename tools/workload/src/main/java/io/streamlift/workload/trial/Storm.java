@@ -32,8 +32,6 @@ public record Storm(int streams, int tails, int rate, int readRate, int seconds,
     private static final double UPGRADED_AT_FIRST = 0.4;
     private static final double SHARE_OF_A_WAVE = 0.1;
     private static final List<Fault.Kind> KINDS = List.of(Fault.Kind.PAUSE, Fault.Kind.PARTITION, Fault.Kind.KILL);
-    private static final Distribution HISTORY =
-            Distribution.table(new double[][] {{0, 1}, {0.5, 2}, {0.9, 10}, {0.99, 80}, {1, 1000}});
 
     private static final double SLOWEST_APPEND_MILLIS = 2_000;
     private static final double FIRST_APPEND_AFTER_KILL_MILLIS = 250;
@@ -114,7 +112,18 @@ public record Storm(int streams, int tails, int rate, int readRate, int seconds,
         }
         Distribution eventBytes = Distribution.constant(Loads.HEARTHLINE_EVENT_BYTES);
         var workload = new Workload(
-                "storm", 1, NODES, 1, streams, "storm/{i}", HISTORY, List.of(), eventBytes, phases, waves, faults);
+                "storm",
+                1,
+                NODES,
+                1,
+                streams,
+                "storm/{i}",
+                Loads.SHORT_HISTORIES,
+                List.of(),
+                eventBytes,
+                phases,
+                waves,
+                faults);
         return Loads.punctual(workload);
     }
 

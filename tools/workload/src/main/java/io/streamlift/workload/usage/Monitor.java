@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads every process on each whole second of the run, which is where phases usually begin and end. */
 public final class Monitor implements AutoCloseable {
+    /** The nodes of a larger cluster take turns, or reading their metrics would make the leading runner lag. */
+    private static final int REMOTE_NODES_PER_SECOND = 20;
+
     private final RunClock clock;
     private final Share share;
     private final @Nullable LocalCluster cluster;
@@ -90,13 +93,22 @@ public final class Monitor implements AutoCloseable {
                     read(process.name(), role, second, () -> Gauges.of(process, probe));
                 }
             } else if (share.leads()) {
-                for (ClusterStatus.NodeStatus node : remoteNodes) {
-                    read(node.info().name(), ProcessUse.Role.NODE, second, () -> Gauges.of(node, probe));
-                }
-                var _ = refreshNodes();
+                readRemoteNodes(second, second == 0 || last);
             }
             read("runner-" + share.index(), ProcessUse.Role.RUNNER, second, Gauges::ofRunner);
             machine.readNow(second);
+        }
+    }
+
+    private void readRemoteNodes(int second, boolean all) {
+        List<ClusterStatus.NodeStatus> nodes = remoteNodes;
+        int period = all ? 1 : Math.max(1, Math.ceilDiv(nodes.size(), REMOTE_NODES_PER_SECOND));
+        for (int i = second % period; i < nodes.size(); i += period) {
+            ClusterStatus.NodeStatus node = nodes.get(i);
+            read(node.info().name(), ProcessUse.Role.NODE, second, () -> Gauges.of(node, probe));
+        }
+        if (second % period == 0) {
+            var _ = refreshNodes();
         }
     }
 

@@ -1,0 +1,205 @@
+package io.streamlift.client.core;
+
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The calls that wait to be sent to one node, in a {@link SendQueue} for each class. They leave as the node's window allows, or are
+ * refused or sent elsewhere when it is overloaded.
+ */
+final class SendQueues {
+    /** A call that has waited for longer than this, and has less than this left, would be served just too late. */
+    private static final long TOO_LATE_MILLIS = 1_000;
+
+    /** Calls wait in their queues, where they can still be withdrawn, while the socket has this much to take. */
+    static final int MAX_UNWRITTEN_BYTES = 1 << 20;
+
+    private final Link link;
+    private final Links links;
+    private final Dispatcher dispatcher;
+    private final List<SendQueue> queues =
+            Stream.of(SendQueue.Kind.values()).map(SendQueue::new).toList();
+    private final Shedding newChanges = new Shedding(queues.get(SendQueue.Kind.NEW.ordinal()));
+    private final Shedding newReads = new Shedding(queues.get(SendQueue.Kind.READ.ordinal()));
+    private Response.Window window = Response.Window.FIRST;
+
+    /**
+     * What is left to do once the requests of a turn have been sent.
+     *
+     * @param filled whether a queue was stopped only by the size of the turn
+     */
+    record Rest(boolean filled, List<Call> late, List<Call> hopeless, List<Call> putOff) {}
+
+    SendQueues(Link link, Links links, Dispatcher dispatcher) {
+        this.link = link;
+        this.links = links;
+        this.dispatcher = dispatcher;
+    }
+
+    /** Returns false if the call was refused instead. */
+    boolean add(Call call, long nowMillis) {
+        sheddingOf(call).observe(nowMillis);
+        if (call.wasDiverted && window.slow()) {
+            dispatcher.markWaited(call);
+        }
+        if (refuses(call, nowMillis)) {
+            refuse(call);
+            return false;
+        }
+        call.queuedMillis = nowMillis;
+        queues.get(SendQueue.Kind.of(call).ordinal()).waiting.add(call);
+        return true;
+    }
+
+    /** Whether the call would be refused if it arrived now. */
+    boolean refuses(Call call, long nowMillis) {
+        return sheddingOf(call).refusesOnArrival(call, nowMillis)
+                && !(call instanceof StreamCall about && about.mayBeServedElsewhere() && shouldDivert(about));
+    }
+
+    boolean isOverloaded(long nowMillis) {
+        return newChanges.isOverloaded(nowMillis) || newReads.isOverloaded(nowMillis);
+    }
+
+    boolean isSlow() {
+        return window.slow();
+    }
+
+    /** Turns the calls that may go now into attempts, and adds their requests to the list. */
+    Rest drainTo(List<Request> requests, Attempts attempts, NodeClock clock, boolean hasRoom, long nowMillis) {
+        List<Call> late = new ArrayList<>(0);
+        List<Call> hopeless = new ArrayList<>(0);
+        List<Call> putOff = new ArrayList<>(0);
+        boolean filled = false;
+        long statedDeadlineMillis = Long.MIN_VALUE;
+        for (SendQueue queue : queues) {
+            long bytes = 0;
+            while (hasRoom
+                    && bytes < MAX_UNWRITTEN_BYTES
+                    && queue.maySend(window, newChanges.isOverloaded(nowMillis))) {
+                Call call = queue.waiting.remove();
+                if (call.isOverdue(nowMillis)) {
+                    // Sending it after a pause of this process could outlast the node's memory of ids.
+                    late.add(call);
+                } else if (call.consent.ask() != Consent.Answer.GIVEN) {
+                    putOff.add(call);
+                } else if (nowMillis - call.queuedMillis > TOO_LATE_MILLIS
+                        && call.deadlineMillis - nowMillis < TOO_LATE_MILLIS) {
+                    hopeless.add(call);
+                } else if (!call.isDone()) {
+                    call.sentMillis = nowMillis;
+                    queue.sent(call);
+                    if (!attempts.resume(call)) {
+                        Request attempt = call.attempt(link, attempts.begin(call));
+                        if (Request.Deadline.appliesTo(attempt) && call.deadlineMillis != statedDeadlineMillis) {
+                            statedDeadlineMillis = call.deadlineMillis;
+                            requests.add(clock.deadlineAt(statedDeadlineMillis));
+                        }
+                        requests.add(attempt);
+                        bytes += call.payloadBytes();
+                    }
+                    link.callSent();
+                }
+            }
+            filled |= bytes >= MAX_UNWRITTEN_BYTES;
+        }
+        newChanges.observe(nowMillis);
+        newReads.observe(nowMillis);
+        return new Rest(filled, late, hopeless, putOff);
+    }
+
+    /** Hands back the calls that were taken from the queues and not sent. */
+    void handBack(Rest rest) {
+        rest.late.forEach(dispatcher::dispatch);
+        rest.hopeless.forEach(this::refuse);
+        rest.putOff.forEach(call -> dispatcher.retryAfterPause(call, "its caller may have given up"));
+    }
+
+    /** Gives back the room of old attempts. */
+    void tick() {
+        queues.forEach(SendQueue::tick);
+    }
+
+    void shed(long nowMillis) {
+        shed(newChanges, nowMillis);
+        shed(newReads, nowMillis);
+        if (isOverloaded(nowMillis)) {
+            queues.get(SendQueue.Kind.RETRY.ordinal())
+                    .sweep(call -> refuses(call, nowMillis))
+                    .forEach(this::refuse);
+        }
+    }
+
+    void granted(Response.Window granted) {
+        if (granted.slow() && !window.slow()) {
+            links.incidents.slowed(link.node, dispatcher.nowMillis());
+        }
+        window = granted;
+    }
+
+    /** The connection has gone, and its window with it. */
+    void forgetWindow() {
+        window = Response.Window.FIRST;
+        queues.forEach(SendQueue::forgetAttempts);
+    }
+
+    List<Call> removeOverdue(long nowMillis) {
+        if (!hasCalls()) {
+            return List.of();
+        }
+        List<Call> late = new ArrayList<>(0);
+        queues.forEach(queue -> late.addAll(queue.sweep(call -> call.isOverdue(nowMillis))));
+        return late;
+    }
+
+    List<Call> removeAll(Predicate<Call> test) {
+        List<Call> calls = new ArrayList<>();
+        queues.forEach(queue -> calls.addAll(Dispatcher.removeAll(queue.waiting, test)));
+        return calls;
+    }
+
+    boolean hasCalls() {
+        for (SendQueue queue : queues) {
+            if (!queue.waiting.isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Keeps a queue of new calls short. A node that says it is slow loses them to the other members. */
+    private void shed(Shedding shedding, long nowMillis) {
+        Queue<Call> newCalls = shedding.calls.waiting;
+        shedding.judge(nowMillis, window.slow(), links.incidents.excuseOf(link.node, nowMillis));
+        while (link.isOpen()
+                && shedding.isBackedUp(nowMillis)
+                && newCalls.element() instanceof StreamCall call
+                && shouldDivert(call)) {
+            newCalls.remove();
+            dispatcher.divert(call, link.node);
+        }
+        if (link.isOpen() && shedding.isBackedUp(nowMillis)) {
+            shedding.calls
+                    .sweep(call -> shedding.refusesWaiting(call, nowMillis))
+                    .forEach(this::refuse);
+        }
+        link.flushIfWaiting();
+    }
+
+    private boolean shouldDivert(StreamCall call) {
+        return window.slow() && !links.areMostMembersSlow(call);
+    }
+
+    private Shedding sheddingOf(Call call) {
+        return call instanceof ReadCall ? newReads : newChanges;
+    }
+
+    private void refuse(Call call) {
+        dispatcher.shed(call, link.node);
+    }
+}

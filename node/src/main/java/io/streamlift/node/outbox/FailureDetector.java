@@ -1,0 +1,141 @@
+package io.streamlift.node.outbox;
+
+import io.streamlift.node.loop.Turn;
+import io.streamlift.node.pacing.NodeLoad;
+import io.streamlift.node.peer.PeerMessage;
+import io.streamlift.node.stats.Stat;
+import io.streamlift.node.stats.Stats;
+
+/**
+ * Detects failure for each node, never for each stream. A peer is pinged only while the shard has dealings with it, and is
+ * down from a broken connection or unanswered pings until the next pong. A pong proves both directions of the link.
+ *
+ * <p>A node that loses packets is seldom down for long. {@link PacketLossDetector} finds that out.
+ */
+final class FailureDetector {
+    static final long PING_MILLIS = 150;
+    private static final long DOWN_AFTER_MILLIS = 600;
+
+    /** A peer whose link has just come back is not trusted with streams, however fit it says that it is. */
+    static final long STEADY_MILLIS = 2_000;
+
+    /** How many other links are tried when one stalls, to learn which end is at fault. */
+    private static final int LINKS_TO_COMPARE = 3;
+
+    private final PeerTable table;
+    private final PeerOutbox outbox;
+    private final Membership membership;
+    private final Turn turn;
+    private final Stats stats;
+    private final int shard;
+    private final PacketLossDetector packetLoss;
+    private long timeQuestion;
+    private long returns;
+
+    FailureDetector(
+            PeerTable table,
+            PeerOutbox outbox,
+            Membership membership,
+            Turn turn,
+            Stats stats,
+            int shard,
+            NodeLoad load) {
+        this.table = table;
+        this.outbox = outbox;
+        this.membership = membership;
+        this.turn = turn;
+        this.stats = stats;
+        this.shard = shard;
+        packetLoss = new PacketLossDetector(load, shard);
+    }
+
+    long returns() {
+        return returns;
+    }
+
+    long nextTimeQuestion() {
+        return ++timeQuestion;
+    }
+
+    /** Sends a ping out of turn, whose loss does not count against the peer. */
+    void pingNow(Peer peer) {
+        outbox.add(table.watched(peer.id).pending, new PeerMessage.Ping(shard, turn.nowMillis(), false, timeQuestion));
+    }
+
+    void tick(long elapsedMillis) {
+        table.awakeMillis += elapsedMillis;
+        for (Peer peer : table.all()) {
+            if (membership.view().isRetired(peer.id)) {
+                lose(peer);
+            } else if (peer.down || table.awakeMillis < peer.watchedUntil) {
+                ping(peer);
+            } else {
+                peer.unansweredSince = -1;
+                peer.stalls.unwatched();
+            }
+        }
+        judgeLinks();
+    }
+
+    void pong(int node, PeerMessage.Pong pong) {
+        Peer peer = table.get(node);
+        peer.answeredTimeQuestion = pong.timeQuestion();
+        peer.jitterPerMille = pong.jitterPerMille();
+        peer.echoedMillis = pong.pingedMillis();
+        // Twice, since what is about as old as that may or may not have been flushed.
+        peer.answeredBeforeMillis = pong.pingedMillis() - 2L * pong.diskMillis();
+        peer.heardAt = table.awakeMillis;
+        peer.everAnswered = true;
+        peer.stalls.answered();
+        peer.unansweredSince = -1;
+        if (peer.down && !membership.view().isRetired(node)) {
+            peer.down = false;
+            peer.changedAt = table.awakeMillis;
+            peer.lastReturn = ++returns;
+            // The pings that told it that it was missed may have been lost.
+            peer.watchedUntil = Math.max(peer.watchedUntil, table.awakeMillis + STEADY_MILLIS);
+        }
+    }
+
+    void setFenced(int node, boolean shunned) {
+        Peer peer = table.get(node);
+        peer.shunned = shunned;
+        peer.changedAt = table.awakeMillis;
+        if (!shunned) {
+            peer.lastReturn = ++returns;
+        }
+    }
+
+    void lose(Peer peer) {
+        if (!peer.down) {
+            peer.down = true;
+            peer.changedAt = table.awakeMillis;
+            stats.count(Stat.PEERS_LOST);
+        }
+    }
+
+    private void ping(Peer peer) {
+        if (peer.down
+                || (peer.unansweredSince >= 0 && table.awakeMillis - peer.unansweredSince >= Stalls.LEAST_MILLIS)) {
+            peer.stalls.stalled(table.awakeMillis);
+        }
+        if (!peer.down && peer.unansweredSince >= 0 && table.awakeMillis - peer.unansweredSince >= DOWN_AFTER_MILLIS) {
+            lose(peer);
+        }
+        if (table.awakeMillis - peer.pingedAt >= PING_MILLIS) {
+            peer.pingedAt = table.awakeMillis;
+            if (peer.unansweredSince < 0) {
+                peer.unansweredSince = table.awakeMillis;
+            }
+            boolean missed = peer.down || peer.shunned || table.awakeMillis - peer.changedAt < STEADY_MILLIS;
+            outbox.add(peer.pending, new PeerMessage.Ping(shard, turn.nowMillis(), missed, timeQuestion));
+        }
+    }
+
+    private void judgeLinks() {
+        if (packetLoss.judge(table.all(), table.awakeMillis)) {
+            // Two followers of one leader have no dealings with each other.
+            table.others().filter(table::isListedUp).limit(LINKS_TO_COMPARE).forEach(peer -> table.watched(peer.id));
+        }
+    }
+}

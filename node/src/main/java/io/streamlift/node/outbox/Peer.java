@@ -1,0 +1,63 @@
+package io.streamlift.node.outbox;
+
+import io.streamlift.node.peer.Connectivity;
+import io.streamlift.protocol.registry.Fitness;
+
+/** What one shard knows of another node. Times are on the clock of {@link PeerTable#awakeMillis}, unless a ping carried them. */
+final class Peer implements PacketLossDetector.Link {
+    /** For how long a peer is pinged after the last dealing with it. */
+    static final long WATCH_MILLIS = 20_000;
+
+    final int id;
+    final PeerOutbox.Pending pending;
+    int boot;
+    boolean down;
+    boolean everAnswered;
+    boolean shunned;
+    boolean full;
+    boolean reachesRegistry;
+    long answeredTimeQuestion;
+    int jitterPerMille;
+    Fitness fitness = Fitness.FIT;
+    Connectivity connectivity = Connectivity.UNKNOWN;
+    final Stalls stalls = new Stalls();
+    long watchedUntil;
+    long heardAt;
+    long pingedAt = -FailureDetector.PING_MILLIS;
+    long unansweredSince = -1;
+    long echoedMillis = Long.MIN_VALUE;
+
+    /** It has answered all that was sent before this time, unless that or the answer was lost. */
+    long answeredBeforeMillis = Long.MIN_VALUE;
+
+    long changedAt = -WATCH_MILLIS;
+    long missedUsAt = -WATCH_MILLIS;
+
+    /** The value of {@link Peers#returns} when it last came back. */
+    long lastReturn;
+
+    Peer(int id) {
+        this.id = id;
+        pending = new PeerOutbox.Pending(id);
+    }
+
+    @Override
+    public Stalls stalls() {
+        return stalls;
+    }
+
+    @Override
+    public boolean isDown() {
+        return down;
+    }
+
+    @Override
+    public boolean wasHeardLately(long nowMillis) {
+        return nowMillis - heardAt < WATCH_MILLIS;
+    }
+
+    @Override
+    public Connectivity connectivity() {
+        return connectivity;
+    }
+}

@@ -1,0 +1,71 @@
+"""A rolling upgrade, to the made-up release of testing/releases/next."""
+import glob, os, shutil, zipfile
+from asyncio import ensure_future, gather, sleep
+from busy import busy_aside, come_to_rest
+from cluster import find_java, launcher, sh
+from episodes import episode
+
+NEXT = "testing/releases/next"
+
+
+async def install_next_release(folder):
+    """Returns its launcher. The compiler copies a constant into each class that names it, so those are compiled again too."""
+    patch = open(f"{NEXT}/changes.patch").read()
+    await sh("cp", "-R", os.path.dirname(launcher()), f"{folder}/bin")
+    await sh("cp", "-R", os.path.dirname((await sh(launcher(), "classpath")).split(":")[0]), f"{folder}/lib")
+    sources = [name for name in glob.glob("*/src/main/java/**/*.java", recursive=True) if f"+++ b/{name}" in patch or "ClusterVersion.CURRENT" in open(name).read()]
+    await sh("cp", "--parents", *sources, folder)
+    await sh("patch", "--force", "-p1", "-d", folder, stdin=patch)
+    await sh(f"{find_java()}c", "-proc:none", "-cp", f"{folder}/lib/*", "-d", f"{folder}/classes", f"{NEXT}/NextFormats.java", *(f"{folder}/{name}" for name in sources))
+    classes = glob.glob("**/*.class", root_dir=f"{folder}/classes", recursive=True)
+    for jar in glob.glob(f"{folder}/lib/streamlift-*.jar"):
+        packages = {os.path.dirname(name) for name in zipfile.ZipFile(jar).namelist() if name.endswith(".class")}
+        if its := [word for name in classes if os.path.dirname(name) in packages for word in ("-C", f"{folder}/classes", name)]:
+            await sh(f"{os.path.dirname(find_java())}/jar", "uf", jar, *its)
+    return f"{folder}/bin/streamlift"
+
+
+@episode
+async def upgrade_and_finalize(first):
+    """One node goes back for a while, and the registry's leader dies during the finalize."""
+    os.mkdir(folder := f"{first.c.dir}/next-release-{next(first.load.numbers)}")
+    async with first.quietly():
+        older, newer = launcher(), await install_next_release(folder)
+    async with busy_aside(first) as o:
+        c, version = o.c, (await o.c.status())["cluster_version"]
+
+        async def roll(server, release):
+            with o.must_serve(92, server):
+                await server.stop(o.random.choice(("TERM", "KILL")))
+                c.release = release
+                await o.settle()
+
+        async def finalize_is_refused(straggler):
+            code, _ = await c.command("cluster", "finalize")
+            o.finding(92, code != 0 and (await c.status())["cluster_version"] == version, f"the version was raised though {straggler} last ran the older release")
+        node, member = o.node(), o.random.choice(c.members)
+        for server in o.others(member, among=c.servers):
+            await roll(server, newer)
+        await finalize_is_refused(member)
+        await roll(member, newer)
+        await roll(node, older)
+        await node.stop()
+        await finalize_is_refused(node)
+        await roll(node, newer)
+
+        leader, finalizing = await c.registry_leader(), ensure_future(c.command("cluster", "finalize"))
+        await sleep(o.random.uniform(0.5, 1.5))
+        await leader.stop()
+        confirmed = (await finalizing)[0] == 0
+        await o.settle()
+        confirmed = confirmed or (await c.command("cluster", "finalize"))[0] == 0
+        o.finding(92, confirmed and (await c.status())["cluster_version"] == version + 1, "every server runs the newer release, and the version was not raised")
+        for server in (node, member):
+            await server.stop()
+            c.release = older
+            server.start()
+            server.may_exit = True
+            o.finding((70, 92), await server.exited(40), f"the older release runs on the directory of {server} after the finalize")
+            await roll(server, newer)
+        await come_to_rest(o)
+        await gather(*map(o.load.read_back, list(o.load.created)))
