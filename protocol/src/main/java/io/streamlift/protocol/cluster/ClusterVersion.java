@@ -11,11 +11,14 @@ public final class ClusterVersion {
     /** The first release, fc342921. No later build serves it: the first command that one logs raises it to {@link #SECOND}. */
     public static final int FIRST = 1;
 
-    /** The first that a cluster can leave by a rolling upgrade. */
+    /** The second release, 70ac8b2b. It is the first that a cluster can leave by a rolling upgrade. */
     public static final int SECOND = 2;
 
+    /** Holds every rule, message and format that differs from those of the second release. */
+    public static final int THIRD = 3;
+
     /** The newest that this build knows. A new cluster begins with it. */
-    public static final int CURRENT = SECOND;
+    public static final int CURRENT = THIRD;
 
     public static final VersionRange SERVED = VersionRange.ofBuild(CURRENT);
 
