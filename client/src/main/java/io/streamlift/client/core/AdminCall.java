@@ -6,8 +6,10 @@ import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.SecondVersion;
 import io.streamlift.protocol.registry.Ticket;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request for the registry, through any node. An attempt that was given up may lie in a paused node for any time, so a
@@ -26,6 +28,9 @@ final class AdminCall extends NodeCall {
     /** When the attempt that got the ticket was sent. */
     private long ticketAskedMillis;
 
+    /** The answer to the present attempt, if its node is too old to be asked. */
+    private @Nullable RegistryReply standIn;
+
     AdminCall(AdminRequest request, long deadlineMillis, Consumer<Response> caller) {
         super(NodeList.NOBODY, id -> new Request.Administer(id, request), deadlineMillis, caller);
         this.request = request;
@@ -34,9 +39,15 @@ final class AdminCall extends NodeCall {
     @Override
     Request attempt(Link link, long id) {
         Request plain = super.attempt(link, id);
-        return request instanceof AdminRequest.Sequenced change
-                ? new Request.Administer(id, new AdminRequest.Ordered(ticket, change))
-                : plain;
+        standIn = link.knowsThirdVersion ? null : SecondVersion.answer(request);
+        if (standIn != null) {
+            // A call ends only with an answer, so the node is asked something that every caller may ask.
+            return new Request.Administer(id, new AdminRequest.ListWaves());
+        }
+        if (request instanceof AdminRequest.Sequenced change) {
+            return new Request.Administer(id, new AdminRequest.Ordered(ticket, change));
+        }
+        return link.knowsThirdVersion ? plain : new Request.Administer(id, SecondVersion.translate(request));
     }
 
     @Override
@@ -64,6 +75,8 @@ final class AdminCall extends NodeCall {
         if (administered.reply() instanceof RegistryReply.Unavailable unavailable) {
             inDoubt = true;
             dispatcher.retryAfterPause(this, unavailable.reason());
+        } else if (standIn != null) {
+            finish(new Response.Administered(administered.id(), standIn));
         } else if (administered.reply() instanceof RegistryReply.Ticketed ticketed) {
             if (ticketed.replaces() == ticket.number()) {
                 take(ticketed.ticket());

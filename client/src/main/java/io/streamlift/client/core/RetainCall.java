@@ -22,11 +22,17 @@ import org.jspecify.annotations.Nullable;
 final class RetainCall extends StreamCall {
     private static final Response.Retained ABSENT = new Response.Retained(0, StreamRecord.NONE, 0, 0);
 
+    /** No record has this epoch, so a proposal for it changes nothing. But like any proposal it creates the stream. */
+    private static final int ONLY_CREATE = Request.Retain.ASK_BEFORE_CHANGING - 1;
+
     private final long expected;
     private RetentionChange change;
 
     /** How the stream stood for the current proposal, or null before the first. */
     private Response.@Nullable Retained basis;
+
+    /** Whether the stream was found not to exist, and is being created before anything is proposed. */
+    private boolean creating;
 
     /** What a leader has said that this call made, before it lost the stream. Its successor cannot tell whose change that was. */
     Response.@Nullable Retained made;
@@ -40,7 +46,9 @@ final class RetainCall extends StreamCall {
 
     @Override
     Request attempt(Link link, long id) {
-        int ask = change.onlyAsks() ? Request.Retain.ONLY_ASK : Request.Retain.ASK_BEFORE_CHANGING;
+        int ask = change.onlyAsks()
+                ? Request.Retain.ONLY_ASK
+                : creating ? ONLY_CREATE : Request.Retain.ASK_BEFORE_CHANGING;
         return basis == null
                 ? new Request.Retain(id, stream, route.epoch(), insist, ask, expected, Retention.EVERYTHING)
                 : new Request.Retain(
@@ -125,13 +133,27 @@ final class RetainCall extends StreamCall {
 
     @Override
     void rejected(Response.Failure failure, Dispatcher dispatcher) {
-        if (failure.code() == ErrorCode.NO_SUCH_STREAM && basis == null) {
+        if (failure.code() == ErrorCode.NO_SUCH_STREAM && basis == null && mustSeeItCreated()) {
+            creating = true;
+            dispatcher.dispatch(this);
+        } else if (failure.code() == ErrorCode.NO_SUCH_STREAM && basis == null) {
             begin(ABSENT, dispatcher);
         } else if (failure.code() == ErrorCode.DELETED && made != null && !hasOnlyEndedAMove(made)) {
             finish(made);
         } else {
             super.rejected(failure, dispatcher);
         }
+    }
+
+    /**
+     * A stream is created with the default limits of its prefix. A change that is to leave its limits alone must know them, since a
+     * leader of the second release takes what is proposed.
+     */
+    private boolean mustSeeItCreated() {
+        boolean goesAhead = change.before() <= 0
+                && Request.isAsExpected(expected, Retention.EVERYTHING, 0)
+                && (!change.isExclusive() || change.onlyInEpoch() == 1);
+        return goesAhead && !creating && !change.onlyAsks() && !change.forGood() && change.limits() == null;
     }
 
     /**

@@ -2,6 +2,7 @@ package io.streamlift.node.outbox;
 
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.ReplicaState;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
@@ -24,6 +25,7 @@ public final class Membership {
     private ViewHistory views;
     private NodeList toCompare;
     private DiskStanding disk;
+    private int clusterVersion;
 
     public Membership(RegistryReply.Booted booted) {
         this.self = booted.node();
@@ -35,6 +37,16 @@ public final class Membership {
         this.views = new ViewHistory(view);
         this.toCompare = booted.toCompare();
         this.disk = booted.disk();
+        this.clusterVersion = booted.clusterVersion();
+    }
+
+    /** Whether every server reads the messages that came after the second release. A file must also wait for the identity's flush. */
+    public boolean hasThirdVersion() {
+        return clusterVersion >= ClusterVersion.THIRD;
+    }
+
+    public void offerClusterVersion(int version) {
+        clusterVersion = Math.max(clusterVersion, version);
     }
 
     public int self() {

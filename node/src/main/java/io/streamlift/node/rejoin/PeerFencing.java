@@ -46,12 +46,18 @@ public final class PeerFencing {
         shunnedAtBoot.stream().forEach(peer -> phases.put(peer, Phase.REPORTED));
     }
 
-    /** Takes the registry's list of the nodes that are down and that concern this one. No other is pinged or fenced. */
+    /** Takes the registry's list of the nodes that are down and that concern this one. No other is pinged or fenced, from the third cluster version on. */
     public void lookFor(NodeList peers) {
         sought = peers;
     }
 
     public void tick() {
+        if (!home.membership.hasThirdVersion()) {
+            sought = NodeList.of(home.membership.view().nodes().stream()
+                    .mapToInt(NodeInfo::id)
+                    .filter(peer -> peer != home.self() && isListedDown(peer))
+                    .toArray());
+        }
         phases.replaceAll((peer, phase) -> phase == Phase.REPORTED && isBack(peer) ? Phase.REOPENING : phase);
         for (int i = 0; i < sought.size(); i++) {
             int peer = sought.get(i);

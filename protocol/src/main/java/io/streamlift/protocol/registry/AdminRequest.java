@@ -65,8 +65,12 @@ public sealed interface AdminRequest extends RegistryRequest {
         }
     }
 
-    /** Answered {@code RetentionDefaults}. */
-    record ListRetentionDefaults() implements AdminRequest {}
+    /** Answered {@code RetentionDefaults}. The second release's client does not ask for rollouts, and could not read them. */
+    record ListRetentionDefaults(boolean withRollouts) implements AdminRequest {
+        public ListRetentionDefaults() {
+            this(true);
+        }
+    }
 
     /** Sets how long a node may be down before its streams are repaired. Answered {@code Done}. */
     record SetGracePeriod(long millis) implements Sequenced {}

@@ -274,7 +274,13 @@ final class AdminRequestCodec {
         codec.add(
                 221,
                 AdminRequest.ListRetentionDefaults.class,
-                in -> new AdminRequest.ListRetentionDefaults(),
+                in -> new AdminRequest.ListRetentionDefaults(false),
+                (list, out) -> {});
+        codec.addLater(
+                227,
+                AdminRequest.ListRetentionDefaults.class,
+                AdminRequest.ListRetentionDefaults::withRollouts,
+                in -> new AdminRequest.ListRetentionDefaults(true),
                 (list, out) -> {});
         codec.add(
                 171,

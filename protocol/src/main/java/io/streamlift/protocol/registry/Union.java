@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** The codec of a sealed interface: a byte that names the case, then its fields. A code is never reused. */
 final class Union<T> {
@@ -22,6 +23,19 @@ final class Union<T> {
             out.u8(code);
             writer.accept(type.cast(value), out);
         });
+    }
+
+    /** Adds a later encoding of a case. Only the values that need it are written so, and an older reader still takes the others. */
+    <C extends T> void addLater(
+            int code,
+            Class<C> type,
+            Predicate<C> needed,
+            Function<WireReader, C> reader,
+            BiConsumer<C, WireWriter> writer) {
+        BiConsumer<T, WireWriter> earlier = requireNonNull(writers.get(type));
+        add(code, type, reader, writer);
+        BiConsumer<T, WireWriter> later = requireNonNull(writers.get(type));
+        writers.put(type, (value, out) -> (needed.test(type.cast(value)) ? later : earlier).accept(value, out));
     }
 
     /** Adds an encoding that is still read, but no longer written. */

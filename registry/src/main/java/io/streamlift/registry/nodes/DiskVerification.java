@@ -140,6 +140,13 @@ final class DiskVerification {
                         + "' has streams at factor 1, and its witnesses are about to say whether this disk has all their events";
     }
 
+    /** To be called once the boot is issued. The first release chose witnesses only then, by the new process's zone and health. */
+    void booted(NodeEntry node) {
+        if (tables.globals.isFirstRelease()) {
+            admit(node);
+        }
+    }
+
     /** To be called just before the node's next boot is issued. */
     void booting(NodeEntry node, Boot boot, boolean whole) {
         if (!whole && !isConfirmedWithoutReboots(node)) {
@@ -155,7 +162,10 @@ final class DiskVerification {
             node.witnessedBoot = found.boot();
             disk.supersededBoot = node.boot;
         }
-        if (tables.globals.isFirstRelease() || !needsTestimony(node) || isVerified(node, node.boot + 1)) {
+        if (tables.globals.isFirstRelease()) {
+            return;
+        }
+        if (!needsTestimony(node) || isVerified(node, node.boot + 1)) {
             admit(node);
             return;
         }

@@ -87,10 +87,11 @@ final class DuplicateNodeGuard {
                                 peer.isUp() && !peer.health.unreachable().contains(holder.id()));
     }
 
-    /** In the first release, every node pinged each that was down. */
+    /** Before the third cluster version, every node pings each that is down. */
     private Stream<NodeEntry> lookoutsOf(NodeEntry holder) {
         Lookouts lookouts = new Lookouts(nodes, tables.census);
-        return nodes.all().stream().filter(peer -> tables.globals.isFirstRelease() || lookouts.looksFor(peer, holder));
+        return nodes.all().stream()
+                .filter(peer -> !tables.globals.hasThirdVersion() || lookouts.looksFor(peer, holder));
     }
 
     /**

@@ -42,8 +42,8 @@ record RetentionDefaultCommands(RetentionDefaultTable table) {
         return new RetentionDefaults(table.version(), List.of(), List.of(), false);
     }
 
-    RetentionDefaults list() {
-        return new RetentionDefaults(table.version(), table.all(), table.rollouts(), false);
+    RetentionDefaults list(boolean withRollouts) {
+        return new RetentionDefaults(table.version(), table.all(), withRollouts ? table.rollouts() : List.of(), false);
     }
 
     private void requireRoom(RetentionDefault wanted) {

@@ -76,6 +76,11 @@ public final class Globals {
         return clusterVersion == ClusterVersion.FIRST;
     }
 
+    /** Whether the rules and rows that came after the second release are in force. */
+    public boolean hasThirdVersion() {
+        return clusterVersion >= ClusterVersion.THIRD;
+    }
+
     private void read(WireReader in) {
         int format = in.u8();
         if (format != FORMAT) {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * One wave and its counters, which {@link WaveCounter} keeps. A drain has none: the census already says how many records list its node.
  */
 public final class Wave {
-    /** The first release did not count a wave's moves. */
+    /** A wave that began before the third cluster version has no count of its moves. */
     static final long UNCOUNTED = -1;
 
     final long id;
@@ -101,7 +101,7 @@ public final class Wave {
         range = NameRange.of(spec.selection());
         onto = new HashSet<>(spec.onto());
         nodes = tables.nodes;
-        moved = tables.globals.isFirstRelease() ? UNCOUNTED : 0;
+        moved = tables.globals.hasThirdVersion() ? 0 : UNCOUNTED;
         pending = new RecordCounts(tables.meta, Meta.key(Meta.Kind.WAVE_TALLY, id));
         overruled = new RecordCounts(tables.meta, Meta.key(Meta.Kind.WAVE_OVERRULED, id));
         reached = new RecordCounts(tables.meta, Meta.key(Meta.Kind.WAVE_REACHED, id));
@@ -267,6 +267,8 @@ public final class Wave {
         retiredMeanwhile.write(out);
         out.varint(chosen);
         out.bool(sweepsNode);
-        out.fixed64(moved);
+        if (moved != UNCOUNTED) {
+            out.fixed64(moved);
+        }
     }
 }

@@ -286,7 +286,7 @@ public final class Waves {
         NodeList quorum = row.record().quorum();
         if (ruler != null && ruler.isActive()) {
             long choice = choiceFor(ruler.chosen, quorum);
-            if (choice != 0 || tables.globals.isFirstRelease() || !ruler.isShort(stream, row.record())) {
+            if (choice != 0 || !tables.globals.hasThirdVersion() || !ruler.isShort(stream, row.record())) {
                 return row.withChosen(choice);
             }
         }

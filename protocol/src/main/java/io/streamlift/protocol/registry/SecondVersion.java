@@ -1,0 +1,39 @@
+package io.streamlift.protocol.registry;
+
+import io.streamlift.protocol.registry.AdminRequest.SetRetentionDefault;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands in for the operator's requests that a server of the second cluster version cannot decode. A client uses it for such a node,
+ * and a node for the registry until the cluster is finalized.
+ */
+public final class SecondVersion {
+    private SecondVersion() {}
+
+    /** The answer to a request that must not be sent, or null if {@link #translate} gives one that may. */
+    public static @Nullable RegistryReply answer(AdminRequest request) {
+        if (request instanceof AdminRequest.CountMoves) {
+            return new RegistryReply.Moves(Map.of());
+        }
+        if (request instanceof AdminRequest.CountPastMoves) {
+            return new RegistryReply.PastMoves(Map.of());
+        }
+        if (request.unwrapped() instanceof SetRetentionDefault set
+                && set.action() == SetRetentionDefault.Action.SET_FOR_ALL) {
+            return refusalOf("giving limits to existing streams");
+        }
+        return null;
+    }
+
+    public static AdminRequest translate(AdminRequest request) {
+        return request instanceof AdminRequest.ListRetentionDefaults
+                ? new AdminRequest.ListRetentionDefaults(false)
+                : request;
+    }
+
+    private static RegistryReply refusalOf(String action) {
+        return new RegistryReply.Rejected(
+                action + " needs cluster version 3. Upgrade every server, and run `streamlift cluster finalize`");
+    }
+}
