@@ -16,9 +16,20 @@ import java.util.UUID;
  * @param wallMillis the leader's time of day
  * @param timerMillis its time of day when it started, carried forward by its monotonic clock
  * @param versions those that the leader's build serves
+ * @param digest the leader's latest. There is none before the third cluster version
  */
 public record Command(
-        UUID cluster, long wallMillis, long timerMillis, List<RegistryRequest> requests, VersionRange versions) {
+        UUID cluster,
+        long wallMillis,
+        long timerMillis,
+        List<RegistryRequest> requests,
+        VersionRange versions,
+        StateDigest digest) {
+    public Command(
+            UUID cluster, long wallMillis, long timerMillis, List<RegistryRequest> requests, VersionRange versions) {
+        this(cluster, wallMillis, timerMillis, requests, versions, StateDigest.NONE);
+    }
+
     /** A command of this build. */
     public Command(UUID cluster, long wallMillis, long timerMillis, List<RegistryRequest> requests) {
         this(cluster, wallMillis, timerMillis, requests, ClusterVersion.SERVED);
@@ -45,7 +56,8 @@ public record Command(
         long timerMillis = in.fixed64();
         // The first release wrote no version.
         VersionRange versions = in.hasMore() ? VersionRange.read(in) : VersionRange.FIRST_RELEASE;
-        return new Command(cluster, wallMillis, timerMillis, requests, versions);
+        StateDigest digest = in.hasMore() ? StateDigest.read(in) : StateDigest.NONE;
+        return new Command(cluster, wallMillis, timerMillis, requests, versions, digest);
     }
 
     public void write(WireWriter out) {
@@ -54,5 +66,8 @@ public record Command(
         out.list(requests, RegistryCodec::writeRequest);
         out.fixed64(timerMillis);
         versions.write(out);
+        if (!digest.equals(StateDigest.NONE)) {
+            digest.write(out);
+        }
     }
 }

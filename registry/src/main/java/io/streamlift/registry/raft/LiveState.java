@@ -6,6 +6,7 @@ import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.registry.command.Command;
+import io.streamlift.registry.command.StateDigest;
 import io.streamlift.registry.kv.RocksStore;
 import io.streamlift.registry.kv.WriteBehindStore;
 import io.streamlift.registry.state.Registry;
@@ -55,6 +56,7 @@ final class LiveState {
     private @Nullable Open open;
     private volatile @Nullable UUID cluster;
     private volatile int clusterVersion;
+    private volatile StateDigest digest = StateDigest.NONE;
     private volatile @Nullable LeaderEpochs history;
 
     void open(Path directory) {
@@ -66,6 +68,7 @@ final class LiveState {
                 open = new Open(store, behind, new Registry(behind));
                 cluster = open.registry().cluster();
                 clusterVersion = open.registry().clusterVersion();
+                digest = open.registry().digest();
                 history = open.registry().history();
             } catch (RuntimeException e) {
                 store.close();
@@ -100,6 +103,11 @@ final class LiveState {
         return clusterVersion;
     }
 
+    /** Never waits. */
+    StateDigest digest() {
+        return digest;
+    }
+
     /** Never waits. The state must have been opened once. */
     LeaderEpochs history() {
         return requireNonNull(history);
@@ -112,6 +120,7 @@ final class LiveState {
                             position > registry.position() ? registry.apply(position, command, rows) : List.of();
                     cluster = registry.cluster();
                     clusterVersion = registry.clusterVersion();
+                    digest = registry.digest();
                     return replies;
                 })
                 .orElse(List.of());

@@ -1,5 +1,6 @@
 package io.streamlift.registry.raft;
 
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryMark;
@@ -231,7 +232,13 @@ public final class ReplicatedRegistry implements AutoCloseable {
 
     private Command stamp(List<RegistryRequest> requests) {
         long timerMillis = startedMillis + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startedNanos);
-        return new Command(clusterIfFirst, System.currentTimeMillis(), timerMillis, requests);
+        return new Command(
+                clusterIfFirst,
+                System.currentTimeMillis(),
+                timerMillis,
+                requests,
+                ClusterVersion.SERVED,
+                state.digest());
     }
 
     private void observeClock() {

@@ -37,7 +37,8 @@ public final class Meta {
         /** Not loaded at start: see {@link MetadataTable}. */
         STREAM_METADATA,
         RETENTION_DEFAULTS,
-        RETENTION_ROLLOUT
+        RETENTION_ROLLOUT,
+        DIGEST
     }
 
     private final KeyValueStore store;

@@ -66,11 +66,11 @@ public final class RetentionDefaultTable {
         return rollout == null || rollout.done() ? 0 : rollout.number();
     }
 
-    /** The retention that a rollout has yet to give the stream, or null. */
+    /** The retention that a rollout has yet to give the stream, or null. No limit may take the metadata that the first release stored as events. */
     public @Nullable Retention owedTo(StreamName stream, Row row) {
         long rollout = rolloutOf(stream);
         Retention present = row.record().retention();
-        if (rollout == 0 || rollout == row.rollout() || present.deleted()) {
+        if (rollout == 0 || rollout == row.rollout() || present.deleted() || stream.holdsMetadata()) {
             return null;
         }
         Retention wanted = Objects.requireNonNull(of(stream)).appliedTo(present);

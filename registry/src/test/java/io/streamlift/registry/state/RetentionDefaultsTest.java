@@ -134,6 +134,18 @@ class RetentionDefaultsTest {
                 .isEqualTo(Map.of(1L, 700L, 2L, 700L, 3L, 700L));
     }
 
+    @Test
+    void aRolloutLeavesTheFirstReleasesMetadataAlone() {
+        scene.create(1, "chat/a");
+        scene.create(1, "chat/a$$");
+
+        setForAll("chat/", 1);
+
+        assertThat(owed(1, false))
+                .extracting(change -> change.stream().toString())
+                .containsExactly("chat/a");
+    }
+
     private void setForAll(String prefix, long maxCount) {
         scene.ask(new SetRetentionDefault(new RetentionDefault(prefix, 0, maxCount, 0), Action.SET_FOR_ALL, ANY));
     }

@@ -431,7 +431,7 @@ final class Scene {
     }
 
     List<RegistryReply> apply(List<RegistryRequest> requests) {
-        log.add(new Command(CLUSTER, wallMillis, wallMillis, requests, versions));
+        log.add(new Command(CLUSTER, wallMillis, wallMillis, requests, versions, registry.digest()));
         return registry.apply(log.size(), log.getLast());
     }
 }
