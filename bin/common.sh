@@ -28,6 +28,12 @@ find_jdk() {
     "and set JAVA_HOME if it is in an unusual place."
 }
 
+# Sets $own_network to the words that run a command in a new network namespace, or to none where that is not permitted.
+find_own_network() {
+  own_network=(unshare --net sh -c 'ip link set lo up && exec "$@"' sh)
+  "${own_network[@]}" true 2>/dev/null || own_network=()
+}
+
 maven() {
   command -v mvn >/dev/null || fail "Building Streamlift needs Maven 3.8 or newer: https://maven.apache.org/install.html"
   (cd "$root" && mvn -B -ntp "$@" 9>&-)

@@ -31,6 +31,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -169,21 +170,12 @@ final class Members implements AutoCloseable {
     }
 
     MemberState standing(String name) {
-        EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-        try {
-            MemberRpc caller = new MemberRpc(loops, null, List.of());
-            while (true) {
-                if (caller.call(address(name), new Call.Probe(), PATIENCE.toMillis())
-                                .join()
-                                .orElseThrow()
-                        instanceof MemberState standing) {
-                    return standing;
-                }
-                pause();
-            }
-        } finally {
-            var _ = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-        }
+        List<Answer> answers = new ArrayList<>();
+        await(name + " to tell its state", () -> {
+            answers.add(call(name, new Call.Probe()));
+            return answers.getLast() instanceof MemberState;
+        });
+        return (MemberState) answers.getLast();
     }
 
     Answer call(String name, Call call) {

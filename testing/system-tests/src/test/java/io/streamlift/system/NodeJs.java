@@ -25,6 +25,11 @@ final class NodeJs {
 
     private NodeJs() {}
 
+    /** Installs the packages ahead of the tests, for bin/test. */
+    static void main() throws IOException, InterruptedException {
+        install();
+    }
+
     /** Skips the test on a machine without the program, unless that is continuous integration. */
     static void require(String program) {
         assumeTrue(

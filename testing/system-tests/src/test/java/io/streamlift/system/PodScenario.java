@@ -22,7 +22,7 @@ interface PodScenario {
                     .start();
             reaper.watch(process);
             boolean passed = process.waitFor(Duration.ofMinutes(5)) && process.exitValue() == 0;
-            keepLogs(dir, Files.createDirectories(Path.of("target", "cluster-logs", scenario.getSimpleName())));
+            keepLogs(dir, ServerLogs.keptAs(scenario.getSimpleName()));
             String output = Files.readString(dir.resolve(PodCluster.CLIENT + ".log"));
             assertThat(passed).as(output).isTrue();
             System.out.print(output);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.local.LocalProcess;
 import io.streamlift.local.Ports;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,8 +111,7 @@ class RoutineTest {
                 cluster.local.registry().stream().map(LocalProcess::address).collect(Collectors.joining(","));
         String line = "registry run --name %s --listen 127.0.0.1:%d --registry %s --data-dir %s"
                 .formatted(name, port, seeds, cluster.local.dir().resolve(name));
-        Path log = Files.createDirectories(Path.of("target", "cluster-logs", "members"))
-                .resolve(name + ".log");
+        Path log = ServerLogs.keptAs("members").resolve(name + ".log");
         return Cli.java("io.streamlift.cli.Main", line.split(" ", -1))
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile())

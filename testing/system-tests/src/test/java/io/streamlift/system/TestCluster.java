@@ -67,6 +67,7 @@ final class TestCluster implements AutoCloseable {
     TestCluster(String label, LocalCluster local) {
         this.label = label;
         this.local = local;
+        ServerLogs.watch(local.dir());
         client = connect();
         blocking = client.blocking();
     }
@@ -163,7 +164,7 @@ final class TestCluster implements AutoCloseable {
         local.close();
         try {
             List<String> halts = new ArrayList<>();
-            Path kept = Files.createDirectories(Path.of("target", "cluster-logs", label));
+            Path kept = ServerLogs.keptAs(label);
             for (LocalProcess process : local.processes()) {
                 String log = Files.readString(process.log());
                 Files.writeString(kept.resolve(process.name() + ".log"), log);

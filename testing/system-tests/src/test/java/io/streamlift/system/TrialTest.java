@@ -3,9 +3,12 @@ package io.streamlift.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.cli.Main;
+import io.streamlift.local.FileTrees;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.assertj.core.util.Files;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -95,13 +98,15 @@ class TrialTest {
     }
 
     static JsonNode bench(String arguments) {
+        Path dir = ServerLogs.watch(Files.newTemporaryFolder().toPath());
         StringWriter figures = new StringWriter();
         StringWriter progress = new StringWriter();
         int exit = Main.commandLine()
                 .setOut(new PrintWriter(figures))
                 .setErr(new PrintWriter(progress))
-                .execute(("bench " + arguments + " --json").split(" ", -1));
+                .execute(("bench " + arguments + " --json --dir " + dir).split(" ", -1));
         assertThat(exit).as("the exit code, after:%n%s", progress).isZero();
+        FileTrees.delete(dir);
         return JsonMapper.shared().readTree(figures.toString());
     }
 }

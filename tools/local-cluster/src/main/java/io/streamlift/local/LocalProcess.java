@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ public final class LocalProcess {
     private final Layout.Entry entry;
     private final Path home;
     private final SharedMemory sharedMemory;
-    private volatile @Nullable ProcessHandle handle;
+    private final AtomicReference<@Nullable ProcessHandle> handle = new AtomicReference<>();
     private volatile Build build = Build.own();
     private double earlierCpuSeconds;
     private double currentCpuSeconds;
@@ -35,7 +36,7 @@ public final class LocalProcess {
         this.entry = entry;
         this.home = cluster.dir().resolve(entry.name());
         this.sharedMemory = new SharedMemory(home);
-        this.handle = findRunning(home);
+        handle.set(findRunning(home));
     }
 
     public String name() {
@@ -195,7 +196,7 @@ public final class LocalProcess {
         earlierCpuSeconds += currentCpuSeconds;
         currentCpuSeconds = 0;
         Process process = cluster.launch(entry, home, start, build);
-        handle = process.toHandle();
+        handle.set(process.toHandle());
         FileTrees.replace(home.resolve("pid"), process.pid() + "\n");
     }
 
@@ -225,8 +226,10 @@ public final class LocalProcess {
         }
     }
 
+    /** Forgets a process that has ended, so that no later answer can contradict this one. */
     private Optional<ProcessHandle> running() {
-        return Optional.ofNullable(handle).filter(process -> !Os.hasEnded(process));
+        return Optional.ofNullable(
+                handle.updateAndGet(process -> process == null || Os.hasEnded(process) ? null : process));
     }
 
     private void requireStopped() {
