@@ -12,7 +12,7 @@ test("metadata keeps its fields and its revision", async () => {
     ["grpc/custom", 0n, { topic: "née" }],
     ["grpc/replaced", 1n, { maxCount: 2 }],
     ["grpc/eventless", 0n, { owner: "bob" }],
-    ["grpc/large", 0n, { text: "x".repeat(40_000) }],
+    ["grpc/large", 0n, { text: "x".repeat(Number(process.env.LARGE_METADATA)) }],
   ]) {
     const [last] = await read(client, `$$${stream}`, { fromRevision: "end", direction: "backwards", maxCount: 1 });
     assert.equal(last.revision, revision, stream);

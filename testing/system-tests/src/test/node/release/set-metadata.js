@@ -1,4 +1,4 @@
-// Sets the metadata that the pinned directories of a release hold. Takes the HTTP address of a node.
+// Sets the metadata that the pinned directories of a release hold. Takes the HTTP address of a node, and the length of the largest text.
 import { KurrentDBClient, jsonEvent } from "@kurrent/kurrentdb-client";
 
 const client = KurrentDBClient.connectionString(`kurrentdb://${process.argv[2]}?tls=false`);
@@ -10,7 +10,7 @@ await client.setStreamMetadata("grpc/custom", { topic: "née" });
 await client.setStreamMetadata("grpc/replaced", { maxCount: 5 });
 await client.setStreamMetadata("grpc/replaced", { maxCount: 2 });
 await client.setStreamMetadata("grpc/eventless", { owner: "bob" });
-await client.setStreamMetadata("grpc/large", { text: "x".repeat(40_000) });
+await client.setStreamMetadata("grpc/large", { text: "x".repeat(Number(process.argv[3])) });
 await client.setStreamMetadata("grpc/tombstoned", { owner: "cy" });
 await client.tombstoneStream("grpc/tombstoned");
 await client.dispose();

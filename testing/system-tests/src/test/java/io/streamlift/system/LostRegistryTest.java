@@ -154,7 +154,7 @@ class LostRegistryTest {
     /** The release's node 4 had been retired, and its directories do not show that. */
     @Test
     void theFirstReleasesDirectoriesAreNotSaidToShowThatANodeIsMissing() throws Exception {
-        Path old = Release.unpack("stopped", dir);
+        Path old = Release.FIRST.unpack("stopped", dir);
 
         Cli salvage = Cli.run("backup salvage %s %2$s/node-1/data %2$s/node-2/data %2$s/node-3/data %2$s/node-4/data"
                 .formatted(dir.resolve("all"), old));

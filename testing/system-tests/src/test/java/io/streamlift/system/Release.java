@@ -2,23 +2,50 @@ package io.streamlift.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.local.Build;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** The files that pin the first release. */
-final class Release {
-    static final Path HOME = Path.of("../releases/fc342921").toAbsolutePath();
+/** The files that pin each release. */
+enum Release {
+    FIRST("fc342921", 40_000),
+    SECOND("70ac8b2b", 16_000);
 
-    private Release() {}
+    private static final Path HOME = Path.of("../releases").toAbsolutePath();
+
+    /** The length of the longest text in its streams' gRPC metadata. */
+    final int largeMetadata;
+
+    private final String commit;
+
+    Release(String commit, int largeMetadata) {
+        this.commit = commit;
+        this.largeMetadata = largeMetadata;
+    }
+
+    Path file(String name) {
+        return HOME.resolve(commit, name);
+    }
+
+    /** The release's own jars, with the libraries of this build and none of its classes. */
+    Build build(Path scratch) throws IOException, InterruptedException {
+        Stream<String> libraries = Stream.of(Build.own().classpath().split(File.pathSeparator, -1))
+                .filter(entry ->
+                        entry.endsWith(".jar") && !new File(entry).getName().startsWith("streamlift-"));
+        return new Build(Stream.concat(Stream.of(unpack("jars", scratch) + "/*"), libraries)
+                .collect(Collectors.joining(File.pathSeparator)));
+    }
 
     /** Unpacks the archive of that name into a new directory under {@code parent}, and returns that directory. */
-    static Path unpack(String name, Path parent) throws IOException, InterruptedException {
+    Path unpack(String name, Path parent) throws IOException, InterruptedException {
         Path directory = Files.createDirectory(parent.resolve(name));
-        Process tar = new ProcessBuilder(
-                        "tar", "xf", HOME.resolve(name + ".tar.xz").toString())
+        Process tar = new ProcessBuilder("tar", "xf", file(name + ".tar.xz").toString())
                 .directory(directory.toFile())
                 .redirectErrorStream(true)
                 .start();

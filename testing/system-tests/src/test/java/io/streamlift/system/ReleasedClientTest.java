@@ -6,12 +6,15 @@ import java.io.BufferedReader;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** Runs the Java client's jars as the first release built them. */
+/** Runs the Java client's jars as each release built them. */
 class ReleasedClientTest {
-    @Test
-    void itAppendsAndTailsThroughAWaveAndAFailover(@TempDir Path scratch) throws Exception {
-        Path jars = Release.unpack("java-client", scratch);
+    @ParameterizedTest
+    @EnumSource
+    void itAppendsAndTailsThroughAWaveAndAFailover(Release release, @TempDir Path scratch) throws Exception {
+        Path jars = release.unpack("java-client", scratch);
         try (TestCluster cluster = new TestCluster("released-client", 4)) {
             Process chatter = Release.start("Chatter", jars + "/*", cluster.local.addresses());
             try (BufferedReader output = chatter.inputReader()) {

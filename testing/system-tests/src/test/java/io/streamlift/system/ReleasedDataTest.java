@@ -31,8 +31,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** Starts this build on the data directories that the first release wrote. */
+/** Starts this build on the data directories that each release wrote. */
 class ReleasedDataTest {
     @TempDir
     Path scratch;
@@ -54,17 +56,21 @@ class ReleasedDataTest {
         turn.close();
     }
 
-    @Test
-    void aClusterThatWasStoppedIsUntouchedByLoneProcessesAndThenOpensWhole() throws Exception {
-        try (TestCluster cluster = open("stopped")) {
-            assertLoneProcessesChangeNothing(cluster.local);
+    @ParameterizedTest
+    @EnumSource
+    void aClusterThatWasStoppedIsUntouchedByLoneProcessesAndThenOpensWhole(Release release) throws Exception {
+        try (TestCluster cluster = open(release, "stopped")) {
+            // From the second release on, the way back is a restart, which RollingUpgradeTest tries.
+            if (release == Release.FIRST) {
+                assertLoneProcessesChangeNothing(cluster.local);
+            }
 
             cluster.local.start(cluster.local.processes());
 
             assertThat(cluster.status().graceMillis()).isEqualTo(600_000);
             assertThat(metricsOf(cluster.local.nodes().getFirst()))
-                    .containsAll(Files.readAllLines(Release.HOME.resolve("metrics.txt")));
-            assertWhole(cluster);
+                    .containsAll(Files.readAllLines(release.file("metrics.txt")));
+            assertWhole(release, cluster);
 
             cluster.local.stop();
             Authority.create(cluster.local.dir().resolve("certs"))
@@ -78,26 +84,29 @@ class ReleasedDataTest {
         }
     }
 
-    @Test
-    void aClusterThatLostPowerOpensWhole() throws Exception {
-        try (TestCluster cluster = open("killed")) {
+    @ParameterizedTest
+    @EnumSource
+    void aClusterThatLostPowerOpensWhole(Release release) throws Exception {
+        try (TestCluster cluster = open(release, "killed")) {
             cluster.local.start(cluster.local.processes());
 
             for (String stream : TestCluster.names("unsealed/", 8)) {
                 assertThat(cluster.readAll(stream)).as(stream).hasSize(1);
             }
-            assertWhole(cluster);
+            assertWhole(release, cluster);
             String processes = Cli.run("cluster status --json --dir " + cluster.local.dir())
                     .json()
                     .toString();
-            NodeJs.run("release/replacing-metadata.test.js", Map.of("CLUSTER", processes));
+            if (release == Release.FIRST) {
+                NodeJs.run("release/replacing-metadata.test.js", Map.of("CLUSTER", processes));
+            }
         }
     }
 
     /** The release's nodes had hidden the only event of each expired stream, 45 s after the last time that their registry knew. */
     @Test
     void whatExpiredWhileTheNodesOutlivedTheirRegistryNeverShowsAgain() throws Exception {
-        try (TestCluster cluster = open("outlived")) {
+        try (TestCluster cluster = open(Release.FIRST, "outlived")) {
             cluster.local.start(cluster.local.processes());
 
             assertThat(cluster.readAll("young")).hasSize(1);
@@ -114,8 +123,8 @@ class ReleasedDataTest {
         }
     }
 
-    private TestCluster open(String name) throws Exception {
-        return new TestCluster("released-" + name, LocalCluster.open(Release.unpack(name, scratch)));
+    private TestCluster open(Release release, String name) throws Exception {
+        return new TestCluster("released-" + release + "-" + name, LocalCluster.open(release.unpack(name, scratch)));
     }
 
     private static void assertLoneProcessesChangeNothing(LocalCluster local) throws Exception {
@@ -131,12 +140,14 @@ class ReleasedDataTest {
         assertThat(digestsOfData(local.dir())).containsExactlyInAnyOrderEntriesOf(before);
     }
 
-    private static void assertWhole(TestCluster cluster) throws Exception {
+    private static void assertWhole(Release release, TestCluster cluster) throws Exception {
         Path dir = cluster.local.dir();
         assertContents(cluster.local);
         String processes = Cli.run("cluster status --json --dir " + dir).json().toString();
         NodeJs.install();
-        NodeJs.run("release/metadata.test.js", Map.of("CLUSTER", processes));
+        NodeJs.run(
+                "release/metadata.test.js",
+                Map.of("CLUSTER", processes, "LARGE_METADATA", Integer.toString(release.largeMetadata)));
         assertThat(cluster.blocking.describe("recovered/0").record().recovery()).isNotEqualTo(ForcedRecovery.NONE);
         assertThat(cluster.blocking.describe("three/0").factor()).isEqualTo(3);
 

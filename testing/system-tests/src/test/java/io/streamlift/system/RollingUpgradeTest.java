@@ -3,10 +3,11 @@ package io.streamlift.system;
 import static io.streamlift.system.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.contentOf;
 
 import io.streamlift.client.AppendResult;
 import io.streamlift.local.Build;
+import io.streamlift.local.ClusterOptions;
+import io.streamlift.local.LocalCluster;
 import io.streamlift.local.LocalProcess;
 import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.registry.ClusterStatus;
@@ -29,14 +30,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Follows the runbook in docs/operations/upgrades.md between this build and a {@link NextRelease}, whose journal and peer frames differ. The
+ * Follows the runbook in docs/operations/upgrades.md between the jars of the last release and this build. The
  * whole cluster goes forward, back and forward, and is finalized, under load and during one wave.
  */
 class RollingUpgradeTest {
-    private static final Build OLDER = Build.own();
-    private static final int FROM = ClusterVersion.CURRENT;
+    private static final Build NEWER = Build.own();
+    private static final int FROM = ClusterVersion.SECOND;
     private static final String REFUSAL = "the cluster is at version " + (FROM + 1) + ", ";
-    private static final String NEW_FORMAT = " of the next version";
 
     /** At this cap the wave would take about an hour. */
     private static final long CAP_BYTES_PER_SECOND = 8 << 10;
@@ -46,29 +46,30 @@ class RollingUpgradeTest {
 
     @Test
     void aClusterRollsForwardAndBackWithNoFailedRequestUntilItIsFinalized(@TempDir Path scratch) throws Exception {
-        Build newer = NextRelease.compileIn(scratch);
-        try (TestCluster cluster = new TestCluster("rolling-upgrade", 3)) {
+        Build older = Release.SECOND.build(scratch);
+        ClusterOptions options =
+                ClusterOptions.of(3).withLoops(2).withHeapMib(512).withFaults();
+        try (TestCluster cluster =
+                new TestCluster("rolling-upgrade", LocalCluster.start(scratch.resolve("cluster"), options, older))) {
             LocalProcess member = cluster.local.registry().getLast();
             LocalProcess node = cluster.local.nodes().getLast();
             long wave = startSlowWave(cluster);
             cluster.cli("settings --default-factor 3").succeeded();
             try (var _ = new SteadyLoad(cluster, TestCluster.names("chat/", 30))) {
-                roll(cluster, wave, allBut(node, cluster), newer);
+                roll(cluster, wave, allBut(node, cluster), NEWER);
                 cluster.cli("cluster finalize").failedSaying("not been reported by " + node.name() + ".");
                 assertThat(cluster.cli("node list").succeeded().out())
                         .contains("at version " + FROM + ". 5 of 6 servers");
-                restart(cluster, node, newer);
+                restart(cluster, node, NEWER);
 
-                roll(cluster, wave, cluster.local.processes().reversed(), OLDER);
+                roll(cluster, wave, cluster.local.processes().reversed(), older);
 
-                roll(cluster, wave, allBut(member, cluster), newer);
+                roll(cluster, wave, allBut(member, cluster), NEWER);
                 cluster.cli("cluster finalize").failedSaying("not been reported by " + member.name() + ".");
-                restart(cluster, member, newer);
+                restart(cluster, member, NEWER);
 
-                assertThat(cluster.local.nodes()).noneMatch(each -> hasLogged(each, NEW_FORMAT));
                 follow(cluster, "cluster versions", node);
                 follow(cluster, "cluster finalize", node);
-                usesTheNewFormats(cluster);
                 finish(cluster, wave);
 
                 assertThat(cluster.json("cluster versions").get("cluster").asInt())
@@ -76,9 +77,8 @@ class RollingUpgradeTest {
                 assertThat(statusByHttp(node))
                         .contains(
                                 "\"cluster_version\":" + (FROM + 1), "\"versions\":[" + FROM + "," + (FROM + 1) + "]");
-                refusesToGoBack(cluster, node, newer);
-                assertThat(hasLogged(node, "Read a JOURNAL_BATCH" + NEW_FORMAT)).isTrue();
-                refusesToGoBack(cluster, member, newer);
+                refusesToGoBack(cluster, node, older);
+                refusesToGoBack(cluster, member, older);
             }
         }
     }
@@ -135,25 +135,15 @@ class RollingUpgradeTest {
         assertThat(cluster.status().nodes()).as("no disk has been set aside").hasSize(3);
     }
 
-    private static void usesTheNewFormats(TestCluster cluster) throws Exception {
-        for (String use : List.of("Wrote a JOURNAL_BATCH", "Wrote a PEER_FRAME", "Read a PEER_FRAME")) {
-            eventually(use, () -> cluster.local.nodes().stream().allMatch(node -> hasLogged(node, use + NEW_FORMAT)));
-        }
-    }
-
-    private static boolean hasLogged(LocalProcess process, String words) {
-        return contentOf(process.log().toFile()).contains(words);
-    }
-
-    private static void refusesToGoBack(TestCluster cluster, LocalProcess process, Build newer) throws Exception {
+    private static void refusesToGoBack(TestCluster cluster, LocalProcess process, Build older) throws Exception {
         cluster.expectHalt(process, REFUSAL);
         awaitSafeToRestart(cluster, process);
         process.kill();
-        process.use(OLDER);
+        process.use(older);
         assertThatThrownBy(process::start).isInstanceOf(IllegalStateException.class);
         assertThat(Files.readString(process.log())).contains(REFUSAL).doesNotContain("damaged");
 
-        process.use(newer);
+        process.use(NEWER);
         process.start();
         eventually("the cluster is healthy", () -> cluster.status().isHealthy());
         assertThat(cluster.status().nodes()).as("no disk has been set aside").hasSize(3);
@@ -175,7 +165,7 @@ class RollingUpgradeTest {
     /** The way back begins with a crash, so that the older build has the newer one's journal to replay. */
     private static void restart(TestCluster cluster, LocalProcess process, Build build) throws Exception {
         awaitSafeToRestart(cluster, process);
-        if (build.equals(OLDER)) {
+        if (!build.equals(NEWER)) {
             process.kill();
         } else {
             process.stop();
@@ -183,7 +173,7 @@ class RollingUpgradeTest {
         process.use(build);
         process.start();
         eventually("the cluster is healthy", () -> cluster.status().isHealthy());
-        if (!build.equals(OLDER)) {
+        if (build.equals(NEWER)) {
             follow(cluster, cluster.local.nodes().contains(process) ? "node list" : "registry members", process);
         }
     }

@@ -55,6 +55,16 @@ public final class LocalCluster implements AutoCloseable {
 
     /** As above, with more JVM flags for the servers that this object starts. They are not saved with the cluster. */
     public static LocalCluster start(Path dir, ClusterOptions options, boolean secured, List<String> javaFlags) {
+        return start(dir, options, secured, javaFlags, Build.own());
+    }
+
+    /** As {@link #start}, with other code; see {@link LocalProcess#use}. */
+    public static LocalCluster start(Path dir, ClusterOptions options, Build build) {
+        return start(dir, options, false, List.of(), build);
+    }
+
+    private static LocalCluster start(
+            Path dir, ClusterOptions options, boolean secured, List<String> javaFlags, Build build) {
         if (existsIn(dir)) {
             throw new IllegalStateException("there is already a cluster in " + dir);
         }
@@ -65,6 +75,7 @@ public final class LocalCluster implements AutoCloseable {
         layout.save(dir.toAbsolutePath());
         LocalCluster cluster = open(dir);
         cluster.javaFlags = javaFlags;
+        cluster.processes.forEach(process -> process.use(build));
         try {
             cluster.processes.forEach(process -> process.launch(Launcher.Start.FIRST));
             cluster.processes.forEach(LocalProcess::awaitServing);
