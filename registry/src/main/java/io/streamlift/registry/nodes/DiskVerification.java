@@ -9,11 +9,13 @@ import io.streamlift.protocol.registry.WitnessSet;
 import io.streamlift.registry.table.DiskEvidence;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
+import io.streamlift.registry.table.OwedTestimony;
 import io.streamlift.registry.table.Tables;
 import io.streamlift.registry.table.UnverifiedDisk;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,10 +42,11 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  *   panel closed -> enough testify -> admitted, with a new panel
  *                -> too few do -> booted unverified -> enough testify, or the operator vouches -> admitted
+ * admitted by a vouch -> the missing witnesses testify when they return
  *   from any of them: a witness names a later position -> old: the process stops, and the disk never starts again under that id
  * </pre>
  *
- * Modelled in testing/spec/model/witnesses.pml.
+ * {@link Testimonies} says whose word is enough. Modelled in testing/spec/model/witnesses.pml.
  */
 final class DiskVerification {
     /** Witnesses that run testify within a second. Waiting for them keeps an old disk from being given a boot at all. */
@@ -55,14 +58,16 @@ final class DiskVerification {
     private final Tables tables;
     private final NodeTable nodes;
     private final WitnessAssignment panels;
+    private final Testimonies testimonies;
 
-    /** Every node whose panel is closed, and perhaps others, so that a heartbeat need not look at them all. */
+    /** Every node whose panel is closed or that is owed testimony, and perhaps others, so that a heartbeat need not look at them all. */
     private final BitSet closed = new BitSet();
 
     DiskVerification(Tables tables) {
         this.tables = tables;
         nodes = tables.nodes;
         panels = new WitnessAssignment(tables);
+        testimonies = new Testimonies(nodes);
         closed.set(1, nodes.all().size() + 1);
     }
 
@@ -84,16 +89,21 @@ final class DiskVerification {
                             ? ""
                             : ". Another copy of it has run since; keep both for `streamlift stream recover`");
         }
-        return unverified == null ? null : whyOld(node, unverified.startedOn(disk));
+        return whyOld(node, unverified == null ? null : unverified.startedOn(disk));
     }
 
     /** What has shown, since the node booted, that its disk is old, or null if nothing has. */
     static @Nullable String whyOld(NodeEntry node) {
-        return node.disk.unverified == null ? null : whyOld(node, node.disk.unverified);
+        return whyOld(node, node.disk.unverified);
     }
 
-    private static @Nullable String whyOld(NodeEntry node, UnverifiedDisk disk) {
-        return disk.isOld() ? describeOld(node, disk.found(), disk.witnessedBoot(), disk.testifiedPosition()) : null;
+    private static @Nullable String whyOld(NodeEntry node, @Nullable UnverifiedDisk unverified) {
+        return Stream.concat(
+                        Stream.ofNullable(unverified), node.disk.owed.stream().map(OwedTestimony::disk))
+                .filter(UnverifiedDisk::isOld)
+                .findFirst()
+                .map(disk -> describeOld(node, disk.found(), disk.witnessedBoot(), disk.testifiedPosition()))
+                .orElse(null);
     }
 
     /** Notes a request to start, whatever its answer will be. */
@@ -102,14 +112,33 @@ final class DiskVerification {
             return;
         }
         DiskEvidence disk = nodes.edit(node.id()).disk;
-        if (!disk.asker.equals(boot.attempt())) {
-            disk.asker = boot.attempt();
+        if (!disk.asker.equals(processOf(boot))) {
+            disk.asker = processOf(boot);
             disk.askerVouched = false;
             disk.firstAskedMillis = tables.globals.nowMillis;
         }
         disk.lastAskedMillis = tables.globals.nowMillis;
+        if (!tables.globals.hasThirdVersion()) {
+            noteLostFile(node, boot);
+        }
+    }
+
+    private void noteLostFile(NodeEntry node, Boot boot) {
         if (boot.lastBoot() > 0 && boot.witnessed().isEmpty()) {
-            disk.witnessFileLostPosition = tables.globals.position;
+            nodes.edit(node.id()).disk.witnessFileLostPosition = tables.globals.position;
+        }
+    }
+
+    private UUID processOf(Boot boot) {
+        return tables.globals.hasThirdVersion() ? boot.process() : boot.attempt();
+    }
+
+    /** The last boot is being given out again. A process that takes it over from one that never began takes over no vouch. */
+    void repeating(NodeEntry node, Boot boot) {
+        if (tables.globals.hasThirdVersion() && !node.process().equals(boot.process())) {
+            nodes.edit(node.id()).bootedMillis = tables.globals.nowMillis;
+            node.disk.bootedProcess = boot.process();
+            node.disk.vouchedBoot = 0;
         }
     }
 
@@ -119,6 +148,14 @@ final class DiskVerification {
      */
     @Nullable
     String obstacle(NodeEntry node, Boot boot, boolean whole) {
+        if (tables.globals.hasThirdVersion()) {
+            noteLostFile(node, boot);
+            nodes.edit(node.id()).disk.restartPosition = tables.globals.position;
+            // This disk may know more than the one that it testified from.
+            if (!boot.witnessed().isEmpty() || !testimonies.isCredible(node)) {
+                withdrawTestimony(node.id());
+            }
+        }
         // It witnesses nothing until its boot has told it of every closing.
         inquiriesOf(node.id())
                 .forEach(closing -> take(node.id(), closing.testimonyFrom(boot.witnessed(), boot.holdsEventsOf())));
@@ -132,8 +169,7 @@ final class DiskVerification {
             node.disk.closedMillis = tables.globals.isFirstRelease() ? 0 : tables.globals.nowMillis;
             closed.set(node.id());
         }
-        NodeList awaited = missingWitnesses(node, heardWitnesses(node))
-                .filter(id -> isWorthWaitingFor(nodes.get(id), node, whole));
+        NodeList awaited = testimonies.unheard(node).filter(id -> isWorthWaitingFor(nodes.get(id), node, whole));
         return awaited.isEmpty()
                 ? null
                 : "node '" + node.name()
@@ -153,6 +189,9 @@ final class DiskVerification {
             node.vouchedSinceBoot = node.boot + 1;
         }
         DiskEvidence disk = node.disk;
+        if (tables.globals.hasThirdVersion()) {
+            disk.bootedProcess = boot.process();
+        }
         if (disk.askerVouched) {
             disk.askerVouched = false;
             disk.vouchedBoot = node.boot + 1;
@@ -165,19 +204,27 @@ final class DiskVerification {
         if (tables.globals.isFirstRelease()) {
             return;
         }
-        if (!needsTestimony(node) || isVerified(node, node.boot + 1)) {
+        if (!needsTestimony(node)) {
             admit(node);
             return;
         }
         disk.unverified = disk.unverified == null
                 ? new UnverifiedDisk(node.boot, node.reportedPosition, UnverifiedDisk.NO_TESTIMONY, found)
                 : disk.unverified.startedOn(found);
-        node.witnessedBoot = found.boot();
+        if (isVerified(node, node.boot + 1)) {
+            admit(node);
+        } else {
+            node.witnessedBoot = found.boot();
+        }
     }
 
     /** Takes the latest heartbeat of a node whose disk is not known to be old. */
     void heard(Heartbeat beat) {
         NodeEntry node = nodes.edit(beat.disk().node());
+        if (tables.globals.hasThirdVersion() && node.isPanelClosed() && !node.awaitsTestimony()) {
+            // A process that asked to take this one's place has testified in its name.
+            withdrawTestimony(node.id());
+        }
         beat.testimonies().forEach(testimony -> take(node.id(), testimony));
         if (!node.awaitsTestimony()) {
             panels.heard(node, beat.panelVersion());
@@ -188,14 +235,27 @@ final class DiskVerification {
 
     /**
      * Takes the operator's word for the disk of every process that had asked to start before that time, and so had read its disk by
-     * then. Returns the nodes that are running or starting and are covered.
+     * then. It covers only those that are running or starting, and returns their nodes.
      */
     List<NodeEntry> vouch(long beforeMillis) {
         List<NodeEntry> covered = new ArrayList<>();
         for (NodeEntry node : nodes.all()) {
             DiskEvidence disk = nodes.edit(node.id()).disk;
-            boolean askerRuns = disk.asker.equals(node.attempt);
-            if (node.bootedMillis < beforeMillis || (askerRuns && disk.firstAskedMillis < beforeMillis)) {
+            boolean askerRuns = disk.asker.equals(node.process());
+            boolean bootedBefore =
+                    node.bootedMillis < beforeMillis || (askerRuns && disk.firstAskedMillis < beforeMillis);
+            if (tables.globals.hasThirdVersion()) {
+                if (bootedBefore && node.mayBeRunning(tables.globals.nowMillis)) {
+                    disk.vouchedBoot = node.boot;
+                }
+                disk.askerVouched |= isStarting(node) && disk.firstAskedMillis < beforeMillis;
+                if ((isStarting(node) && disk.askerVouched)
+                        || (node.mayBeRunning(tables.globals.nowMillis) && disk.vouchedBoot == node.boot)) {
+                    covered.add(node);
+                }
+                continue;
+            }
+            if (bootedBefore) {
                 disk.vouchedBoot = node.boot;
             }
             disk.askerVouched |= !askerRuns && disk.firstAskedMillis < beforeMillis;
@@ -213,10 +273,17 @@ final class DiskVerification {
         List<WitnessSet.Closing> inquiries = new ArrayList<>();
         for (int id = closed.nextSetBit(0); id >= 0; id = closed.nextSetBit(id + 1)) {
             NodeEntry node = nodes.get(id);
-            if (!node.isPanelClosed() || node.isRetired()) {
+            if ((!node.isPanelClosed() && node.disk.owed.isEmpty()) || node.isRetired()) {
                 closed.clear(id);
-            } else if (node.isWitnessedBy(member) && !node.testified.contains(member)) {
+                continue;
+            }
+            if (node.isPanelClosed() && node.isWitnessedBy(member) && !node.testified.contains(member)) {
                 inquiries.add(new WitnessSet.Closing(id, node.closedPanel));
+            }
+            for (OwedTestimony owed : node.disk.owed) {
+                if (owed.witnesses().contains(member)) {
+                    inquiries.add(new WitnessSet.Closing(id, owed.panelVersion()));
+                }
             }
         }
         return inquiries;
@@ -232,14 +299,16 @@ final class DiskVerification {
 
     /** Whether the owner's disk, should it have crashed, could not be verified without the member, while these others are away too. */
     static boolean hingesOn(NodeTable nodes, NodeEntry owner, int member, IntPredicate away) {
-        IntPredicate unheard = id -> (id == member || !canTestify(nodes.get(id), owner) || away.test(id))
+        IntPredicate unheard = id -> (id == member || !Testimonies.canTestify(nodes.get(id), owner) || away.test(id))
                 && !(owner.isPanelClosed() && owner.testified.contains(id));
         return (!owner.farewell || owner.awaitsTestimony())
                 && !owner.isRetired()
                 && unheard.test(member)
                 && Stream.of(owner.panel, owner.formerPanel)
                         .anyMatch(panel -> panel.members().contains(member)
-                                && panel.members().count(unheard) >= panel.needed());
+                                && panel.members()
+                                                .count(unheard.or(id -> Testimonies.hasRestarted(nodes.get(id), owner)))
+                                        >= panel.needed());
     }
 
     /** A farewell tells the registry where the journal ends, but does not settle a doubt from before that boot. */
@@ -251,7 +320,7 @@ final class DiskVerification {
     }
 
     private boolean isVerified(NodeEntry node, int boot) {
-        return missingWitnesses(node, node.testified).isEmpty()
+        return testimonies.suffice(node)
                 || (node.disk.vouchedBoot == boot
                         && node.disk.holders.count(id -> isHandingBack(nodes.get(id), node, boot)) == 0);
     }
@@ -264,19 +333,31 @@ final class DiskVerification {
                 && now - Math.max(ownerBootedMillis, witnessBootedMillis) < HAND_BACK_PATIENCE_MILLIS;
     }
 
-    /** The members whose position is known, and would count for the disk. */
-    private NodeList heardWitnesses(NodeEntry node) {
-        return node.testified.union(node.disk.holders.filter(id -> canTestify(nodes.get(id), node)));
-    }
-
-    /** The members that are not among these, of each panel in which those alone could have let an append be acknowledged. */
-    private static NodeList missingWitnesses(NodeEntry node, NodeList heard) {
-        return node.panel.missing(heard).union(node.formerPanel.missing(heard));
-    }
-
     private void admit(NodeEntry node) {
+        UnverifiedDisk disk = node.disk.unverified;
+        if (tables.globals.hasThirdVersion() && disk != null && !testimonies.suffice(node)) {
+            OwedTestimony owed = new OwedTestimony(node.closedPanel, testimonies.uncounted(node), disk);
+            setOwed(node, Stream.concat(node.disk.owed.stream(), Stream.of(owed)));
+        }
         node.disk.unverified = null;
         panels.renew(node);
+    }
+
+    /** Keeps those that have shown the disk to be old, or still can. */
+    private void setOwed(NodeEntry node, Stream<OwedTestimony> owed) {
+        nodes.edit(node.id()).disk.owed = owed.filter(each -> each.disk().isOld()
+                        || !each.witnesses().all(id -> nodes.get(id).isRetired()))
+                .toList();
+    }
+
+    /** Has every closed panel ask the member again. What it has said against a disk stands. */
+    private void withdrawTestimony(int member) {
+        for (int id = closed.nextSetBit(0); id >= 0; id = closed.nextSetBit(id + 1)) {
+            NodeEntry owner = nodes.get(id);
+            if (owner.isPanelClosed() && !owner.isRetired() && owner.testified.contains(member)) {
+                nodes.edit(id).testified = owner.testified.filter(other -> other != member);
+            }
+        }
     }
 
     private boolean isWorthWaitingFor(NodeEntry witness, NodeEntry owner, boolean whole) {
@@ -285,21 +366,14 @@ final class DiskVerification {
             return FirstReleaseWitnesses.waitedFor(witness, whole, now);
         }
         return now - owner.disk.closedMillis < TESTIMONY_PATIENCE_MILLIS
-                && canTestify(witness, owner)
+                && Testimonies.canTestify(witness, owner)
                 && (witness.mayBeRunning(now) || isStarting(witness));
     }
 
     private boolean isStarting(NodeEntry node) {
         return node.disk.lastAskedMillis > node.bootedMillis
-                && !node.disk.asker.equals(node.attempt)
+                && !node.disk.asker.equals(node.process())
                 && tables.globals.nowMillis - node.disk.lastAskedMillis < NodeEntry.SILENCE_MILLIS;
-    }
-
-    /** A member that has lost its file knows nothing of the time before, which matters until the owner has reported all of that time. */
-    private static boolean canTestify(NodeEntry witness, NodeEntry owner) {
-        UnverifiedDisk unverified = owner.disk.unverified;
-        long reportedPosition = unverified == null ? owner.reportedPosition : unverified.reportedPosition();
-        return !witness.isRetired() && witness.disk.witnessFileLostPosition <= reportedPosition;
     }
 
     /**
@@ -308,7 +382,7 @@ final class DiskVerification {
      */
     private boolean isConfirmedWithoutReboots(NodeEntry node) {
         IntPredicate doubtful =
-                id -> !heardWitnesses(node).contains(id) || nodes.get(id).rebootPosition > node.reportedPosition;
+                id -> !testimonies.heard(node).contains(id) || nodes.get(id).rebootPosition > node.reportedPosition;
         return node.isPanelClosed()
                 && Stream.of(node.panel, node.formerPanel)
                         .allMatch(panel -> panel.members().count(doubtful) < panel.needed());
@@ -321,6 +395,9 @@ final class DiskVerification {
             return;
         }
         NodeEntry node = nodes.get(disk.node());
+        if (node.disk.isOwedTestimonyBy(member)) {
+            setOwed(node, node.disk.owed.stream().map(owed -> owed.with(member, testimony)));
+        }
         if (!node.isPanelClosed() || testimony.version() != node.closedPanel || !node.isWitnessedBy(member)) {
             return;
         }
@@ -328,7 +405,7 @@ final class DiskVerification {
         evidence.holders = testimony.holdsEvents()
                 ? evidence.holders.union(NodeList.of(member))
                 : evidence.holders.filter(id -> id != member);
-        if (canTestify(nodes.get(member), node) && !testimony.holdsEvents()) {
+        if (Testimonies.canTestify(nodes.get(member), node) && !testimony.holdsEvents()) {
             node.testified = node.testified.union(NodeList.of(member));
         }
         if (evidence.unverified != null) {

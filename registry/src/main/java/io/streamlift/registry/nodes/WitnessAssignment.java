@@ -54,6 +54,7 @@ final class WitnessAssignment {
         int room = chosen.isEmpty() ? WitnessSet.MAX_MEMBERS : MAX_WHERE_ONE_WILL_DO;
         for (int id : node.panel.members().stream().toArray()) {
             if (chosen.size() < room
+                    && !node.disk.isOwedTestimonyBy(id)
                     && nodes.get(id).mayBeRunning(tables.globals.nowMillis)
                     && !nodes.get(id).isLeaving(tables.globals.nowMillis)) {
                 chosen = chosen.union(NodeList.of(id));
@@ -71,9 +72,12 @@ final class WitnessAssignment {
                 : nodes.ring().witnessesOf(node.id(), fit, WitnessSet.MAX_MEMBERS);
     }
 
+    /** A witness keeps only the latest that it has heard of a node, so one that owes testimony must hear nothing new. */
     private boolean isFit(NodeEntry peer, NodeEntry node) {
         return peer.id() != node.id()
                 && peer.isUp()
+                && nodes.takesAppends(peer.id())
+                && !node.disk.isOwedTestimonyBy(peer.id())
                 && !peer.isLeaving(tables.globals.nowMillis)
                 && !node.health.unreachable().contains(peer.id());
     }

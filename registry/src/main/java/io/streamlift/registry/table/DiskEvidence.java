@@ -3,6 +3,7 @@ package io.streamlift.registry.table;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,39 @@ public final class DiskEvidence {
 
     /** The boot whose disk the operator has vouched for, or 0. */
     public int vouchedBoot;
+
+    /** The process that was given the last boot, or null if that was before the third version. */
+    public @Nullable UUID bootedProcess;
+
+    /** The registry's position when it last started with a file of what it had witnessed that may be an old copy, or 0. */
+    public long restartPosition;
+
+    /** A witness is in at most one of these, since it joins no later panel while it owes testimony. */
+    public List<OwedTestimony> owed = List.of();
+
+    public boolean isOwedTestimonyBy(int witness) {
+        return owed.stream().anyMatch(each -> each.witnesses().contains(witness));
+    }
+
+    /** Whether any of the fields that only the third version sets has a value. Otherwise the row keeps its earlier bytes. */
+    boolean hasThirdVersionFields() {
+        return bootedProcess != null || restartPosition != 0 || !owed.isEmpty();
+    }
+
+    void readThirdVersionFields(WireReader in) {
+        bootedProcess = in.bool() ? in.uuid() : null;
+        restartPosition = in.varlong();
+        owed = in.list(OwedTestimony::read);
+    }
+
+    void writeThirdVersionFields(WireWriter out) {
+        out.bool(bootedProcess != null);
+        if (bootedProcess != null) {
+            out.uuid(bootedProcess);
+        }
+        out.varint(restartPosition);
+        out.list(owed, OwedTestimony::write);
+    }
 
     void read(WireReader in) {
         unverified = in.bool() ? UnverifiedDisk.read(in) : null;

@@ -35,12 +35,15 @@ public final class NodeTable {
     private @Nullable Placement placement;
     private @Nullable Placement ring;
 
+    /** The cluster version by whose rules the placement was built. */
+    private int placementVersion;
+
     NodeTable(Meta meta, Globals globals) {
         this.meta = meta;
         this.globals = globals;
         meta.load(Meta.Kind.NODE, in -> index(NodeEntry.read(in)));
         meta.load(Meta.Kind.SLOTS, in -> slots = List.copyOf(in.list(NodeList::read)));
-        placement = placement(NodeTable::takesStreams);
+        placement = placement();
         views = new ViewHistory(currentView());
     }
 
@@ -82,6 +85,20 @@ public final class NodeTable {
                 && (node.health.cut() == PeerCut.NONE
                         || !quorum.majority(peer -> get(peer).isConnected()
                                 && node.health.unreachable().contains(peer)));
+    }
+
+    public boolean hasThirdVersion() {
+        return globals.hasThirdVersion();
+    }
+
+    /** Whether its disk has room for appends, for every rule that gives it a stream or a duty. None asked before the third version. */
+    public boolean takesAppends(int id) {
+        return !globals.hasThirdVersion() || get(id).health.takesAppends();
+    }
+
+    /** Whether the nodes that a move adds to a quorum are too full for the stream to take appends afterwards. */
+    public boolean wouldFreeze(NodeList quorum, NodeList next) {
+        return !next.majority(id -> takesAppends(id) || quorum.contains(id));
     }
 
     /** Whether the node is up, and can be used in any quorum. */
@@ -185,12 +202,13 @@ public final class NodeTable {
         NodeEntry node = edit(id);
         boolean wasLastResort = node.isLastResort();
         PeerCut cutBefore = node.health.cut();
+        boolean tookAppends = takesAppends(id);
         boolean hasFilled = health.full() && !node.health.full() && !globals.isFirstRelease();
         node.health = health;
         if (cutBefore == PeerCut.NONE && (health.cut() != PeerCut.NONE || hasFilled)) {
             node.downMillis = globals.nowMillis;
         }
-        if (cutBefore != health.cut() || wasLastResort != node.isLastResort()) {
+        if (cutBefore != health.cut() || tookAppends != takesAppends(id) || wasLastResort != node.isLastResort()) {
             placement = null;
         }
     }
@@ -254,8 +272,9 @@ public final class NodeTable {
 
     /** Places streams on the nodes that can take them now. Every command leaves it built, so queries only read. */
     public Placement placement() {
-        if (placement == null) {
-            placement = placement(NodeTable::takesStreams);
+        if (placement == null || placementVersion != globals.clusterVersion) {
+            placementVersion = globals.clusterVersion;
+            placement = placement(this::takesStreams);
         }
         return placement;
     }
@@ -283,8 +302,8 @@ public final class NodeTable {
         views = views();
     }
 
-    private static boolean takesStreams(NodeEntry node) {
-        return node.isConnected() && !node.draining && !node.isNearlyFull();
+    private boolean takesStreams(NodeEntry node) {
+        return node.isConnected() && !node.draining && !node.isNearlyFull() && takesAppends(node.id());
     }
 
     private void index(NodeEntry node) {

@@ -129,8 +129,8 @@ public final class WorkFinder {
     /** A node stops when its disk is full, so a copy must not go on until then. See {@link WorkItem#target}. */
     private NodeList retreatOf(StreamRecord record) {
         NodeList roomy = record.nodes()
-                .filter(id ->
-                        record.quorum().contains(id) || !tables.nodes.get(id).isNearlyFull());
+                .filter(id -> record.quorum().contains(id)
+                        || (!tables.nodes.get(id).isNearlyFull() && tables.nodes.takesAppends(id)));
         return roomy.size() < record.nodes().size() ? roomy : NodeList.EMPTY;
     }
 

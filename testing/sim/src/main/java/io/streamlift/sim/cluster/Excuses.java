@@ -139,9 +139,9 @@ final class Excuses {
         }
     }
 
-    /** At factor 1, an old disk passes for good only if one that witnessed for it is old as well, or on the operator's false word. */
-    void admitted(int node, boolean vouched) {
-        boolean mayPass = misled.remove(node) || vouched;
+    /** At factor 1, an old disk passes for good only if all who witnessed an append may have forgotten it, or on the operator's false word. */
+    void admitted(int node, boolean vouched, boolean enoughWitnessesHarmed) {
+        boolean mayPass = (misled.remove(node) && enoughWitnessesHarmed) || vouched;
         witnesses.remove(node);
         shortened.forEach((replica, ownEnd) -> {
             if (mayPass && replica.node == node && isOnlyCopy(replica)) {
@@ -193,6 +193,14 @@ final class Excuses {
         misled.clear();
         restored.clear();
         heldWhenHarmed.removeIf(replica -> !isHarmed(replica.node));
+    }
+
+    boolean isRestored(int node) {
+        return restored.contains(node);
+    }
+
+    boolean hasRestarted(int node) {
+        return restarted.contains(node);
     }
 
     boolean isHarmed(int node) {

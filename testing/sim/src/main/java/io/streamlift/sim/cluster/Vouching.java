@@ -56,12 +56,15 @@ public final class Vouching {
     /** Vouches only for a node that cannot do without a witness whose disk has really been harmed. Any other must come back by itself. */
     void vouchIfTestimonyIsLost() {
         ClusterView view = cluster.registry().view();
-        IntPredicate lost =
-                id -> lostWitnessFiles.contains(id) || (cluster.excuses().isHarmed(id) && view.isRetired(id));
+        IntPredicate retired = id -> cluster.excuses().isHarmed(id) && view.isRetired(id);
+        IntPredicate lost = retired.or(lostWitnessFiles::contains);
         if (unverified.stream()
                 .filter(id -> !view.isRetired(id))
                 .flatMap(id -> panels.getOrDefault(id, List.of()).stream())
-                .anyMatch(panel -> panel.members().count(lost) >= panel.needed())) {
+                .anyMatch(panel -> panel.members().count(lost) >= panel.needed()
+                        || (panel.members().count(retired) > 0
+                                && panel.members().count(lost.or(cluster.excuses()::hasRestarted))
+                                        >= panel.needed()))) {
             cluster.count("vouches_for_lost_testimony");
             var _ = vouch();
         }
@@ -86,7 +89,15 @@ public final class Vouching {
             return;
         }
         if (unverified.remove(node)) {
-            cluster.excuses().admitted(node, vouchedFalsely.remove(node) && disk == DiskStanding.VOUCHED);
+            IntPredicate harmed = id -> lostWitnessFiles.contains(id)
+                    || cluster.excuses().isHarmed(id)
+                    || cluster.excuses().isRestored(id);
+            cluster.excuses()
+                    .admitted(
+                            node,
+                            vouchedFalsely.remove(node) && disk == DiskStanding.VOUCHED,
+                            panels.getOrDefault(node, List.of()).stream()
+                                    .anyMatch(each -> each.members().count(harmed) >= each.needed()));
         }
         WitnessSet last = panels.getOrDefault(node, List.of(panel)).getLast();
         if (!panels.containsKey(node) || !last.equals(panel)) {
