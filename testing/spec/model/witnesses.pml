@@ -26,6 +26,10 @@
 #define HARMED 1
 #endif
 
+#ifndef OLD                /* how many of the witnesses may restart on old copies of their files, which nothing shows */
+#define OLD 0
+#endif
+
 #define SERVES_UNVERIFIED 1
 #define RETIRED_WITNESS_AGREES 2
 #define LOST_FILE_AGREES 3
@@ -43,6 +47,8 @@
 #define RELEASED_WITHOUT_POSITION 15
 #define HEARTBEAT_BEFORE_FLUSH 16
 #define REGISTRY_BEFORE_FLUSH 17
+#define RESTARTED_WITNESS_SUFFICES 18
+#define VOUCH_COVERS_ENDED_PROCESS 19
 #ifndef BREAK
 #define BREAK 0
 #endif
@@ -65,8 +71,8 @@ Mark file[PANEL];
 byte held[PANEL];
 byte retired;
 
-/* The registry. `forgot` has the witnesses that have lost their files since the owner last reported. */
-byte boot, vouchedBoot, supersededBoot, testified, forgot;
+/* The registry. `forgot` has the witnesses that have lost their files since the owner last reported, and `restarted` those that have restarted. */
+byte boot, vouchedBoot, supersededBoot, testified, forgot, restarted;
 bit closed, farewell, askerVouched;
 Mark reported;
 
@@ -82,7 +88,8 @@ Mark found;
 #define max(a, b) ((a) > (b) -> (a) : (b))
 
 #define silent (EVERY & ~testified & ~(BREAK == RETIRED_WITNESS_AGREES -> retired : 0))
-#define isVerified(b) (vouchedBoot == (b) || size(silent) < NEEDED)
+#define isAccountedFor (size(silent | restarted) < NEEDED || (silent & ~forgot) == 0 || BREAK == RESTARTED_WITNESS_SUFFICES)
+#define isVerified(b) (vouchedBoot == (b) || (size(silent) < NEEDED && isAccountedFor))
 #define lacksTestified(d) (testimony > 0 && (d.boot < witnessedBoot || d.position < testimony - 1))
 #define isLonger \
   ((disk.boot <= witnessedBoot || BREAK == COMPARES_GROWN_JOURNAL) && (disk.boot > found.boot || disk.position > found.position))
@@ -97,7 +104,7 @@ Mark found;
 inline copy(to, from) { to.boot = from.boot; to.position = from.position; to.events = from.events; to.restored = from.restored }
 
 inline admit() {
-  unverified = false; closed = false; testified = 0; forgot = 0;
+  unverified = false; closed = false; testified = 0; forgot = 0; restarted = 0;
   witnessedBoot = 0; testimony = 0;  found.boot = 0; found.position = 0
 }
 
@@ -148,6 +155,8 @@ inline issueBoot() {
        :: !unverified && file[w].boot == boot -> reported.boot = boot; reported.position = max(reported.position, file[w].position) \
        :: else \
        fi; printf("> %d testifies\n", w) } \
+  :: d_step { w < OLD && file[w].boot > 0 -> \
+       forget(w); restarted = restarted | 1 << w; testified = testified & ~(1 << w); printf("> %d restarts on an old copy\n", w) } \
   :: d_step { w < HARMED && file[w].boot > 0 -> forget(w); forgot = forgot | 1 << w; printf("> %d loses its file\n", w) } \
   :: d_step { w < HARMED && !has(retired, w) && closed -> retired = retired | 1 << w; printf("> %d is retired\n", w) }
 
@@ -180,6 +189,7 @@ init {
   :: d_step { !running && !asking && !isOld && boot < BOOTS -> asking = true; closed = closed || needsTestimony; printf("> it asks to start\n") }
   :: d_step { asking && !isOld -> issueBoot(); disk.boot = boot; running = true; printf("> boot %d\n", boot) }
   :: d_step { asking && !isOld -> issueBoot(); printf("> boot %d is issued, and never begins\n", boot) }
-  :: d_step { !disk.restored -> vouchedBoot = boot; askerVouched = asking; printf("> the operator vouches\n") }
+  :: d_step { !disk.restored || (!running && !asking) ->
+       vouchedBoot = (running -> boot : vouchedBoot); askerVouched = asking || BREAK == VOUCH_COVERS_ENDED_PROCESS; printf("> the operator vouches\n") }
   od
 }
