@@ -3,6 +3,7 @@ package io.streamlift.backup;
 import static io.streamlift.client.BlockingClient.await;
 
 import io.streamlift.backup.format.BackupDirectory;
+import io.streamlift.backup.format.BackupException;
 import io.streamlift.backup.format.EarlierStreams;
 import io.streamlift.backup.format.Generation;
 import io.streamlift.backup.format.GenerationWriter;
@@ -60,21 +61,21 @@ public final class Backup {
     public Generation create(BackupDirectory directory, String prefix, Part part, boolean full) {
         long begunMillis = System.currentTimeMillis();
         try (GenerationWriter writer =
-                directory.begin(part, new Source(await(client.view()).cluster(), prefix))) {
-            EarlierStreams earlier = full ? new EarlierStreams(List.of()) : writer.earlierStreams();
+                directory.begin(part, new Source(await(client.view()).cluster(), prefix), full)) {
+            EarlierStreams earlier = writer.earlierStreams();
             AtomicInteger segments = new AtomicInteger();
             try (Workers workers = new Workers(SEGMENTS_AT_ONCE)) {
                 list(prefix)
                         .filter(listed -> part.holds(listed.stream()))
                         .gather(Gatherers.windowFixed(AdminRequest.ListByPrefix.MAX_LIMIT))
-                        .flatMap(listed -> prepare(listed, earlier))
+                        .flatMap(listed -> prepare(listed, earlier, full))
                         .gather(Gatherers.windowFixed(STREAMS_IN_SEGMENT))
                         .forEach(streams -> {
                             int number = segments.getAndIncrement();
                             workers.start(() -> writer.writeSegment(number, segment -> save(streams, segment)));
                         });
             }
-            return writer.finish(begunMillis);
+            return writer.finish(begunMillis, false, List.of());
         }
     }
 
@@ -91,11 +92,16 @@ public final class Backup {
         return await(client.admin().send(request, RegistryReply.Streams.class));
     }
 
-    private Stream<StreamBackup> prepare(List<StreamEntry> listed, EarlierStreams earlier) {
+    private Stream<StreamBackup> prepare(List<StreamEntry> listed, EarlierStreams earlier, boolean full) {
         Set<StreamName> withMetadata = await(client.admin()
                 .findMetadata(listed.stream().map(StreamEntry::stream).toList()));
         return listed.stream()
-                .map(each -> new StreamBackup(each, withMetadata.contains(each.stream()), earlier.find(each.stream())));
+                .map(each -> new StreamBackup(
+                        each,
+                        each.record().factor(),
+                        withMetadata.contains(each.stream()),
+                        earlier.find(each.stream()),
+                        full));
     }
 
     private void save(List<StreamBackup> streams, SegmentWriter segment) {
@@ -113,11 +119,11 @@ public final class Backup {
         if (!stream.listed().record().retention().deleted()
                 && silentQuorums.contains(quorum)
                 && !quorum.majority(id -> isUp(view.node(id)))) {
-            fail(stream, "its nodes are down");
+            fail(stream, segment, "its nodes are down");
             return;
         }
         try {
-            stream.update(client, segment, pacer, progress);
+            stream.update(new PacedStream(client, name, pacer), segment, progress);
             progress.streamDone();
         } catch (StreamliftException e) {
             if (e.code() == ErrorCode.DENIED) {
@@ -126,7 +132,9 @@ public final class Backup {
             if (e.code() != ErrorCode.LOST) {
                 silentQuorums.add(quorum);
             }
-            fail(stream, String.valueOf(e.getMessage()));
+            fail(stream, segment, String.valueOf(e.getMessage()));
+        } catch (BackupException e) {
+            fail(stream, segment, String.valueOf(e.getMessage()));
         }
     }
 
@@ -134,8 +142,8 @@ public final class Backup {
         return node != null && node.state() == NodeInfo.State.UP;
     }
 
-    private void fail(StreamBackup stream, String reason) {
-        stream.fail(reason);
+    private void fail(StreamBackup stream, SegmentWriter segment, String reason) {
+        stream.fail(reason, segment);
         progress.streamFailed(stream.listed().stream().toString(), reason);
     }
 }

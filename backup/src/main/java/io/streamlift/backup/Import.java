@@ -9,6 +9,7 @@ import io.streamlift.backup.run.Workers;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.NewStream;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Gatherers;
 
@@ -38,7 +40,11 @@ public final class Import {
         List<EventBlock> events = new ArrayList<>(0);
         long nextPosition;
         boolean created;
+        boolean existed;
         boolean failed;
+
+        /** Whether some of its events cannot be given back, since the stream has deleted their positions. */
+        boolean incomplete;
 
         Pending(StreamName stream, long firstPosition) {
             this.stream = stream;
@@ -53,7 +59,7 @@ public final class Import {
     private final StreamliftClient client;
     private final int factor;
     private final Progress progress;
-    private final EventSender sender;
+    private final Pacer pacer;
     private final Map<StreamName, Pending> streams = new HashMap<>();
     private final List<Pending> batch = new ArrayList<>();
     private long batchBytes;
@@ -63,7 +69,7 @@ public final class Import {
         this.client = client.waitingForRoom();
         this.factor = factor;
         this.progress = progress;
-        sender = new EventSender(pacer, progress);
+        this.pacer = pacer;
     }
 
     /**
@@ -78,8 +84,11 @@ public final class Import {
         }
         Pending pending = streams.computeIfAbsent(stream, _ -> new Pending(stream, Math.max(0, event.position())));
         if (event.position() != StreamliftClient.ANY_POSITION && event.position() != pending.nextPosition) {
-            throw new IllegalArgumentException("the next position of " + stream + " is " + pending.nextPosition
-                    + ", not " + event.position() + "; leave the positions out to number the events afresh");
+            throw new IllegalArgumentException(
+                    "the next position of " + stream + " is " + pending.nextPosition + ", not " + event.position()
+                            + (event.position() > pending.nextPosition
+                                    ? "; renumber that stream's events from here on, so that they leave no gap"
+                                    : "; each stream's events must come once, and oldest first"));
         }
         EventBlock encoded = EventBlock.timed(event.event(), event.timeMillis());
         if (!hasId) {
@@ -99,7 +108,9 @@ public final class Import {
     /** Stores the events that are left. */
     public void finish() {
         sendBatch();
-        streams.values().stream().filter(pending -> !pending.failed).forEach(_ -> progress.streamDone());
+        streams.values().stream()
+                .filter(pending -> !pending.failed && !pending.incomplete)
+                .forEach(_ -> progress.streamDone());
     }
 
     private void sendBatch() {
@@ -116,28 +127,51 @@ public final class Import {
     }
 
     private void create(List<Pending> fresh) {
-        await(client.admin()
+        Set<StreamName> existing = await(client.admin()
                 .createStreams(fresh.stream()
                         .map(pending ->
                                 new NewStream(pending.stream, factor, Retention.EVERYTHING.from(pending.firstUnsent())))
                         .toList()));
-        fresh.forEach(pending -> pending.created = true);
+        for (Pending pending : fresh) {
+            pending.created = true;
+            pending.existed = existing.contains(pending.stream);
+        }
     }
 
     private void send(Pending pending) {
         List<EventBlock> events = pending.events;
         try {
-            for (int from = 0; from < events.size() && !pending.failed; ) {
-                EventBlock page = pageOf(events.subList(from, events.size()));
-                sender.send(
-                        client.transfer(pending.stream), pending.firstUnsent() + from, page.sizeBytes(), () -> page);
-                from += page.count();
+            if (!pending.failed) {
+                TargetStream target = targetOf(pending);
+                for (int from = 0; from < events.size(); ) {
+                    EventBlock page = pageOf(events.subList(from, events.size()));
+                    target.put(pending.firstUnsent() + from, page, 0);
+                    from += page.count();
+                }
             }
         } catch (StreamliftException | BackupException e) {
             pending.failed = true;
             progress.streamFailed(pending.stream.toString(), e.getMessage());
         }
         pending.events = new ArrayList<>(0);
+    }
+
+    private TargetStream targetOf(Pending pending) {
+        PacedStream stream = new PacedStream(client, pending.stream, pacer);
+        long from = pending.firstUnsent();
+        if (!pending.existed) {
+            return new TargetStream(stream, from, from, progress);
+        }
+        Response.Surveyed state = stream.survey();
+        long deletedBelow = state.record().retention().firstPosition();
+        if (from < deletedBelow && !pending.incomplete) {
+            pending.incomplete = true;
+            progress.streamFailed(
+                    pending.stream.toString(),
+                    "its positions below " + deletedBelow
+                            + " have been deleted and are never used again, so those events are not given back; import them under another name");
+        }
+        return new TargetStream(stream, state.firstPosition(), state.nextPosition(), progress);
     }
 
     /** It depends on the content too, so that another file's events are not taken for a repeat. */

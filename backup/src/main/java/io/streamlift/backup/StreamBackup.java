@@ -1,58 +1,56 @@
 package io.streamlift.backup;
 
-import static io.streamlift.client.BlockingClient.await;
-
+import io.streamlift.backup.format.BackupException;
+import io.streamlift.backup.format.Birth;
+import io.streamlift.backup.format.EarlierStreams;
 import io.streamlift.backup.format.Extent;
 import io.streamlift.backup.format.SavedStream;
 import io.streamlift.backup.format.SegmentWriter;
-import io.streamlift.backup.run.Pacer;
 import io.streamlift.backup.run.Progress;
-import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
-import io.streamlift.client.Transfer;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.StreamEntry;
-import io.streamlift.protocol.stream.StreamMetadata;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Brings what is saved of one stream up to date. One thread does that, while others ask for the entry so far. */
+/**
+ * Brings what is saved of one stream up to one state that the stream had: its record, its metadata and its events, up to the end of an
+ * append. Each attempt keeps what the last one copied, if that is still the stream's. One thread does this, while others ask for the
+ * entry so far.
+ */
 final class StreamBackup {
-    private final StreamEntry listed;
-    private final boolean hasMetadata;
-    private final SavedStream earlier;
-    private final List<Extent> extents = new ArrayList<>();
-    private Retention retention;
-    private long deletedBelow;
-    private int recoveryEpoch;
-    private volatile @Nullable StreamMetadata metadata;
-    private String problem = "";
+    private static final int MAX_ATTEMPTS = 100;
 
-    StreamBackup(StreamEntry listed, boolean hasMetadata, @Nullable SavedStream earlier) {
-        StreamRecord record = listed.record();
+    private final StreamEntry listed;
+    private final int factor;
+    private final boolean hasMetadata;
+    private final EarlierStreams.@Nullable Found earlier;
+    private final boolean full;
+
+    /** All of the entry but its extents. */
+    private SavedStream head;
+
+    private final List<Extent> extents = new ArrayList<>();
+
+    /** With {@code full}, the entry comes to need no file of an earlier generation. */
+    StreamBackup(
+            StreamEntry listed, int factor, boolean hasMetadata, EarlierStreams.@Nullable Found earlier, boolean full) {
         this.listed = listed;
+        this.factor = factor;
         this.hasMetadata = hasMetadata;
-        this.earlier = earlier != null
-                ? earlier
-                : new SavedStream(
-                        listed.stream(),
-                        record.factor(),
-                        record.retention(),
-                        record.retention().firstPosition(),
-                        record.recovery().epoch(),
-                        List.of(),
-                        null,
-                        "");
-        extents.addAll(this.earlier.extents());
-        retention = this.earlier.retention();
-        deletedBelow = record.retention().firstPosition();
-        metadata = this.earlier.metadata();
-        recoveryEpoch = this.earlier.recoveryEpoch();
-        keep(record.retention().from(this.earlier.firstPosition()));
+        this.earlier = earlier;
+        this.full = full;
+        head = SavedStream.of(listed.stream(), factor, listed.record());
+        if (earlier != null) {
+            head = full && !earlier.interrupted()
+                    ? head.withMetadata(earlier.latest().metadata())
+                    : head.withHistoryOf(earlier.latest());
+            extents.addAll(head.extents());
+        }
     }
 
     StreamEntry listed() {
@@ -60,105 +58,142 @@ final class StreamBackup {
     }
 
     synchronized SavedStream saved() {
-        return new SavedStream(
-                listed.stream(),
-                listed.record().factor(),
-                retention,
-                deletedBelow,
-                recoveryEpoch,
-                List.copyOf(extents),
-                retention.deleted() ? null : metadata,
-                problem);
+        return head.withEvents(0, extents, head.births());
     }
 
-    /** Throws {@link StreamliftException} if the stream cannot be read. */
-    void update(StreamliftClient client, SegmentWriter segment, Pacer pacer, Progress progress) {
-        Transfer stream = client.transfer(listed.stream());
+    /** Throws {@link StreamliftException} or {@link BackupException} if the stream cannot be read. */
+    void update(StreamSource stream, SegmentWriter segment, Progress progress) {
+        if (listed.record().retention().deleted()) {
+            return;
+        }
+        if (full && !copyExtentsInto(segment)) {
+            dropExtents();
+        }
         try {
-            metadata = hasMetadata ? fetchMetadata(client, pacer) : null;
-            boolean done = retention.deleted();
-            while (!done) {
-                long end = begin(pacer.stateOf(stream));
-                boolean copied = nextPosition() < end;
-                if (copied && !extents.isEmpty()) {
-                    dropUnlessContinued(pacer.read(stream, nextPosition() - 1, nextPosition()));
+            for (int attempt = 1; !tryToUpdate(stream, segment, progress); attempt++) {
+                if (attempt == MAX_ATTEMPTS) {
+                    throw new BackupException("it kept changing while it was read");
                 }
-                while (nextPosition() < end) {
-                    Response.Page page = pacer.read(stream, nextPosition(), end);
-                    add(page, end, segment);
-                    progress.copied(page.events());
-                }
-                // A forced recovery between two reads would have joined two histories.
-                done = !copied
-                        || extents.size() <= 1
-                        || pacer.stateOf(stream).record().recovery().epoch() == recoveryEpoch;
             }
         } catch (StreamliftException e) {
             if (e.code() != ErrorCode.DELETED) {
                 throw e;
             }
-            keep(new Retention(nextPosition(), Retention.UNLIMITED, Retention.UNLIMITED, true));
+            var gone = new Retention(saved().nextPosition(), Retention.UNLIMITED, Retention.UNLIMITED, true);
+            set(SavedStream.of(listed.stream(), factor, listed.record().retaining(gone)));
         }
     }
 
-    /** Goes back to the earlier entry, since what was read since may not continue it. Deletions that the listing shows still count. */
-    synchronized void fail(String reason) {
-        problem = reason;
-        extents.clear();
-        extents.addAll(earlier.extents());
-        recoveryEpoch = earlier.recoveryEpoch();
-        keep(listed.record().retention().from(earlier.firstPosition()));
+    /** Goes back to the best earlier entry, since what was read since may not continue it. Deletions that the listing shows still count. */
+    void fail(String reason, SegmentWriter segment) {
+        SavedStream unread =
+                SavedStream.of(listed.stream(), factor, listed.record()).withProblem(reason);
+        set(earlier == null ? unread : unread.withHistoryOf(earlier.best()));
+        if (full) {
+            // An extent that is damaged stays where it is, and a check names it.
+            var _ = copyExtentsInto(segment);
+        }
     }
 
-    private @Nullable StreamMetadata fetchMetadata(StreamliftClient client, Pacer pacer) {
-        pacer.awaitTurn(0);
-        return await(client.metadata(listed.stream().toString()).get())
-                .map(set -> new StreamMetadata(set.position(), set.timeMillis(), set.event()))
-                .orElse(null);
+    private boolean tryToUpdate(StreamSource stream, SegmentWriter segment, Progress progress) {
+        long askedMillis = System.currentTimeMillis();
+        Response.Surveyed state = stream.survey();
+        List<Birth> births = Birth.of(state.ages(), askedMillis, System.currentTimeMillis());
+        StreamRecord record = state.record();
+        if (!record.exists()) {
+            throw new BackupException("the registry lists it, but its node does not know it");
+        }
+        // Every set of metadata makes an epoch, together with its limits.
+        StreamSource.Described described =
+                hasMetadata || record.epoch() != listed.record().epoch()
+                        ? stream.metadata()
+                        : new StreamSource.Described(null, 0);
+        if (described.epoch() > record.epoch()) {
+            return false;
+        }
+        SavedStream before = saved();
+        boolean sameHistory = record.recovery().epoch() == before.recovery().epoch()
+                && state.firstPosition() >= before.firstPosition()
+                && state.nextPosition() >= before.nextPosition();
+        set(SavedStream.of(listed.stream(), factor, record)
+                .withMetadata(described.metadata())
+                .withEvents(state.firstPosition(), sameHistory ? before.extents() : List.of(), births));
+        dropUnlessContinued(stream, state);
+        return copyNewEvents(stream, state, segment, progress);
     }
 
     /** A cluster that was put back from copies of all its disks has other events at the same positions, and no recovery to show for it. */
-    private synchronized void dropUnlessContinued(Response.Page lastSaved) {
-        if (lastSaved.events().count() == 0
-                || Extent.hashOf(lastSaved.events(), 0) != extents.getLast().lastEventHash()) {
-            extents.clear();
-        }
-    }
-
-    /** Returns the position to copy up to. */
-    private synchronized long begin(Response.Retained state) {
-        int epoch = state.record().recovery().epoch();
-        if (epoch != recoveryEpoch
-                || state.firstPosition() < retention.firstPosition()
-                || state.nextPosition() < nextPosition()) {
-            extents.clear();
-            recoveryEpoch = epoch;
-        }
-        deletedBelow = state.record().retention().firstPosition();
-        keep(state.record().retention().from(state.firstPosition()));
-        return state.nextPosition();
-    }
-
-    private void add(Response.Page page, long end, SegmentWriter segment) {
-        long from = page.events().count() == 0 ? end : page.firstPosition();
-        if (from > nextPosition()) {
-            // The events between have been deleted or have expired meanwhile, and so have all before them.
-            keep(retention.from(from));
-        }
-        if (page.events().count() > 0) {
-            Extent extent = segment.write(from, page.events());
-            synchronized (this) {
-                extents.add(extent);
+    private void dropUnlessContinued(StreamSource stream, Response.Surveyed state) {
+        List<Extent> kept = saved().extents();
+        if (!kept.isEmpty()) {
+            long last = kept.getLast().endPosition() - 1;
+            Response.Page page =
+                    stream.read(last, 1, Math.min(kept.getLast().eventBytes(), PageCursor.eventBytesOf(state)));
+            if (page.events().count() == 0
+                    || page.firstPosition() != last
+                    || Extent.hashOf(page.events(), 0) != kept.getLast().lastEventHash()) {
+                dropExtents();
             }
         }
     }
 
-    private synchronized void keep(Retention kept) {
-        retention = kept;
-        extents.removeIf(extent -> kept.deleted() || extent.endPosition() <= kept.firstPosition());
+    /** Returns whether the entry is now a state that the stream had. */
+    private boolean copyNewEvents(
+            StreamSource stream, Response.Surveyed state, SegmentWriter segment, Progress progress) {
+        SavedStream before = saved();
+        PageCursor cursor = new PageCursor(stream, state, before.nextPosition());
+        if (cursor.isAtEnd()) {
+            return true;
+        }
+        for (var page = cursor.next(); page.isPresent(); page = cursor.next()) {
+            add(segment.write(page.get().firstPosition(), page.get().events()));
+            progress.copied(page.get().events());
+        }
+        if (!cursor.isAtEnd()) {
+            return false;
+        }
+        if (cursor.wasAtomic() && before.extents().isEmpty()) {
+            return true;
+        }
+        // Events that went meanwhile must have gone by the limits that are saved, and not by a later change.
+        StreamRecord after = stream.survey().record();
+        return after.recovery().epoch() == state.record().recovery().epoch()
+                && (!cursor.hasSkipped() || after.epoch() == state.record().epoch());
     }
 
-    private long nextPosition() {
-        return extents.isEmpty() ? retention.firstPosition() : extents.getLast().endPosition();
+    /** Returns false if an extent is damaged. */
+    private boolean copyExtentsInto(SegmentWriter segment) {
+        SavedStream before = saved();
+        boolean sound = true;
+        for (int i = 0; i < before.extents().size(); i++) {
+            try {
+                Extent copy = segment.copy(before.extents().get(i), before.firstPosition());
+                synchronized (this) {
+                    extents.set(i, copy);
+                }
+            } catch (BackupException damaged) {
+                sound = false;
+            }
+        }
+        return sound;
+    }
+
+    private synchronized void add(Extent extent) {
+        if (extent.firstPosition()
+                > (extents.isEmpty() ? head.firstPosition() : extents.getLast().endPosition())) {
+            // The events between have been deleted or have expired meanwhile, and so have all before them.
+            set(head.withEvents(extent.firstPosition(), List.of(), head.births()));
+        }
+        extents.add(extent);
+    }
+
+    private synchronized void dropExtents() {
+        extents.clear();
+    }
+
+    private synchronized void set(SavedStream entry) {
+        head = entry;
+        extents.clear();
+        extents.addAll(entry.extents());
     }
 }

@@ -7,27 +7,28 @@ import io.streamlift.backup.run.Progress;
 import io.streamlift.backup.run.Workers;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Reads and checks every byte that a restore of a generation would read. It needs no cluster. */
+/** Does all that a restore of a generation would do, with the same code, but for sending the requests. It needs no cluster. */
 public final class Verification {
     private Verification() {}
 
     /** Returns the number of the oldest generation whose files this one needs. */
     public static int run(Generation generation, Progress progress) {
         AtomicInteger oldestNeeded = new AtomicInteger(generation.number());
+        SavedEvents events = new SavedEvents(generation);
         try (Workers workers = new Workers(2 * Runtime.getRuntime().availableProcessors())) {
-            generation.segments().forEachRemaining(segment -> {
+            generation.forEachSegment(progress::failed, segment -> {
                 for (SavedStream saved : segment) {
                     saved.extents().forEach(extent -> oldestNeeded.accumulateAndGet(extent.generation(), Math::min));
-                    workers.start(() -> verify(generation, saved, progress));
+                    workers.start(() -> verify(events, saved, progress));
                 }
             });
         }
         return oldestNeeded.get();
     }
 
-    private static void verify(Generation generation, SavedStream saved, Progress progress) {
+    private static void verify(SavedEvents events, SavedStream saved, Progress progress) {
         try {
-            saved.extents().forEach(extent -> progress.copied(generation.read(extent)));
+            events.read(saved, (_, piece) -> progress.copied(piece));
             saved.requireUpToDate();
             progress.streamDone();
         } catch (BackupException e) {

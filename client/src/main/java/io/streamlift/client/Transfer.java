@@ -31,7 +31,16 @@ public final class Transfer {
                 answer -> Answers.expect(Response.Retained.class, answer));
     }
 
-    /** One page of at most about 1 MiB. If the first events are gone, it begins at the first that is kept, and may end beyond the range. */
+    /** As {@link #state}, with the size and the measured ages of its events. */
+    public CompletableFuture<Response.Surveyed> survey() {
+        return client.call(
+                stream,
+                0,
+                (core, timeout, to) -> core.survey(stream, timeout, to),
+                answer -> Answers.expect(Response.Surveyed.class, answer));
+    }
+
+    /** One page of about 1 MiB, or up to 6 around a large append. If the first events are gone, it begins at the first that is kept, and may end beyond the range. */
     public CompletableFuture<Response.Page> read(long from, long toExclusive) {
         if (from < 0 || toExclusive <= from) {
             return CompletableFuture.failedFuture(
@@ -50,11 +59,16 @@ public final class Transfer {
      * StreamliftException.WrongPosition} unless the stream ends at the position, or has events with these very ids there.
      */
     public CompletableFuture<Response.Appended> importEvents(long position, EventBlock events) {
+        return importEvents(position, events, 0);
+    }
+
+    /** The same, for events that are that much younger than their times say, because a slow clock stamped them. */
+    public CompletableFuture<Response.Appended> importEvents(long position, EventBlock events, long lagMillis) {
         if (events.sizeBytes() > Limits.MAX_APPEND_BYTES) {
             return CompletableFuture.failedFuture(new StreamliftException(
                     ErrorCode.TOO_LARGE, "an append takes " + Limits.MAX_APPEND_BYTES + " bytes at most"));
         }
-        long nowMillis = Math.max(1, System.currentTimeMillis());
+        long nowMillis = Math.max(1, System.currentTimeMillis() - lagMillis);
         return client.call(
                 stream,
                 events.sizeBytes(),

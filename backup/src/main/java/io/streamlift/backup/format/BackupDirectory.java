@@ -3,7 +3,11 @@ package io.streamlift.backup.format;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,18 +26,26 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public record BackupDirectory(Path path) {
-    /** Locks a part, creating it if need be, and begins its next generation. */
-    public GenerationWriter begin(Part part, Source source) {
+    /**
+     * Locks a part, creating it if need be, and begins its next generation.
+     *
+     * @param full whether it will copy everything, and so may go on where damage hides what the earlier ones are of
+     */
+    public GenerationWriter begin(Part part, Source source, boolean full) {
         Path directory = directoryOf(part);
         try {
-            Files.createDirectories(path);
-            parts().forEach(other -> requireSameBackup(other, part.count(), source));
-            Files.createDirectories(directory);
-            CheckedFile.flush(path);
-            if (Files.notExists(sourceFile(part))) {
+            DurableFiles.createDirectories(path);
+            parts().forEach(other -> requireSameBackup(other, part.count(), Optional.of(source)));
+            DurableFiles.createDirectories(directory);
+            if (inSourceFile(part, _ -> {}).isEmpty()) {
+                if (!full && !generations(part).isEmpty() && sourceOf(part).isEmpty()) {
+                    throw BackupException.damaged(
+                            sourceFile(part),
+                            "no longer says what this is a backup of; give --full to go on in this directory");
+                }
                 CheckedFile.write(sourceFile(part), source::write);
             }
-            return GenerationWriter.open(part, directory);
+            return GenerationWriter.open(part, directory, source);
         } catch (IOException e) {
             throw BackupException.of(directory, e);
         }
@@ -43,8 +55,9 @@ public record BackupDirectory(Path path) {
      * A finished generation of each part, or of only one part. Throws if any is missing.
      *
      * @param number the generation's, or 0 for the last that was finished
+     * @param damage is told of a damaged file that they can do without
      */
-    public List<Generation> finished(@Nullable Part only, int number) {
+    public List<Generation> finished(@Nullable Part only, int number, Consumer<String> damage) {
         List<Part> present = Files.isDirectory(path) ? parts() : List.of();
         if (present.isEmpty()) {
             throw new BackupException("there is no backup in " + path);
@@ -60,9 +73,16 @@ public record BackupDirectory(Path path) {
                 throw new BackupException("the backup in " + path + " lacks part " + part + "; it has " + present);
             }
         }
-        Source source = sourceOf(wanted.getFirst());
+        wanted.forEach(part -> inSourceFile(part, damage));
+        Optional<Source> source =
+                wanted.stream().flatMap(part -> sourceOf(part).stream()).findFirst();
         present.forEach(part -> requireSameBackup(part, count, source));
-        return wanted.stream().map(part -> finishedOf(part, number)).toList();
+        List<Generation> chosen =
+                wanted.stream().map(part -> finishedOf(part, number)).toList();
+        if (number != 0) {
+            requireSameRound(chosen);
+        }
+        return chosen;
     }
 
     /** Oldest first, finished or not. */
@@ -93,14 +113,45 @@ public record BackupDirectory(Path path) {
                         + (number == 0 ? "; run 'backup create' again to finish the backup" : " " + number)));
     }
 
-    private void requireSameBackup(Part part, int count, Source source) {
+    /**
+     * Each part numbers its own generations, so after one has missed a run, a number stands for different days. Parts never begin at
+     * quite the same time, so one that began in the last fifth of the time between two runs of another belongs with the later.
+     */
+    private void requireSameRound(List<Generation> chosen) {
+        Generation last = chosen.stream()
+                .max(Comparator.comparingLong(each -> begunMillis(each).orElse(0L)))
+                .orElseThrow();
+        long lastMillis = begunMillis(last).orElse(0L);
+        for (Generation each : chosen) {
+            long ownMillis = begunMillis(each).orElse(lastMillis);
+            for (Generation next : generations(each.part())) {
+                if (next.number() > each.number()
+                        && ownMillis < lastMillis
+                        && begunMillis(next)
+                                .filter(millis -> lastMillis > millis - (millis - ownMillis) / 5)
+                                .isPresent()) {
+                    throw new BackupException("the parts' generations are out of step: generation " + last.number()
+                            + " of part " + last.part() + " began at " + Instant.ofEpochMilli(lastMillis)
+                            + ", when part " + each.part() + " had come to generation " + next.number()
+                            + "; choose a generation for each part, with --part");
+                }
+            }
+        }
+    }
+
+    private static Optional<Long> begunMillis(Generation generation) {
+        return generation.soundManifest().map(Manifest::begunMillis);
+    }
+
+    private void requireSameBackup(Part part, int count, Optional<Source> source) {
         if (part.count() != count) {
             throw new BackupException(path + " holds part " + part + " of a backup; one in " + count
                     + " parts needs a directory of its own");
         }
         // Another machine may be creating that part just now.
-        if (!Files.notExists(sourceFile(part)) && !sourceOf(part).equals(source)) {
-            throw new BackupException(directoryOf(part) + " is a backup of " + sourceOf(part) + "; one of " + source
+        Optional<Source> own = sourceOf(part);
+        if (own.isPresent() && source.isPresent() && !own.equals(source)) {
+            throw new BackupException(directoryOf(part) + " is a backup of " + own.get() + "; one of " + source.get()
                     + " needs a directory of its own");
         }
     }
@@ -111,8 +162,16 @@ public record BackupDirectory(Path path) {
                 .toList();
     }
 
-    private Source sourceOf(Part part) {
-        return Source.read(CheckedFile.read(sourceFile(part)).payload());
+    private Optional<Source> sourceOf(Part part) {
+        return inSourceFile(part, _ -> {})
+                .or(() -> generations(part).reversed().stream()
+                        .flatMap(generation -> generation.soundManifest().map(Manifest::source).stream())
+                        .findFirst());
+    }
+
+    private Optional<Source> inSourceFile(Part part, Consumer<String> damage) {
+        return Generation.unlessDamaged(
+                () -> Source.read(CheckedFile.read(sourceFile(part)).payload()), damage);
     }
 
     private Path sourceFile(Part part) {

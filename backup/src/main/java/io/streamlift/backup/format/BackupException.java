@@ -15,6 +15,11 @@ public final class BackupException extends RuntimeException {
         return new BackupException("the backup is damaged: " + file + " " + how);
     }
 
+    /** Whatever the reason, a file that cannot be read costs only what it holds. */
+    static BackupException unreadable(Path file, IOException cause) {
+        return damaged(file, cause instanceof NoSuchFileException ? "is missing" : "cannot be read: " + cause);
+    }
+
     /** Names the file, since the exception's own message may be no more than its path. */
     static RuntimeException of(Path file, IOException cause) {
         return cause instanceof NoSuchFileException

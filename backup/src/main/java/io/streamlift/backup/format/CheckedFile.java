@@ -1,18 +1,13 @@
 package io.streamlift.backup.format;
 
-import static java.util.Objects.requireNonNull;
-
 import com.github.luben.zstd.Zstd;
 import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.protocol.wire.UnsupportedFormatException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
@@ -39,12 +34,8 @@ final class CheckedFile {
         int checksum = checksum(out.array(), out.size());
         out.fixed32(checksum);
 
-        Path draft = file.resolveSibling(file.getFileName() + ".draft");
         try {
-            Files.write(draft, out.toByteArray());
-            flush(draft);
-            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-            flush(requireNonNull(file.getParent()));
+            DurableFiles.write(file, to -> to.write(out.array(), 0, out.size()));
             return checksum;
         } catch (IOException e) {
             throw BackupException.of(file, e);
@@ -56,7 +47,7 @@ final class CheckedFile {
         try {
             bytes = Files.readAllBytes(file);
         } catch (IOException e) {
-            throw BackupException.of(file, e);
+            throw BackupException.unreadable(file, e);
         }
         int length = bytes.length - Integer.BYTES;
         if (length <= Integer.BYTES
@@ -77,12 +68,5 @@ final class CheckedFile {
         CRC32C crc = new CRC32C();
         crc.update(bytes, 0, length);
         return (int) crc.getValue();
-    }
-
-    /** Takes a file or a directory. */
-    static void flush(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-            channel.force(true);
-        }
     }
 }

@@ -11,34 +11,72 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What earlier runs have saved of each stream: the last finished generation, and every unfinished one since. It is a merge join over
- * their indexes, so it holds one segment of each in memory.
+ * What earlier runs have saved of each stream. It is a merge join over their indexes, so it holds at most one segment of each in memory,
+ * and names must be asked for in rising order. Damage only makes it know less.
  */
 public final class EarlierStreams {
     private final List<Cursor> newestFirst = new ArrayList<>();
     private final Map<DataFile, Long> fileSizes = new HashMap<>();
 
+    private final int lastFinished;
+
     private record DataFile(int generation, int segment) {}
 
     /** Takes the generations oldest first. */
-    public EarlierStreams(List<Generation> generations) {
+    EarlierStreams(List<Generation> generations) {
+        lastFinished = generations.stream()
+                .filter(Generation::isFinished)
+                .mapToInt(Generation::number)
+                .max()
+                .orElse(0);
         for (Generation generation : generations.reversed()) {
             newestFirst.add(new Cursor(generation));
-            if (generation.isFinished()) {
-                break;
-            }
         }
     }
 
-    /** The stream's latest entry whose files have not been deleted, or null. Names must be asked for in rising order. */
-    public @Nullable SavedStream find(StreamName name) {
+    /**
+     * What a run begins with.
+     *
+     * @param latest the entry to go on from, which may be a part that an interrupted run left
+     * @param best what to keep if the stream cannot be read
+     * @param interrupted whether all of the latest was copied by runs that were interrupted since the last one that finished
+     */
+    public record Found(SavedStream latest, SavedStream best, boolean interrupted) {}
+
+    /** Null if no entry has all its files. It looks behind the last finished generation only if that could not read the stream. */
+    public @Nullable Found find(StreamName name) {
+        SavedStream latest = null;
+        SavedStream best = null;
         for (Cursor cursor : newestFirst) {
             SavedStream saved = cursor.advanceTo(name);
             if (saved != null && saved.extents().stream().allMatch(extent -> isPresent(cursor.generation, extent))) {
-                return saved;
+                latest = latest == null ? saved : latest;
+                best = best == null || hasMore(saved, best) ? saved : best;
+                if (cursor.finished
+                        && (saved.problem().isEmpty() || !saved.extents().isEmpty())) {
+                    break;
+                }
+            } else if (saved == null && cursor.finished && !cursor.hasGaps) {
+                break;
             }
         }
-        return null;
+        return latest == null || best == null
+                ? null
+                : new Found(
+                        latest, best, latest.extents().stream().allMatch(extent -> extent.generation() > lastFinished));
+    }
+
+    /** Gives an entry that has no events, since its stream could not be read, the best that there is of it. */
+    SavedStream fillIn(SavedStream unread) {
+        Found found = find(unread.name());
+        return found == null ? unread : unread.withHistoryOf(found.best);
+    }
+
+    /** A longer history that a recovery has given up does not count as more. */
+    private static boolean hasMore(SavedStream older, SavedStream newer) {
+        return (newer.extents().isEmpty()
+                        || older.recovery().epoch() == newer.recovery().epoch())
+                && older.nextPosition() > newer.nextPosition();
     }
 
     private boolean isPresent(Generation generation, Extent extent) {
@@ -50,16 +88,22 @@ public final class EarlierStreams {
 
     private static final class Cursor {
         private final Generation generation;
-        private final Iterator<List<SavedStream>> segments;
+        private final boolean finished;
         private final Queue<SavedStream> segment = new ArrayDeque<>();
+
+        private @Nullable Iterator<List<SavedStream>> segments;
+        private boolean hasGaps;
 
         Cursor(Generation generation) {
             this.generation = generation;
-            segments = generation.segments();
+            finished = generation.isFinished();
         }
 
         @Nullable
         SavedStream advanceTo(StreamName name) {
+            if (segments == null) {
+                segments = generation.segments(_ -> hasGaps = true);
+            }
             while (!segment.isEmpty() || segments.hasNext()) {
                 SavedStream next = segment.peek();
                 if (next == null) {

@@ -10,6 +10,9 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -21,7 +24,7 @@ public record Generation(Part part, Path partDirectory, int number) {
         return !Files.notExists(manifestFile());
     }
 
-    public Manifest manifest() {
+    private Manifest manifest() {
         return Manifest.read(CheckedFile.read(manifestFile()).payload());
     }
 
@@ -29,20 +32,41 @@ public record Generation(Part part, Path partDirectory, int number) {
         CheckedFile.write(manifestFile(), manifest::write);
     }
 
-    /** The streams in name order, a segment at a time. An unfinished generation gives as much as it had made durable. */
-    public Iterator<List<SavedStream>> segments() {
-        if (!isFinished()) {
-            return BackupDirectory.namesIn(directory()).stream()
-                    .filter(name -> name.matches("[0-9]{6}\\.index"))
-                    .map(name -> CheckedFile.read(directory().resolve(name))
-                            .payload()
-                            .list(SavedStream::read))
-                    .iterator();
-        }
-        List<Integer> checksums = manifest().indexChecksums();
-        return IntStream.range(0, checksums.size())
-                .mapToObj(segment -> readIndex(segment, checksums.get(segment)))
+    /** Empty if the generation is unfinished, or the file is damaged. */
+    public Optional<Manifest> soundManifest() {
+        return unlessDamaged(this::manifest, _ -> {});
+    }
+
+    /**
+     * The streams in name order, a segment at a time. An unfinished generation gives as much as it had made durable.
+     *
+     * @param gaps is told of whatever keeps streams from being listed. A damaged index is passed over
+     */
+    public Iterator<List<SavedStream>> segments(Consumer<String> gaps) {
+        Optional<Manifest> manifest = isFinished() ? unlessDamaged(this::manifest, gaps) : Optional.empty();
+        manifest.ifPresent(sound -> sound.gaps().forEach(gaps));
+        return manifest.map(sound -> IntStream.range(0, sound.indexChecksums().size()))
+                .orElseGet(this::indexesPresent)
+                .mapToObj(segment -> unlessDamaged(
+                                () -> readIndex(segment, manifest),
+                                damage -> gaps.accept(damage + "; the streams that it lists are left out"))
+                        .orElse(List.of()))
                 .iterator();
+    }
+
+    /**
+     * What a restore gives back: the {@link #segments}, with all that earlier generations have of the streams that could not be read.
+     * The second release left that out of a full generation.
+     */
+    public void forEachSegment(Consumer<String> gaps, Consumer<List<SavedStream>> taker) {
+        EarlierStreams earlier = new EarlierStreams(BackupDirectory.generationsIn(part, partDirectory).stream()
+                .filter(other -> other.number < number)
+                .toList());
+        segments(gaps)
+                .forEachRemaining(segment -> taker.accept(segment.stream()
+                        .map(saved ->
+                                saved.problem().isEmpty() || !saved.extents().isEmpty() ? saved : earlier.fillIn(saved))
+                        .toList()));
     }
 
     /** Reads and checks an extent that one of its indexes names. */
@@ -56,7 +80,7 @@ public record Generation(Part part, Path partDirectory, int number) {
                 }
             }
         } catch (IOException e) {
-            throw BackupException.of(file, e);
+            throw BackupException.unreadable(file, e);
         }
         if (CheckedFile.checksum(frame.array(), extent.storedBytes()) != extent.checksum()) {
             throw BackupException.damaged(file, "fails its checksum at offset " + extent.offset());
@@ -85,12 +109,28 @@ public record Generation(Part part, Path partDirectory, int number) {
         return directory().resolve("manifest");
     }
 
-    private List<SavedStream> readIndex(int segment, int checksum) {
+    private IntStream indexesPresent() {
+        return BackupDirectory.namesIn(directory()).stream()
+                .filter(name -> name.matches("[0-9]{6}\\.index"))
+                .mapToInt(name -> Integer.parseInt(name.substring(0, 6)));
+    }
+
+    static <T> Optional<T> unlessDamaged(Supplier<T> read, Consumer<String> damage) {
+        try {
+            return Optional.of(read.get());
+        } catch (BackupException e) {
+            damage.accept(String.valueOf(e.getMessage()));
+            return Optional.empty();
+        }
+    }
+
+    private List<SavedStream> readIndex(int segment, Optional<Manifest> manifest) {
         CheckedFile.Content index = CheckedFile.read(indexFile(segment));
-        if (index.checksum() != checksum) {
+        if (manifest.isPresent()
+                && index.checksum() != manifest.get().indexChecksums().get(segment)) {
             throw BackupException.damaged(indexFile(segment), "is not the file that the manifest names");
         }
-        return index.payload().list(SavedStream::read);
+        return SavedStream.readAll(index.payload());
     }
 
     private static String sixDigits(int number) {

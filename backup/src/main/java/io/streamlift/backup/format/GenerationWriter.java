@@ -2,7 +2,6 @@ package io.streamlift.backup.format;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
@@ -16,26 +15,27 @@ public final class GenerationWriter implements AutoCloseable {
     private final FileChannel lock;
     private final List<Generation> earlier;
     private final Generation generation;
+    private final Source source;
     private final Map<Integer, Integer> indexChecksums = new ConcurrentSkipListMap<>();
     private final AtomicLong streams = new AtomicLong();
 
-    private GenerationWriter(FileChannel lock, Part part, Path directory) throws IOException {
+    private GenerationWriter(FileChannel lock, Part part, Path directory, Source source) throws IOException {
         if (lock.tryLock() == null) {
             throw new BackupException("another backup is being written to " + directory);
         }
         this.lock = lock;
+        this.source = source;
         earlier = BackupDirectory.generationsIn(part, directory);
         generation = new Generation(
                 part, directory, earlier.isEmpty() ? 1 : earlier.getLast().number() + 1);
-        Files.createDirectory(generation.directory());
-        CheckedFile.flush(directory);
+        DurableFiles.createDirectories(generation.directory());
     }
 
-    static GenerationWriter open(Part part, Path directory) throws IOException {
+    static GenerationWriter open(Part part, Path directory, Source source) throws IOException {
         FileChannel lock =
                 FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
-            return new GenerationWriter(lock, part, directory);
+            return new GenerationWriter(lock, part, directory, source);
         } catch (IOException | RuntimeException e) {
             lock.close();
             throw e;
@@ -59,8 +59,10 @@ public final class GenerationWriter implements AutoCloseable {
         }
     }
 
-    public Generation finish(long begunMillis) {
-        generation.finish(new Manifest(begunMillis, streams.get(), List.copyOf(indexChecksums.values())));
+    /** The arguments are those of the {@link Manifest}. */
+    public Generation finish(long begunMillis, boolean salvaged, List<String> gaps) {
+        generation.finish(
+                new Manifest(begunMillis, streams.get(), List.copyOf(indexChecksums.values()), source, salvaged, gaps));
         return generation;
     }
 

@@ -1,23 +1,43 @@
 package io.streamlift.backup.format;
 
+import static java.util.Objects.requireNonNull;
+
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The file that finishes a generation, and so is written last.
+ * The file that finishes a generation, and so is written last. The second release wrote, and reads, only the first three fields.
  *
  * @param begunMillis the generation holds every event that was acknowledged before this time of day
  * @param indexChecksums that of each segment's index
+ * @param source a second copy of the part's file of that name
+ * @param salvaged whether it is of a cluster that had stopped for good, so that no event came after it
+ * @param gaps what may be missing besides the streams whose entries say so
  */
-public record Manifest(long begunMillis, long streams, List<Integer> indexChecksums) {
+public record Manifest(
+        long begunMillis,
+        long streams,
+        List<Integer> indexChecksums,
+        @Nullable Source source,
+        boolean salvaged,
+        List<String> gaps) {
     static Manifest read(WireReader in) {
-        return new Manifest(in.varlong(), in.varlong(), in.list(WireReader::fixed32));
+        long begunMillis = in.varlong();
+        long streams = in.varlong();
+        List<Integer> checksums = in.list(WireReader::fixed32);
+        return in.hasMore()
+                ? new Manifest(begunMillis, streams, checksums, Source.read(in), in.bool(), in.list(WireReader::string))
+                : new Manifest(begunMillis, streams, checksums, null, false, List.of());
     }
 
     void write(WireWriter out) {
         out.varint(begunMillis);
         out.varint(streams);
         out.list(indexChecksums, (checksum, to) -> to.fixed32(checksum));
+        requireNonNull(source).write(out);
+        out.bool(salvaged);
+        out.list(gaps, (gap, to) -> to.string(gap));
     }
 }

@@ -1,10 +1,13 @@
 package io.streamlift.backup.format;
 
+import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param retention its first position is that of the first event that was kept, by every rule. The first extent may begin below it
  * @param deletedBelow the first position that no deletion or truncation had taken. Events above it may have expired
- * @param recoveryEpoch that of its last forced recovery, or 0. A recovery may give positions to other events
+ * @param recovery its last forced recovery, which may have given positions to other events
  * @param extents in order and with no gap, in this generation or earlier ones
  * @param problem why the stream could not be brought up to date in this generation, or empty
  */
@@ -22,10 +25,52 @@ public record SavedStream(
         int factor,
         Retention retention,
         long deletedBelow,
-        int recoveryEpoch,
+        ForcedRecovery recovery,
         List<Extent> extents,
+        List<Birth> births,
         @Nullable StreamMetadata metadata,
         String problem) {
+    /** A stream of which only the record is known. */
+    public static SavedStream of(StreamName name, int factor, StreamRecord record) {
+        Retention retention = record.retention();
+        return new SavedStream(
+                name, factor, retention, retention.firstPosition(), record.recovery(), List.of(), List.of(), null, "");
+    }
+
+    /** The same, with nothing kept below that position, and with those of the extents that hold the rest. */
+    public SavedStream withEvents(long first, List<Extent> from, List<Birth> theirBirths) {
+        Retention kept = retention.from(first);
+        List<Extent> needed = from.stream()
+                .filter(extent -> !kept.deleted() && extent.endPosition() > kept.firstPosition())
+                .toList();
+        return new SavedStream(name, factor, kept, deletedBelow, recovery, needed, theirBirths, metadata, problem);
+    }
+
+    /** The same, with what another entry has of the stream's history. This one's deletions and limits still count. */
+    public SavedStream withHistoryOf(SavedStream other) {
+        return new SavedStream(
+                        name, factor, retention, deletedBelow, other.recovery, extents, births, metadata, problem)
+                .withEvents(other.firstPosition(), other.extents, other.births)
+                .withMetadata(metadata != null ? metadata : other.metadata);
+    }
+
+    public SavedStream withMetadata(@Nullable StreamMetadata set) {
+        return new SavedStream(
+                name,
+                factor,
+                retention,
+                deletedBelow,
+                recovery,
+                extents,
+                births,
+                retention.deleted() ? null : set,
+                problem);
+    }
+
+    public SavedStream withProblem(String reason) {
+        return new SavedStream(name, factor, retention, deletedBelow, recovery, extents, births, metadata, reason);
+    }
+
     public long firstPosition() {
         return retention.firstPosition();
     }
@@ -50,24 +95,53 @@ public record SavedStream(
         }
     }
 
-    static SavedStream read(WireReader in) {
+    /** What the second release did not save follows all the entries, where that release does not look. */
+    static List<SavedStream> readAll(WireReader in) {
+        List<SavedStream> entries = new ArrayList<>(in.list(SavedStream::read));
+        if (in.hasMore()) {
+            entries.replaceAll(entry -> new SavedStream(
+                    entry.name,
+                    entry.factor,
+                    entry.retention,
+                    entry.deletedBelow,
+                    entry.recovery.epoch() == 0 ? ForcedRecovery.NONE : ForcedRecovery.read(in),
+                    entry.extents,
+                    in.list(Birth::read),
+                    entry.metadata,
+                    entry.problem));
+        }
+        return entries;
+    }
+
+    static void writeAll(List<SavedStream> entries, WireWriter out) {
+        out.list(entries, SavedStream::write);
+        for (SavedStream entry : entries) {
+            if (entry.recovery.epoch() != 0) {
+                entry.recovery.write(out);
+            }
+            out.list(entry.births, Birth::write);
+        }
+    }
+
+    private static SavedStream read(WireReader in) {
         return new SavedStream(
                 StreamName.read(in),
                 in.varint(),
                 Retention.read(in),
                 in.varlong(),
-                in.varint(),
+                new ForcedRecovery(in.varint(), 0),
                 in.list(Extent::read),
+                List.of(),
                 in.bool() ? StreamMetadata.read(in) : null,
                 in.string());
     }
 
-    void write(WireWriter out) {
+    private void write(WireWriter out) {
         name.write(out);
         out.varint(factor);
         retention.write(out);
         out.varint(deletedBelow);
-        out.varint(recoveryEpoch);
+        out.varint(recovery.epoch());
         out.list(extents, Extent::write);
         out.bool(metadata != null);
         if (metadata != null) {

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The data file and the index of one segment, for many threads at once. The index is rewritten every few seconds, so that a backup which
@@ -29,6 +30,9 @@ public final class SegmentWriter {
     private final Map<StreamName, Supplier<SavedStream>> streams = new ConcurrentSkipListMap<>();
     private final ReentrantLock checkpointing = new ReentrantLock();
     private volatile long checkpointNanos = System.nanoTime();
+
+    /** Linux reports a failed write-back only once, so a later flush that succeeds shows nothing. */
+    private volatile @Nullable IOException failure;
 
     SegmentWriter(Generation generation, int number, FileChannel data) {
         this.generation = generation;
@@ -51,6 +55,7 @@ public final class SegmentWriter {
             }
             checkpointIfDue();
         } catch (IOException e) {
+            failure = e;
             throw BackupException.of(generation.dataFile(number), e);
         }
         return new Extent(
@@ -65,6 +70,12 @@ public final class SegmentWriter {
                 CheckedFile.checksum(frame, frame.length));
     }
 
+    /** Copies an earlier generation's extent into this one, without the events below a position. Throws {@link BackupException} if it is damaged. */
+    public Extent copy(Extent extent, long firstKept) {
+        int gone = (int) Math.max(0, firstKept - extent.firstPosition());
+        return write(extent.firstPosition() + gone, generation.read(extent).slice(gone, extent.count()));
+    }
+
     int streamCount() {
         return streams.size();
     }
@@ -72,8 +83,16 @@ public final class SegmentWriter {
     /** Returns the index's checksum. Its entries are taken before the data is flushed, so that it names nothing that a crash could lose. */
     int checkpoint() throws IOException {
         List<SavedStream> entries = streams.values().stream().map(Supplier::get).toList();
-        data.force(true);
-        return CheckedFile.write(generation.indexFile(number), out -> out.list(entries, SavedStream::write));
+        if (failure != null) {
+            throw failure;
+        }
+        try {
+            data.force(true);
+        } catch (IOException e) {
+            failure = e;
+            throw e;
+        }
+        return CheckedFile.write(generation.indexFile(number), out -> SavedStream.writeAll(entries, out));
     }
 
     private void checkpointIfDue() throws IOException {

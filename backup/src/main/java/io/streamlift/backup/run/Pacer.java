@@ -3,16 +3,23 @@ package io.streamlift.backup.run;
 import static io.streamlift.client.BlockingClient.await;
 
 import io.streamlift.client.Admin;
-import io.streamlift.client.Transfer;
-import io.streamlift.protocol.client.Response;
+import io.streamlift.client.StreamliftException;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.registry.Timeline;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
-/** A token bucket that all threads of a transfer share. Its rate is fixed, or steered by a {@link RateController}. */
+/**
+ * Admits the requests of all threads of a transfer, by a token bucket and a {@link Window}. The bucket's rate is fixed, or steered by a
+ * {@link RateController}.
+ */
 public final class Pacer implements AutoCloseable {
     /** What a request is charged besides its events, since loading an idle stream costs a node more than sending it. */
     private static final int REQUEST_BYTES = 2 << 10;
@@ -21,6 +28,11 @@ public final class Pacer implements AutoCloseable {
     private static final long MAX_PARK_NANOS = 100_000_000;
     private static final int BASELINE_SECONDS = 30;
     private static final long POLL_MILLIS = 500;
+    private static final int MAX_ATTEMPTS = 4;
+
+    /** A page may be six times its estimate, and is copied as it is decoded and compressed. */
+    private final Window window =
+            new Window(Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32));
 
     /** Waiters queue here, and only the first looks at the bucket, so each sees the debts of the reads before it. */
     private final ReentrantLock queue = new ReentrantLock(true);
@@ -28,6 +40,7 @@ public final class Pacer implements AutoCloseable {
     private final ScheduledExecutorService steering =
             Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
     private final double capBytesPerSecond;
+    private volatile @Nullable Thread firstWaiter;
     private double rate;
     private double debtBytes;
     private long refilledNanos = System.nanoTime();
@@ -62,8 +75,51 @@ public final class Pacer implements AutoCloseable {
         return pacer;
     }
 
-    /** Waits until a request with so many bytes of events may be sent. */
-    public void awaitTurn(int eventBytes) {
+    /** Makes a request that carries no events, in its turn. It must be safe to repeat. */
+    public <T> T ask(Supplier<CompletableFuture<T>> request) {
+        return repeatedIfCrowdedOut(() -> {
+            awaitTurn(0);
+            return await(request.get());
+        });
+    }
+
+    /** The same for one that carries or fetches events. It is charged the estimate beforehand, and the difference afterwards. */
+    public <T> T transfer(int estimatedBytes, Supplier<CompletableFuture<T>> request, ToIntFunction<T> actualBytes) {
+        return repeatedIfCrowdedOut(() -> {
+            awaitTurn(estimatedBytes);
+            long inFlight = window.enter(estimatedBytes);
+            try {
+                long sentNanos = System.nanoTime();
+                T answer = await(request.get());
+                window.answered(estimatedBytes, inFlight, System.nanoTime() - sentNanos);
+                int excess = actualBytes.applyAsInt(answer) - estimatedBytes;
+                charge(excess);
+                if (excess < 0) {
+                    LockSupport.unpark(firstWaiter);
+                }
+                return answer;
+            } finally {
+                window.leave(estimatedBytes);
+            }
+        });
+    }
+
+    /** A request that ran out of time while others were answered slowly says nothing about its node. */
+    private <T> T repeatedIfCrowdedOut(Supplier<T> request) {
+        for (int attempt = 1; ; attempt++) {
+            long slowBefore = window.slowAnswers();
+            try {
+                return request.get();
+            } catch (StreamliftException e) {
+                boolean timedOut = e.code() == ErrorCode.REFUSED || e.code() == ErrorCode.UNKNOWN;
+                if (!timedOut || window.slowAnswers() == slowBefore || attempt == MAX_ATTEMPTS) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private void awaitTurn(int eventBytes) {
         int bytes = REQUEST_BYTES + eventBytes;
         // A fair lock costs a thread switch for each request, so it is taken only to wait.
         if (!queue.isLocked() && tryCharge(bytes) == 0) {
@@ -71,26 +127,13 @@ public final class Pacer implements AutoCloseable {
         }
         queue.lock();
         try {
+            firstWaiter = Thread.currentThread();
             for (long nanos = tryCharge(bytes); nanos > 0; nanos = tryCharge(bytes)) {
                 LockSupport.parkNanos(Math.min(nanos, MAX_PARK_NANOS));
             }
         } finally {
             queue.unlock();
         }
-    }
-
-    /** {@link Transfer#state}, in its turn. */
-    public Response.Retained stateOf(Transfer stream) {
-        awaitTurn(0);
-        return await(stream.state());
-    }
-
-    /** {@link Transfer#read}, in its turn. The events are charged once their size is known. */
-    public Response.Page read(Transfer stream, long from, long toExclusive) {
-        awaitTurn(0);
-        Response.Page page = await(stream.read(from, toExclusive));
-        charge(page.events().sizeBytes());
-        return page;
     }
 
     @Override

@@ -38,8 +38,13 @@ public final class Progress {
     }
 
     public void streamFailed(String stream, @Nullable String reason) {
+        failed(stream + ": " + reason);
+    }
+
+    /** Counts a failure that is not one stream's, such as a damaged index. */
+    public void failed(String sentence) {
         failed.increment();
-        failures.accept(stream + ": " + reason);
+        failures.accept(sentence);
     }
 
     public Counts counts() {

@@ -5,10 +5,10 @@ import io.streamlift.backup.Restore;
 import io.streamlift.backup.Verification;
 import io.streamlift.backup.format.BackupDirectory;
 import io.streamlift.backup.format.Generation;
-import io.streamlift.backup.format.Manifest;
 import io.streamlift.backup.format.Part;
 import io.streamlift.backup.run.Progress;
 import io.streamlift.cli.session.Output;
+import io.streamlift.storage.table.Zstd;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -31,6 +31,12 @@ import picocli.CommandLine.Parameters;
             SalvageCommand.class
         })
 public final class BackupCommand {
+    /** Loads the installation's Zstandard library first, or that would be unpacked into a temporary directory that may be noexec. */
+    static BackupDirectory directoryAt(Path path) {
+        Zstd.load();
+        return new BackupDirectory(path);
+    }
+
     /** Gives a command the options that choose among a backup's parts and generations. */
     static final class Choice {
         @Parameters(paramLabel = "PATH", description = "The backup's directory.")
@@ -50,20 +56,24 @@ public final class BackupCommand {
         int generation;
 
         /** Says which they are, since the last run may not have finished. */
-        List<Generation> generations(Output output) {
-            BackupDirectory directory = new BackupDirectory(path);
-            List<Generation> chosen = directory.finished(part == null ? null : Part.parse(part), generation);
+        List<Generation> generations(Output output, Progress progress) {
+            BackupDirectory directory = directoryAt(path);
+            List<Generation> chosen =
+                    directory.finished(part == null ? null : Part.parse(part), generation, progress::failed);
             for (Generation each : chosen) {
-                Manifest manifest = each.manifest();
+
                 Generation last = directory.generations(each.part()).getLast();
-                output.warn(String.format(
-                        Locale.ROOT,
-                        "Generation %d of part %s has %,d streams, as of %s.%s",
-                        each.number(),
-                        each.part(),
-                        manifest.streams(),
-                        Instant.ofEpochMilli(manifest.begunMillis()),
-                        last.isFinished() ? "" : " Generation " + last.number() + " is unfinished, and is not used."));
+                String contents = each.soundManifest()
+                        .map(manifest -> String.format(
+                                Locale.ROOT,
+                                "%,d streams, as of %s",
+                                manifest.streams(),
+                                Instant.ofEpochMilli(manifest.begunMillis())))
+                        .orElse("a damaged manifest");
+                output.warn("Generation " + each.number() + " of part " + each.part() + " has " + contents + "."
+                        + (last.isFinished()
+                                ? ""
+                                : " Generation " + last.number() + " is unfinished, and is not used."));
             }
             return chosen;
         }
@@ -108,8 +118,8 @@ public final class BackupCommand {
             Part share = Part.parse(part);
             try (ProgressReport report = new ProgressReport(output)) {
                 bulk.run((client, pacer) -> {
-                    Generation written = new Backup(client, pacer, report.progress())
-                            .create(new BackupDirectory(path), prefix, share, full);
+                    Generation written =
+                            new Backup(client, pacer, report.progress()).create(directoryAt(path), prefix, share, full);
                     output.warn("Generation " + written.number() + " of part " + share + " is finished.");
                 });
                 return report.finish("Saved");
@@ -131,10 +141,13 @@ public final class BackupCommand {
         @Override
         public Integer call() {
             try (ProgressReport report = new ProgressReport(output)) {
-                for (Generation generation : choice.generations(output)) {
+                for (Generation generation : choice.generations(output, report.progress())) {
+                    long failedBefore = report.progress().counts().failed();
                     int oldest = Verification.run(generation, report.progress());
-                    output.warn("Part " + generation.part() + " needs the generations from " + oldest + " to "
-                            + generation.number() + ".");
+                    output.warn("Part " + generation.part()
+                            + (report.progress().counts().failed() > failedBefore
+                                    ? " is not whole, so keep every generation: an earlier one may have the last copy of what it lacks."
+                                    : " needs the generations from " + oldest + " to " + generation.number() + "."));
                 }
                 return report.finish("Verified");
             }
@@ -178,10 +191,11 @@ public final class BackupCommand {
 
         @Override
         public Integer call() {
-            List<Generation> generations = choice.generations(output);
+
             Restore.Options options =
                     new Restore.Options(prefix, Objects.requireNonNullElse(newPrefix, prefix), factor);
             try (ProgressReport report = new ProgressReport(output)) {
+                List<Generation> generations = choice.generations(output, report.progress());
                 bulk.run((client, pacer) ->
                         generations.forEach(new Restore(client, options, pacer, report.progress())::run));
                 Progress.Counts counts = report.progress().counts();

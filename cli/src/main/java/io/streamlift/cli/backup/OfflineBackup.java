@@ -8,20 +8,24 @@ import io.streamlift.backup.run.Progress;
 import io.streamlift.backup.run.Workers;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.log.ReplicaState;
+import io.streamlift.node.log.StreamRun;
 import io.streamlift.node.recovery.RecoveryPlan;
 import io.streamlift.node.recovery.Salvage;
 import io.streamlift.protocol.cluster.NodeList;
-import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.storage.WitnessStatement;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Collectors;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,16 +43,20 @@ final class OfflineBackup {
     private record Found(StreamName stream, List<StoppedNode> holders) {}
 
     private final List<StoppedNode> nodes;
-    private final Set<Integer> presentIds;
+    private final Set<StoppedNode> old = new HashSet<>();
+    private final AtomicInteger highestListed = new AtomicInteger();
     private final Progress progress;
+    private final Consumer<String> gaps;
 
-    OfflineBackup(List<StoppedNode> nodes, Progress progress) {
+    /** {@code gaps} is told of whatever may hide streams that cannot be named. */
+    OfflineBackup(List<StoppedNode> nodes, Progress progress, Consumer<String> gaps) {
         this.nodes = nodes;
         this.progress = progress;
-        presentIds = nodes.stream().map(StoppedNode::id).collect(Collectors.toSet());
+        this.gaps = gaps;
     }
 
     void writeTo(GenerationWriter writer) {
+        hearWitnesses();
         AtomicInteger segments = new AtomicInteger();
         try (Workers workers = new Workers(SEGMENTS_AT_ONCE)) {
             Stream.iterate(next(), Optional::isPresent, _ -> next())
@@ -59,7 +67,31 @@ final class OfflineBackup {
                         workers.start(() -> writer.writeSegment(number, segment -> save(streams, segment)));
                     });
         }
-        new UnaccountedNodes(nodes).reportTo(progress);
+        new UnaccountedNodes(nodes).reportTo(gaps, highestListed.get());
+    }
+
+    /** Does for each directory what its node's start would: takes back the events that witnesses hold, and sees whether it is old. */
+    private void hearWitnesses() {
+        List<WitnessStatement> statements = nodes.stream()
+                .flatMap(StoppedNode::statements)
+                .sorted(Comparator.comparingLong(WitnessStatement::serial))
+                .toList();
+        for (StoppedNode node : nodes) {
+            for (WitnessStatement statement : statements) {
+                if (node.isBehind(statement.disk())) {
+                    old.add(node);
+                } else if (statement.disk().node() == node.id()) {
+                    StreamRun.readAll(statement.events()).forEach(node.salvage()::takeBack);
+                }
+            }
+        }
+        nodes.stream()
+                .filter(node -> old.contains(node)
+                        && nodes.stream().noneMatch(other -> other.id() == node.id() && !old.contains(other)))
+                .forEach(
+                        node -> gaps.accept(
+                                node.path()
+                                        + ": it is an old copy, or has lost the end of its journal, since other nodes saw that come further. Streams that it held alone may be missing"));
     }
 
     private Optional<Found> next() {
@@ -90,32 +122,14 @@ final class OfflineBackup {
         List<ReplicaState> states = found.holders.stream()
                 .flatMap(node -> Stream.ofNullable(node.salvage().stateOf(found.stream)))
                 .toList();
-        StreamRecord record = states.stream()
-                .map(ReplicaState::record)
+        StreamRecord record = found.holders.stream()
+                .map(node -> node.salvage().lastKnownRecord(found.stream))
                 .max(Comparator.comparingInt(StreamRecord::epoch))
                 .orElse(StreamRecord.NONE);
-        if (!record.exists()) {
-            return new SavedStream(
-                    found.stream,
-                    1,
-                    Retention.EVERYTHING,
-                    0,
-                    0,
-                    List.of(),
-                    null,
-                    "damage hides which of its events had been deleted, so none is saved");
-        }
-        int recoveryEpoch = record.recovery().epoch();
+        record.nodes().stream().forEach(id -> highestListed.accumulateAndGet(id, Math::max));
+        SavedStream saved = SavedStream.of(found.stream, Math.max(1, record.factor()), record);
         if (record.retention().deleted()) {
-            return new SavedStream(
-                    found.stream,
-                    record.factor(),
-                    record.retention(),
-                    record.retention().firstPosition(),
-                    recoveryEpoch,
-                    List.of(),
-                    null,
-                    "");
+            return saved;
         }
         RecoveryPlan<StoppedNode> plan = RecoveryPlan.of(
                 record,
@@ -123,15 +137,8 @@ final class OfflineBackup {
                         .flatMap(node -> node.salvage().copiesOf(found.stream, node, Salvage.PART_BYTES).stream())
                         .toList());
         long first = Math.max(plan.firstPosition(), Math.min(plan.end(), expiredBelow(states, record)));
-        return new SavedStream(
-                found.stream,
-                record.factor(),
-                record.retention().from(first),
-                record.retention().firstPosition(),
-                recoveryEpoch,
-                copy(plan, first, segment),
-                null,
-                problemOf(found, record, plan));
+        return saved.withEvents(first, copy(plan, first, segment), List.of())
+                .withProblem(problemOf(found, record, plan));
     }
 
     private static long expiredBelow(List<ReplicaState> states, StreamRecord record) {
@@ -156,22 +163,33 @@ final class OfflineBackup {
     }
 
     private String problemOf(Found found, StreamRecord record, RecoveryPlan<StoppedNode> plan) {
+        if (!record.exists()) {
+            return "damage hides its factor, its limits and which of its events had been deleted";
+        }
         long unidentified = found.holders.stream()
                 .filter(node ->
                         node.id() == NodeList.NOBODY && isMember(node.salvage().stateOf(found.stream), record))
                 .count();
-        // A move may have been promoted without the old quorum's hearing of it.
-        if (lacksMajority(record.quorum(), unidentified) || lacksMajority(record.next(), 0)) {
+        if (lacksMajority(record, unidentified, _ -> true)) {
             return "the directories of most of its nodes are missing, and may have later events or deletions";
         }
-        return plan.isDamaged()
-                ? "damage may hide events; those from position " + plan.firstPosition() + " and below " + plan.end()
-                        + " are saved"
+        if (plan.isDamaged()) {
+            return "damage may hide events or deletions; the events from position " + plan.firstPosition()
+                    + " and below " + plan.end() + " are saved";
+        }
+        return lacksMajority(
+                        record,
+                        unidentified,
+                        node -> !old.contains(node) && !node.salvage().mayHideChanges(found.stream))
+                ? "the directories of most of its nodes are old, damaged or missing, so it may have had later events or deletions"
                 : "";
     }
 
-    private boolean lacksMajority(NodeList quorum, long unidentifiedMembers) {
-        return 2 * (quorum.count(id -> !presentIds.contains(id)) - unidentifiedMembers) > quorum.size();
+    private boolean lacksMajority(StreamRecord record, long unidentifiedMembers, Predicate<StoppedNode> counts) {
+        IntPredicate missing = id -> nodes.stream().noneMatch(node -> node.id() == id && counts.test(node));
+        // A move may have been promoted without the old quorum's hearing of it.
+        return 2 * (record.quorum().count(missing) - unidentifiedMembers) > record.factor()
+                || 2 * record.next().count(missing) > record.next().size();
     }
 
     /** Only a member has a copy in use under a settled record. */

@@ -1,20 +1,22 @@
 package io.streamlift.cli.backup;
 
-import io.streamlift.backup.format.BackupDirectory;
 import io.streamlift.backup.format.GenerationWriter;
 import io.streamlift.backup.format.Part;
 import io.streamlift.backup.format.Source;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.stream.OldDirectory;
+import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.Identity;
 import io.streamlift.storage.disk.SetAsideDirectory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -47,30 +49,50 @@ final class SalvageCommand implements Callable<Integer> {
         for (Path directory : dataDirectories) {
             stores.add(SetAsideDirectory.ofStoppedNode(directory));
         }
-        UUID cluster = clusterOf(stores.getFirst());
+        UUID cluster = clusterOf(stores);
         long begunMillis = System.currentTimeMillis();
         List<OldDirectory> opened = new ArrayList<>();
         try (ProgressReport report = new ProgressReport(output);
-                GenerationWriter writer = new BackupDirectory(path).begin(Part.WHOLE, new Source(cluster, ""))) {
-            stores.stream().distinct().forEach(store -> opened.add(new OldDirectory(store, cluster, output::warn)));
+                GenerationWriter writer =
+                        BackupCommand.directoryAt(path).begin(Part.WHOLE, new Source(cluster, ""), true)) {
+            List<String> gaps = new ArrayList<>();
+            Consumer<String> gap = sentence -> {
+                gaps.add(sentence);
+                report.progress().failed(sentence);
+            };
+            for (Path store : stores.stream().distinct().toList()) {
+                try {
+                    opened.add(new OldDirectory(store, cluster, output::warn));
+                } catch (DamagedException | UncheckedIOException e) {
+                    gap.accept(store + ": it cannot be read, so any streams that it held alone are missing: "
+                            + e.getMessage());
+                }
+            }
             new OfflineBackup(
                             opened.stream()
-                                    .map(each -> new StoppedNode(each, report.progress()))
+                                    .map(each -> new StoppedNode(each, gap))
                                     .toList(),
-                            report.progress())
+                            report.progress(),
+                            gap)
                     .writeTo(writer);
-            writer.finish(begunMillis);
+            writer.finish(begunMillis, true, gaps);
             return report.finish("Salvaged");
         } finally {
             opened.forEach(OldDirectory::close);
         }
     }
 
-    private static UUID clusterOf(Path store) {
-        try (SetAsideDirectory files = SetAsideDirectory.open(store)) {
-            return Optional.ofNullable(files.identity())
-                    .map(Identity::cluster)
-                    .orElseThrow(() -> new IllegalArgumentException(store + " has never joined a cluster"));
+    /** That of the first directory which says so. The others are compared with it when they are opened. */
+    private UUID clusterOf(List<Path> stores) {
+        for (Path store : stores) {
+            try (SetAsideDirectory files = SetAsideDirectory.open(store)) {
+                return Optional.ofNullable(files.identity())
+                        .map(Identity::cluster)
+                        .orElseThrow(() -> new DamagedException("it names no cluster"));
+            } catch (DamagedException | UncheckedIOException e) {
+                output.warn(store + ": " + e.getMessage());
+            }
         }
+        return new UUID(0, 0);
     }
 }

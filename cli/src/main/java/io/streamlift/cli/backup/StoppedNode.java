@@ -1,6 +1,5 @@
 package io.streamlift.cli.backup;
 
-import io.streamlift.backup.run.Progress;
 import io.streamlift.cli.stream.OldDirectory;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.recovery.Salvage;
@@ -9,6 +8,7 @@ import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.Identity;
+import io.streamlift.storage.WitnessStatement;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,6 +16,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,7 @@ final class StoppedNode {
     private static final int NAMES_IN_PAGE = 1_000;
 
     private final OldDirectory directory;
-    private final Progress progress;
+    private final Consumer<String> gaps;
     private final NavigableSet<StreamName> ahead = new TreeSet<>();
     private final int id;
 
@@ -35,9 +36,10 @@ final class StoppedNode {
     private boolean moreToList;
     private boolean listingIsDamaged;
 
-    StoppedNode(OldDirectory directory, Progress progress) {
+    /** {@code gaps} is told if some of its streams cannot be listed. */
+    StoppedNode(OldDirectory directory, Consumer<String> gaps) {
         this.directory = directory;
-        this.progress = progress;
+        this.gaps = gaps;
         rewind();
         id = directory
                 .identity()
@@ -84,7 +86,23 @@ final class StoppedNode {
 
     /** The ids of the nodes that it was a witness of. */
     Stream<Integer> witnessed() {
-        return directory.files().witnessed().stream().map(DiskWatermark::node).filter(node -> node != NodeList.NOBODY);
+        return statements().map(statement -> statement.disk().node());
+    }
+
+    /** What other nodes had last stated to it. */
+    Stream<WitnessStatement> statements() {
+        return directory.files().witnessed().stream()
+                .filter(statement -> statement.disk().node() != NodeList.NOBODY);
+    }
+
+    /** Whether its node has stated that it had come further than this directory has. */
+    boolean isBehind(DiskWatermark stated) {
+        return stated.node() == id
+                && (stated.position() > directory.journalEnd()
+                        || directory
+                                .identity()
+                                .filter(identity -> identity.boot() < stated.boot())
+                                .isPresent());
     }
 
     /** Whether it knew that the node had been retired with no stream lost. */
@@ -124,10 +142,8 @@ final class StoppedNode {
             lastListed = moreToList ? page.getLast() : null;
         } catch (DamagedException | UncheckedIOException e) {
             if (!listingIsDamaged) {
-                progress.streamFailed(
-                        directory.path().toString(),
-                        "its streams" + (lastListed == null ? "" : " after " + lastListed)
-                                + " cannot be listed, so those that it held alone are missing: " + e.getMessage());
+                gaps.accept(directory.path() + ": its streams" + (lastListed == null ? "" : " after " + lastListed)
+                        + " cannot be listed, so those that it held alone are missing: " + e.getMessage());
             }
             moreToList = false;
             listingIsDamaged = true;

@@ -1,12 +1,17 @@
 package io.streamlift.cli.backup;
 
-import io.streamlift.backup.run.Progress;
 import io.streamlift.protocol.cluster.NodeList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Finds the nodes whose directories a salvage may lack. A node has witnesses if it has led a stream at factor 1, which no other directory would show. */
+/**
+ * Finds the nodes whose directories a salvage may lack. Ids are given out in order from 1, so every id up to the highest that the
+ * directories know was a node's. Each must be present, or be known to have been retired with nothing lost.
+ */
 final class UnaccountedNodes {
     private final List<StoppedNode> given;
 
@@ -14,18 +19,19 @@ final class UnaccountedNodes {
         this.given = given;
     }
 
-    void reportTo(Progress progress) {
+    /** {@code highestListed} is the highest id in any record. */
+    void reportTo(Consumer<String> gaps, int highestListed) {
         // Two copies of one directory are one node.
         NodeList present = certainlyAmong(given.stream()
                 .collect(Collectors.toMap(StoppedNode::token, StoppedNode::possibleIds, (first, _) -> first))
                 .values());
-        given.stream()
-                .flatMap(StoppedNode::witnessed)
-                .distinct()
+        int highest = given.stream()
+                .flatMap(node -> Stream.concat(node.witnessed(), Stream.of(node.id())))
+                .reduce(highestListed, Math::max);
+        IntStream.rangeClosed(1, highest)
                 .filter(id -> !present.contains(id)
                         && given.stream().noneMatch(node -> node.id() == id || node.knowsVacated(id)))
-                .sorted()
-                .forEach(id -> progress.streamFailed("the node with id " + id, whatIsKnownOf(id)));
+                .forEach(id -> gaps.accept("the node with id " + id + ": " + whatIsKnownOf(id)));
     }
 
     /** Each directory has one of its possible ids, and no two have the same. So if as many directories share some ids as there are of those, all are present. */

@@ -63,7 +63,7 @@ public final class OldDirectory implements AutoCloseable {
         return path;
     }
 
-    long journalEnd() {
+    public long journalEnd() {
         return journalEnd;
     }
 

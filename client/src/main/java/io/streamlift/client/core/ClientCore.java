@@ -91,6 +91,11 @@ public final class ClientCore {
         dispatcher.dispatch(call);
     }
 
+    /** Answers {@code Surveyed} or {@code Failure}. */
+    public void survey(StreamName stream, long timeoutMillis, Consumer<Response> to) {
+        dispatcher.dispatch(new SurveyCall(stream, deadline(timeoutMillis), to));
+    }
+
     /**
      * Answers {@code Subscribed} once, then deliveries with no gap or overlap, and {@code Failure} if the tail ends.
      * Where events have gone before they could be delivered, another {@code Subscribed} says where it goes on.

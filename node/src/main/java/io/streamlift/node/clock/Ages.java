@@ -2,7 +2,9 @@ package io.streamlift.node.clock;
 
 import io.streamlift.node.log.Births;
 import io.streamlift.node.log.Run;
+import io.streamlift.protocol.stream.AgeMark;
 import io.streamlift.protocol.stream.EventBlock;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Turns births into ages, which is how they travel between nodes: as births on a clock that reads 0 when they are sent. */
@@ -44,6 +46,19 @@ public final class Ages {
                 Births.Mark mark = ages.markForCopy(position, events.timeMillis(offset), age, 0, 0);
                 ages = mark == null ? ages : ages.with(mark, 0, 0);
             }
+        }
+        return ages;
+    }
+
+    /** The ages of all of a replica's events, for a backup, when the clock of their births has that reading. */
+    public static List<AgeMark> marksOf(Births births, long nowMillis) {
+        List<Births.Mark> marks = births.marks();
+        List<AgeMark> ages = new ArrayList<>(marks.size());
+        for (int i = 0; i < marks.size(); i++) {
+            long leastMillis =
+                    i + 1 < marks.size() ? nowMillis - marks.get(i + 1).atMillis() : 0;
+            ages.add(new AgeMark(
+                    marks.get(i).position(), nowMillis - marks.get(i).offsetMillis(), leastMillis));
         }
         return ages;
     }

@@ -77,6 +77,11 @@ final class Conflicts {
         PageReader.fetch(shard, replica, call, position, offset == 0 ? position + 1 : next, false, stored -> {
             int at = offset;
             for (int theirs = 0; theirs < stored.sizeBytes(); theirs = stored.after(theirs), at = own.after(at)) {
+                if (stored.isExpiredStandIn(theirs) && !own.isExpiredStandIn(at) && expected != 0) {
+                    // A gRPC append that expects no stream must conflict, since the stream exists.
+                    call.fail(ErrorCode.UNKNOWN, Response.Failure.PLACE_IS_GONE);
+                    return;
+                }
                 if (stored.idHigh(theirs) != own.idHigh(at) || stored.idLow(theirs) != own.idLow(at)) {
                     conflict();
                     return;

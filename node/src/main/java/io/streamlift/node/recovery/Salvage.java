@@ -1,5 +1,7 @@
 package io.streamlift.node.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.Change;
 import io.streamlift.node.log.LogSlice;
@@ -8,9 +10,11 @@ import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.log.Run;
 import io.streamlift.node.log.Runs;
 import io.streamlift.node.log.StreamLog;
+import io.streamlift.node.log.StreamRun;
 import io.streamlift.node.recovery.RecoveryPlan.Copy;
 import io.streamlift.node.recovery.RecoveryPlan.Hidden;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.MalformedException;
@@ -166,6 +170,31 @@ public final class Salvage {
         return trailOf(stream).state;
     }
 
+    /** The latest record that can be read, which is {@link StreamRecord#NONE} if there is none. Damage may hide a later one. */
+    public StreamRecord lastKnownRecord(StreamName stream) {
+        Trail trail = trailOf(stream);
+        return trail.state != null ? trail.state.record() : trail.record;
+    }
+
+    /** Whether damage may hide a change of the replica, such as a deletion. */
+    public boolean mayHideChanges(StreamName stream) {
+        Trail trail = trailOf(stream);
+        return trail.state == null || trail.hidden() != Hidden.NOTHING;
+    }
+
+    /**
+     * Adds events that a witness holds for this disk, if they continue its log, as the node would at its next start. They may have been
+     * acknowledged, if the disk is a copy from just before. It is the last step of the replay.
+     */
+    public void takeBack(StreamRun witnessed) {
+        ReplicaState state = stateOf(witnessed.stream());
+        if (state != null && witnessed.continues(state)) {
+            StreamLog log = state.log();
+            requireNonNull(replayed.computeIfAbsent(witnessed.stream(), Trail::new).state)
+                    .apply(new Change.Write(new LogSlice(log.last(), List.of(witnessed.run()), log.committed())));
+        }
+    }
+
     private Trail trailOf(StreamName stream) {
         return replayed.containsKey(stream) ? replayed.get(stream) : new Trail(stream);
     }
@@ -198,6 +227,10 @@ public final class Salvage {
         private final List<Remnant> remnants = new ArrayList<>(0);
         private Hidden hidden = Hidden.NOTHING;
         private long version;
+
+        /** The latest that was seen, once the state is null. */
+        private StreamRecord record = StreamRecord.NONE;
+
         private int epoch;
         private int breaksBeforeLastChange;
 
@@ -245,6 +278,7 @@ public final class Salvage {
                 }
                 remnants.add(remnantOf(state));
                 epoch = state.record().epoch();
+                record = state.record();
                 state = null;
             }
             if (changeVersion != version + 1 && hidden == Hidden.NOTHING) {
@@ -257,16 +291,16 @@ public final class Salvage {
         /** A change that sets the log's end shows where that was, whatever came before. */
         private void follow(Change change) {
             StreamLog log = remnants.getLast().log;
-            if (change instanceof Change.Learn(var record)) {
+            if (change instanceof Change.Learn(var newer)) {
                 // The log so far keeps its epoch: the missing change may have dropped it.
-                epoch = Math.max(epoch, record.epoch());
+                learn(newer);
             } else if (change instanceof Change.Leave leave) {
-                epoch = Math.max(epoch, leave.record().epoch());
+                learn(leave.record());
             } else if (change instanceof Change.Free) {
                 remnants.clear();
                 add(new StreamLog(), false, false);
             } else if (change instanceof Change.Drop drop) {
-                epoch = Math.max(epoch, drop.record().epoch());
+                learn(drop.record());
                 remnants.clear();
                 add(new StreamLog(), false, false);
             } else if (change instanceof Change.Skip(var end, var lastTimeMillis)) {
@@ -274,6 +308,11 @@ public final class Salvage {
             } else if (change instanceof Change.Write(var slice)) {
                 write(log, slice);
             }
+        }
+
+        private void learn(StreamRecord newer) {
+            epoch = Math.max(epoch, newer.epoch());
+            record = newer.epoch() > record.epoch() ? newer : record;
         }
 
         private void write(StreamLog log, LogSlice slice) {
@@ -299,7 +338,9 @@ public final class Salvage {
         /** A small stream has all its events in its state. The chunks may be from after a drop, so they are kept apart. */
         private void addOlderState() {
             try {
-                Remnant old = remnantOf(ReplicaState.of(stream, older.apply(stream)));
+                ReplicaState intact = ReplicaState.of(stream, older.apply(stream));
+                Remnant old = remnantOf(intact);
+                record = intact.record();
                 remnants.add(new Remnant(old.epoch, old.log, false, old.isCertain));
                 epoch = old.epoch;
             } catch (MalformedException e) {

@@ -169,7 +169,9 @@ public sealed interface Request {
             /** The first release's client does not say. It counts as setting them, which deletes nothing. */
             UNSAID,
             KEEPS_LIMITS,
-            SETS_LIMITS
+            SETS_LIMITS,
+            /** It only asks, and wants {@code Surveyed} for an answer. A node of the second release answers {@code Retained}. */
+            SURVEYS
         }
 
         /** As {@code ifEpoch}: change nothing, and create nothing. */

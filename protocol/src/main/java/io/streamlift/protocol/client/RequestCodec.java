@@ -201,6 +201,7 @@ final class RequestCodec {
             case UNSAID -> 0;
             case KEEPS_LIMITS -> KEEPS_LIMITS;
             case SETS_LIMITS -> SETS_LIMITS;
+            case SURVEYS -> KEEPS_LIMITS | SETS_LIMITS;
         };
         writeRouted(kind, retain, flags, retain.expected(), out);
         out.varint(retain.ifEpoch());
@@ -244,9 +245,12 @@ final class RequestCodec {
             Retention wanted = Retention.read(in);
             boolean exclusive = kind == RETAIN_WITH_METADATA ? in.bool() : kind == RETAIN_EXCLUSIVE;
             StreamMetadata metadata = kind == RETAIN_WITH_METADATA ? StreamMetadata.read(in) : null;
-            Intent intent = (flags & SETS_LIMITS) != 0
-                    ? Intent.SETS_LIMITS
-                    : (flags & KEEPS_LIMITS) != 0 ? Intent.KEEPS_LIMITS : Intent.UNSAID;
+            Intent intent = switch (flags & (KEEPS_LIMITS | SETS_LIMITS)) {
+                case 0 -> Intent.UNSAID;
+                case KEEPS_LIMITS -> Intent.KEEPS_LIMITS;
+                case SETS_LIMITS -> Intent.SETS_LIMITS;
+                default -> Intent.SURVEYS;
+            };
             return new Request.Retain(
                     id, name(id, name), epoch, insist, amount, position, wanted, exclusive, metadata, intent);
         }

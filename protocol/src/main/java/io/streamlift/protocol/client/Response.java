@@ -7,6 +7,7 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.cluster.ViewChange;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.stream.AgeMark;
 import io.streamlift.protocol.stream.EventBlock;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,15 @@ public sealed interface Response {
             this(id, record, firstPosition, nextPosition, false);
         }
     }
+
+    /**
+     * What a backup needs to know of a stream. The first four are as in {@link Retained}.
+     *
+     * @param bytes no less than its events take
+     * @param ages in the order of their positions. Events before the first are as old as their times say
+     */
+    record Surveyed(long id, StreamRecord record, long firstPosition, long nextPosition, long bytes, List<AgeMark> ages)
+            implements Response {}
 
     /**
      * Ask elsewhere. Ends a subscription.

@@ -7,6 +7,7 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.cluster.ViewChange;
 import io.streamlift.protocol.registry.RegistryCodec;
+import io.streamlift.protocol.stream.AgeMark;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
@@ -33,6 +34,7 @@ final class ResponseCodec {
     private static final int COPY_PART_WITH_NOTES = 20;
     private static final int TOKENS_SYNCED = 32;
     private static final int VIEW_CHANGED = 36;
+    private static final int SURVEYED = 44;
 
     private static final ErrorCode[] CODES = ErrorCode.values();
 
@@ -110,6 +112,13 @@ final class ResponseCodec {
             out.varint(retained.firstPosition());
             out.varint(retained.nextPosition());
             out.bool(retained.made());
+        } else if (response instanceof Response.Surveyed surveyed) {
+            writeHead(SURVEYED, response, out);
+            surveyed.record().write(out);
+            out.varint(surveyed.firstPosition());
+            out.varint(surveyed.nextPosition());
+            out.varint(surveyed.bytes());
+            out.list(surveyed.ages(), AgeMark::write);
         } else if (response instanceof Response.Window window) {
             writeHead(WINDOW, response, out);
             out.varint(window.requests());
@@ -176,6 +185,9 @@ final class ResponseCodec {
                         EventBlock.read(in),
                         kind == COPY_PART ? new byte[0] : in.bytes());
             case RETAINED -> new Response.Retained(id, StreamRecord.read(in), in.varlong(), in.varlong(), in.bool());
+            case SURVEYED ->
+                new Response.Surveyed(
+                        id, StreamRecord.read(in), in.varlong(), in.varlong(), in.varlong(), in.list(AgeMark::read));
             case WINDOW -> new Response.Window(in.varint(), in.varint(), in.bool());
             case DEFERRED -> new Response.Deferred(id, in.bool());
             case TOKENS_SYNCED ->

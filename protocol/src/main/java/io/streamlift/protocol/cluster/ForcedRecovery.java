@@ -73,7 +73,7 @@ public record ForcedRecovery(
                 : new ForcedRecovery(epoch, source, end, earlier == null ? null : earlier.limitedTo(ends - 1));
     }
 
-    static ForcedRecovery read(WireReader in) {
+    public static ForcedRecovery read(WireReader in) {
         return read(in, MAX_ENDS, true);
     }
 
@@ -108,7 +108,7 @@ public record ForcedRecovery(
         return first >= 0 ? recovery : recovery.withCuts(~first, second < 2 ? NO_CUT : second - 2);
     }
 
-    void write(WireWriter out) {
+    public void write(WireWriter out) {
         if (cut != NO_CUT || awaitsReset()) {
             out.varint(HAS_NUMBERS);
             out.varint(HAS_NUMBERS);

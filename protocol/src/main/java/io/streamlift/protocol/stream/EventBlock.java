@@ -230,6 +230,18 @@ public final class EventBlock {
         }
     }
 
+    /**
+     * What a restore puts in the place of the last event of a stream whose events had all expired. With no event above its first
+     * position, the stream would count as deleted. Nobody is shown this one, since it is older than any that an age limit has taken.
+     */
+    public static EventBlock expiredStandIn() {
+        return timed(new Event(new UUID(0, 0), "$expired", new byte[0], new byte[0], false), 1);
+    }
+
+    public boolean isExpiredStandIn(int offset) {
+        return idHigh(offset) == 0 && idLow(offset) == 0 && timeMillis(offset) == 1;
+    }
+
     /** Whether the encoded event at that offset is followed by more of its append. */
     public static boolean isContinued(byte[] events, int offset) {
         return (Bytes.getInt(events, offset + SHAPE) & CONTINUED_FLAG) != 0;

@@ -1,11 +1,12 @@
 package io.streamlift.storage.disk;
 
-import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.Identity;
+import io.streamlift.storage.WitnessStatement;
 import io.streamlift.storage.engine.IdentityFile;
+import io.streamlift.storage.engine.StoppedWitness;
 import io.streamlift.storage.engine.WitnessStore;
 import io.streamlift.storage.file.Folder;
 import io.streamlift.storage.journal.Geometry;
@@ -34,11 +35,13 @@ public final class SetAsideDirectory implements AutoCloseable {
     private final Folder folder;
     private final Geometry geometry;
     private final SealedStore store;
+    private final StoppedWitness witness;
 
     private SetAsideDirectory(Folder folder, Geometry geometry, SealedStore store) {
         this.folder = folder;
         this.geometry = geometry;
         this.store = store;
+        witness = new StoppedWitness(folder);
     }
 
     /** The directories that were set aside within a node's data directory, oldest first. */
@@ -78,9 +81,9 @@ public final class SetAsideDirectory implements AutoCloseable {
         return IdentityFile.load(folder);
     }
 
-    /** How far the node had heard other nodes' journals come. */
-    public List<DiskWatermark> witnessed() {
-        return WitnessStore.readFrom(folder);
+    /** What other nodes had last stated to this one. It is complete only after the {@link #replay}. */
+    public List<WitnessStatement> witnessed() {
+        return witness.statements();
     }
 
     public States states() {
@@ -109,7 +112,9 @@ public final class SetAsideDirectory implements AutoCloseable {
     public long replay(Consumer<byte[]> batches, Consumer<String> damage) {
         Progress progress = store.progress();
         Consumer<byte[]> ofShards = batch -> {
-            if (!WitnessStore.isStatement(batch)) {
+            if (WitnessStore.isStatement(batch)) {
+                witness.replay(batch);
+            } else {
                 batches.accept(batch);
             }
         };

@@ -68,11 +68,6 @@ public final class WitnessStore {
         latest = file.read();
     }
 
-    /** Reads the file of a directory on which no node runs. It names every node that was ever witnessed, but may lack the last positions. */
-    public static List<DiskWatermark> readFrom(Folder folder) {
-        return new WitnessFile(folder).read().watermarks();
-    }
-
     /** Whether a batch of the journal is a statement, and so no shard's. */
     public static boolean isStatement(byte[] batch) {
         int length = BATCH_PREFIX.length;
@@ -90,9 +85,12 @@ public final class WitnessStore {
     /** Takes a statement that the journal holds. That must not hide the loss of the file, which had the earlier ones. */
     synchronized void replay(byte[] batch) {
         if (!latest.isEmpty()) {
-            byte[] statement = Arrays.copyOfRange(batch, BATCH_PREFIX.length, batch.length);
-            fileIsBehind |= latest.raise(WitnessStatement.read(new WireReader(statement)));
+            fileIsBehind |= latest.raise(statementIn(batch));
         }
+    }
+
+    static WitnessStatement statementIn(byte[] batch) {
+        return WitnessStatement.read(new WireReader(Arrays.copyOfRange(batch, BATCH_PREFIX.length, batch.length)));
     }
 
     /** Whether there is a file, and no sound copy in it. */

@@ -4,6 +4,9 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.util.Native;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Compresses blocks with Zstandard. Any thread may call. */
@@ -11,9 +14,13 @@ public final class Zstd {
     /** Level 3 takes three times as long, for 3% less. See journal/compressed-blocks.md. */
     private static final int LEVEL = 1;
 
-    private static final ThreadLocal<ZstdCompressCtx> COMPRESSORS =
-            ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(LEVEL));
-    private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSORS = ThreadLocal.withInitial(ZstdDecompressCtx::new);
+    /**
+     * The contexts that are not in use. Only closing one frees its native memory, so none may belong to a thread, which may be one of
+     * millions of virtual ones. There are never more than have been in use at once.
+     */
+    private static final Queue<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedQueue<>();
+
+    private static final Queue<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedQueue<>();
 
     static {
         loadLibrary();
@@ -42,18 +49,25 @@ public final class Zstd {
 
     /** Writes to the start of an array that has room for the {@link #bound}, and returns the size. */
     static int compress(byte[] block, int length, byte[] into) {
-        return COMPRESSORS.get().compressByteArray(into, 0, into.length, block, 0, length);
+        ZstdCompressCtx context =
+                Objects.requireNonNullElseGet(COMPRESSORS.poll(), () -> new ZstdCompressCtx().setLevel(LEVEL));
+        try {
+            return context.compressByteArray(into, 0, into.length, block, 0, length);
+        } finally {
+            COMPRESSORS.add(context);
+        }
     }
 
     /** Null unless the bytes are a block of just that size. */
     public static byte @Nullable [] decompress(byte[] bytes, int at, int length, int blockBytes) {
         byte[] block = new byte[blockBytes];
+        ZstdDecompressCtx context = Objects.requireNonNullElseGet(DECOMPRESSORS.poll(), ZstdDecompressCtx::new);
         try {
-            return DECOMPRESSORS.get().decompressByteArray(block, 0, blockBytes, bytes, at, length) == blockBytes
-                    ? block
-                    : null;
+            return context.decompressByteArray(block, 0, blockBytes, bytes, at, length) == blockBytes ? block : null;
         } catch (ZstdException malformed) {
             return null;
+        } finally {
+            DECOMPRESSORS.add(context);
         }
     }
 }

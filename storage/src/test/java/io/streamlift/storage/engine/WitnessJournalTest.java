@@ -176,7 +176,9 @@ class WitnessJournalTest {
         try (var directory = SetAsideDirectory.open(disk.folder(), EngineSettings.TINY.geometry())) {
             assertThat(directory.replay(replayed::add, _ -> {})).isEqualTo(BLOCK);
             assertThat(replayed).isEmpty();
-            assertThat(directory.witnessed()).extracting(DiskWatermark::node).contains(1, 2);
+            assertThat(directory.witnessed())
+                    .extracting(statement -> statement.disk().node())
+                    .contains(1, 2);
         }
     }
 

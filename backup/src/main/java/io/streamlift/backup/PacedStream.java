@@ -1,0 +1,65 @@
+package io.streamlift.backup;
+
+import io.streamlift.backup.run.Pacer;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.Transfer;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.MetadataReceipt;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamMetadata;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The calls on one stream, each in its turn. */
+final class PacedStream implements StreamSource {
+    private final StreamliftClient client;
+    private final StreamName name;
+    private final Transfer stream;
+    private final Pacer pacer;
+
+    PacedStream(StreamliftClient client, StreamName name, Pacer pacer) {
+        this.client = client;
+        this.name = name;
+        this.pacer = pacer;
+        stream = client.transfer(name);
+    }
+
+    @Override
+    public Response.Surveyed survey() {
+        return pacer.ask(stream::survey);
+    }
+
+    @Override
+    public Described metadata() {
+        StreamMetadata latest = askMetadata(null).latest();
+        MetadataReceipt receipt =
+                latest == null ? null : askMetadata(latest.event().id()).receipt();
+        return new Described(latest, receipt == null ? 0 : receipt.epoch());
+    }
+
+    @Override
+    public Response.Page read(long from, int limit, int estimatedBytes) {
+        return pacer.transfer(
+                estimatedBytes,
+                () -> stream.read(from, from + limit),
+                page -> page.events().sizeBytes());
+    }
+
+    /** As {@link Transfer#importEvents(long, EventBlock, long)}. */
+    void store(long position, EventBlock events, long lagMillis) {
+        pacer.transfer(
+                events.sizeBytes(), () -> stream.importEvents(position, events, lagMillis), _ -> events.sizeBytes());
+    }
+
+    void restoreMetadata(StreamMetadata saved) {
+        pacer.ask(() -> client.metadata(name.toString()).restore(saved.asEvent()));
+    }
+
+    private RegistryReply.Metadata askMetadata(@Nullable UUID id) {
+        return pacer.ask(
+                () -> client.admin().send(new AdminRequest.GetMetadata(name, id), RegistryReply.Metadata.class));
+    }
+}

@@ -1,0 +1,79 @@
+package io.streamlift.backup;
+
+import io.streamlift.backup.format.BackupException;
+import io.streamlift.backup.format.Extent;
+import io.streamlift.backup.format.Generation;
+import io.streamlift.backup.format.SavedStream;
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.stream.EventBlock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Reads saved events in the pieces that a restore sends: whole appends, and no more than one request may carry. An extent is a page of
+ * a read, which may be larger than that, and may end inside an append. It bounds the memory that all threads together hold.
+ */
+final class SavedEvents {
+    /** Is given consecutive pieces. */
+    interface Taker {
+        void take(long position, EventBlock events);
+    }
+
+    private static final int MAX_BYTES_HELD =
+            (int) Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 16);
+
+    private final Semaphore room = new Semaphore(MAX_BYTES_HELD, true);
+    private final Generation generation;
+
+    SavedEvents(Generation generation) {
+        this.generation = generation;
+    }
+
+    /**
+     * Gives all of a stream's events. If the last are only part of an append, they are left out: the second release could save
+     * such a part of an append that came after the run had begun. Throws {@link BackupException} at the first that is damaged.
+     */
+    void read(SavedStream saved, Taker taker) {
+        List<Extent> span = new ArrayList<>();
+        long next = saved.firstPosition();
+        for (Extent extent : saved.extents()) {
+            span.add(extent);
+            long position = next;
+            // The beginning of an append is read again with its end, so that a thread holds nothing while it waits.
+            span.removeIf(each -> each.endPosition() <= position);
+            if (!span.isEmpty()) {
+                next = read(span, position, taker);
+            }
+        }
+    }
+
+    private long read(List<Extent> span, long from, Taker taker) {
+        long first = span.getFirst().firstPosition();
+        int bytes = Math.min(
+                MAX_BYTES_HELD, span.stream().mapToInt(Extent::eventBytes).sum());
+        room.acquireUninterruptibly(bytes);
+        try {
+            EventBlock rest =
+                    EventBlock.concat(span.stream().map(generation::read).toList());
+            if (first > from || first + rest.count() != span.getLast().endPosition()) {
+                throw new BackupException("the backup has a gap in its events from position " + from + " on");
+            }
+            rest = rest.slice((int) (from - first), rest.count());
+            long position = from;
+            for (int count = AppendEnds.within(rest, Limits.MAX_APPEND_BYTES);
+                    count > 0;
+                    count = AppendEnds.within(rest, Limits.MAX_APPEND_BYTES)) {
+                taker.take(position, rest.slice(0, count));
+                position += count;
+                rest = rest.slice(count, rest.count());
+            }
+            if (rest.sizeBytes() > Limits.MAX_APPEND_BYTES) {
+                throw new BackupException("the append at position " + position + " is larger than any may be");
+            }
+            return position;
+        } finally {
+            room.release(bytes);
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package io.streamlift.backup;
+
+import io.streamlift.backup.format.BackupException;
+import io.streamlift.backup.run.Progress;
+import io.streamlift.client.StreamliftException;
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.stream.EventBlock;
+
+/**
+ * A stream that a restore or an import brings events to, in order. Those at positions that it has already are compared, and only the
+ * rest are stored. So nothing is added to a stream until all that it shows of them has been found to be the same.
+ */
+final class TargetStream {
+    private final PacedStream stream;
+    private final Progress progress;
+    private long first;
+    private long end;
+    private boolean sharesEvents;
+
+    /** The stream shows the events from {@code first} up to {@code end}. */
+    TargetStream(PacedStream stream, long first, long end, Progress progress) {
+        this.stream = stream;
+        this.first = first;
+        this.end = end;
+        this.progress = progress;
+    }
+
+    /** Whether some event has been found in the stream. */
+    boolean sharesEvents() {
+        return sharesEvents;
+    }
+
+    /** Returns how many of the events lie below the stream's end. Throws {@link BackupException} if it has others in their place. */
+    int compare(long position, EventBlock events) {
+        int present = Math.clamp(end - position, 0, events.count());
+        long to = position + present;
+        for (long at = Math.max(position, first); at < to; ) {
+            EventBlock own = events.slice((int) (at - position), present);
+            Response.Page page = stream.read(at, own.count(), Math.min(Limits.PAGE_BYTES, own.sizeBytes()));
+            if (page.events().count() > 0 && page.firstPosition() == at) {
+                requireSame(at, own, page.events());
+                at += page.events().count();
+            } else {
+                first = page.events().count() > 0
+                        ? page.firstPosition()
+                        : stream.survey().firstPosition();
+                if (first <= at) {
+                    throw otherEventsFrom(at);
+                }
+                at = first;
+            }
+        }
+        if (present > 0 && to == end && !sharesEvents) {
+            requireSameHiddenEvent(to - 1, events.slice(present - 1, present));
+        }
+        return present;
+    }
+
+    /** Compares the events, and stores those that the stream lacks. They are {@code lagMillis} younger than their times say. */
+    void put(long position, EventBlock events, long lagMillis) {
+        int present = compare(position, events);
+        if (present == events.count()) {
+            return;
+        }
+        long from = position + present;
+        EventBlock rest = events.slice(present, events.count());
+        try {
+            stream.store(from, rest, lagMillis);
+            end = from + rest.count();
+            sharesEvents = true;
+            progress.copied(rest);
+        } catch (StreamliftException.WrongPosition e) {
+            if (e.nextPosition() < from) {
+                throw new BackupException(
+                        "it ends at position " + e.nextPosition() + ", so events cannot be added at " + from);
+            }
+            if (e.nextPosition() <= end) {
+                throw otherEventsFrom(from);
+            }
+            // Another run may be storing the same events, in other pieces.
+            end = e.nextPosition();
+            put(from, rest, lagMillis);
+        }
+    }
+
+    private void requireSame(long position, EventBlock own, EventBlock theirs) {
+        for (int index = 0, offset = 0; index < theirs.count(); index++, offset = theirs.after(offset)) {
+            if (own.idHigh(offset) != theirs.idHigh(offset)
+                    || own.idLow(offset) != theirs.idLow(offset)
+                    || own.timeMillis(offset) != theirs.timeMillis(offset)
+                    || !own.hasSameContent(offset, theirs, offset)) {
+                throw otherEventsFrom(position + index);
+            }
+        }
+        sharesEvents = true;
+    }
+
+    /** A retry stores nothing, and its answer tells whether an event that is no longer shown has this id, until that has been freed. */
+    private void requireSameHiddenEvent(long position, EventBlock event) {
+        try {
+            stream.store(position, event, 0);
+            sharesEvents = true;
+        } catch (StreamliftException.WrongPosition e) {
+            throw otherEventsFrom(position);
+        } catch (StreamliftException e) {
+            if (!String.valueOf(e.getMessage()).contains(Response.Failure.PLACE_IS_GONE)) {
+                throw e;
+            }
+        }
+    }
+
+    private static BackupException otherEventsFrom(long position) {
+        return new BackupException("it has other events from position " + position + " on");
+    }
+}

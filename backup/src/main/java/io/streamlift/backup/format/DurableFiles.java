@@ -1,0 +1,63 @@
+package io.streamlift.backup.format;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.UUID;
+
+/** Makes files and directories that outlast a power cut. */
+public final class DurableFiles {
+    /** Writes what a file is to hold. */
+    public interface Content {
+        void writeTo(OutputStream out) throws IOException;
+    }
+
+    private static final int BUFFER_BYTES = 256 << 10;
+
+    private DurableFiles() {}
+
+    /** The file gets its name only once all of it is on the disk. Until then it is a draft beside it. */
+    public static void write(Path file, Content content) throws IOException {
+        Path draft = file.resolveSibling(
+                file.getFileName() + "." + UUID.randomUUID().toString().substring(0, 8) + ".draft");
+        try {
+            try (FileChannel channel =
+                    FileChannel.open(draft, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+                OutputStream out = new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES);
+                content.writeTo(out);
+                out.flush();
+                channel.force(true);
+            }
+            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+            flushParentOf(file);
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+    }
+
+    static void createDirectories(Path directory) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            createDirectories(parentOf(directory));
+            Files.createDirectories(directory);
+            flushParentOf(directory);
+        }
+    }
+
+    private static void flushParentOf(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(parentOf(path), StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+
+    private static Path parentOf(Path path) {
+        return requireNonNull(path.toAbsolutePath().getParent());
+    }
+}

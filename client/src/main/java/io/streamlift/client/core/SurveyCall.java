@@ -1,0 +1,54 @@
+package io.streamlift.client.core;
+
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Asks a stream's leader what a backup needs to know. A stream that does not exist counts as empty. */
+final class SurveyCall extends StreamCall {
+    SurveyCall(StreamName stream, long deadlineMillis, Consumer<Response> caller) {
+        super(stream, deadlineMillis, caller);
+    }
+
+    @Override
+    Request attempt(Link link, long id) {
+        return new Request.Retain(
+                id,
+                stream,
+                route.epoch(),
+                insist,
+                Request.Retain.ONLY_ASK,
+                Request.ANY_POSITION,
+                Retention.EVERYTHING,
+                false,
+                null,
+                Request.Retain.Intent.SURVEYS);
+    }
+
+    @Override
+    void answered(Response response, Link link, Dispatcher dispatcher) {
+        if (response instanceof Response.Surveyed) {
+            finish(response);
+        } else if (response instanceof Response.Retained old) {
+            // A node of the second release tells neither sizes nor ages.
+            finish(new Response.Surveyed(
+                    old.id(), old.record(), old.firstPosition(), old.nextPosition(), Long.MAX_VALUE, List.of()));
+        } else {
+            failOn(response);
+        }
+    }
+
+    @Override
+    void rejected(Response.Failure failure, Dispatcher dispatcher) {
+        if (failure.code() == ErrorCode.NO_SUCH_STREAM) {
+            finish(new Response.Surveyed(0, StreamRecord.NONE, 0, 0, 0, List.of()));
+        } else {
+            super.rejected(failure, dispatcher);
+        }
+    }
+}
