@@ -73,6 +73,9 @@ class BackupFaultTest {
             fill(cluster, "chat/lost", 5, 50);
             fill(cluster, "chat/safe", 5, 50);
             cluster.wave("chat/safe", 3);
+            fill(cluster, "chat/emptied", 5, 50);
+            cluster.wave("chat/emptied", 1, cluster.homeOf("chat/lost").name());
+            cluster.client.retention("chat/emptied").delete().join();
             String create = "backup create " + dir + " --prefix chat/";
             cluster.cli(create).succeeded();
             List<String> beforeTheLoss = eventsOf(cluster, "chat/lost");
@@ -87,6 +90,7 @@ class BackupFaultTest {
             cluster.cli("backup restore " + dir + " --factor 1 --as stale/")
                     .failedSaying("stale/chat/lost: the backup lacks");
             assertThat(eventsOf(cluster, "stale/chat/lost")).isEqualTo(beforeTheLoss);
+            assertThat(endOf(cluster, "stale/chat/emptied")).isEqualTo(5);
         }
     }
 

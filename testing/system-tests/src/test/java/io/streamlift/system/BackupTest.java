@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -174,6 +175,58 @@ class BackupTest {
     }
 
     @Test
+    void aStreamThatDiffersInAnythingIsNamedAndLeftAlone() {
+        List<String> streams = List.of("standby/truncated", "standby/counted", "standby/stranger");
+        streams.subList(0, 2).forEach(stream -> fill(source, stream, 10, 50));
+        backUp("standby/");
+        restore("").succeeded();
+        restore(" --factor 3").failedSaying("standby/counted: it exists already, at factor 1");
+        source.client.retention("standby/truncated").truncateBefore(6).join();
+        source.client.retention("standby/counted").limit(0, 2).join();
+        fill(source, "standby/stranger", 3, 50);
+        fill(target, "standby/stranger", 8, 50);
+        for (TestCluster cluster : List.of(source, source, target)) {
+            cluster.client
+                    .metadata("standby/stranger")
+                    .set(StreamliftClient.ANY_POSITION, Events.json("$metadata", "{}"), 0, 0, 0)
+                    .join();
+        }
+        source.client.retention("standby/stranger").delete().join();
+        backUp("standby/");
+        Map<String, List<String>> before = under(target, "standby/");
+
+        Cli restore = restore("");
+
+        streams.forEach(stream -> restore.failedSaying(stream + ": "));
+        assertThat(under(target, "standby/")).isEqualTo(before);
+    }
+
+    @Test
+    void eventsThatASlowClockStampedKeepTheirAges() {
+        long dayMillis = Duration.ofDays(1).toMillis();
+        source.client.retention("slow/1").limit(dayMillis, 0).join();
+        // They are half a day old and new, by a clock that is two days slow.
+        for (int position = 0; position < 2; position++) {
+            long stampMillis = System.currentTimeMillis() - 2 * dayMillis - (1 - position) * dayMillis / 2;
+            source.client
+                    .transfer(StreamName.of("slow/1"))
+                    .importEvents(position, EventBlock.timed(Events.json("a", "1"), stampMillis), 2 * dayMillis)
+                    .join();
+        }
+        backUp("slow/");
+
+        restore("").succeeded();
+
+        assertThat(eventsOf(target, "slow/1")).hasSize(2).isEqualTo(eventsOf(source, "slow/1"));
+        assertThat(target.client
+                        .retention("slow/1")
+                        .limit(dayMillis / 4, 0)
+                        .join()
+                        .firstPosition())
+                .isEqualTo(1);
+    }
+
+    @Test
     void eventsThatALaterLimitHidesAreNotReportedAsRestored() {
         fill(source, "hidden/1", 3, 50);
         backUp("hidden/");
@@ -185,7 +238,10 @@ class BackupTest {
     @Test
     void aStreamWhoseEventsHaveAllExpiredStillExists() {
         for (String stream : List.of("expired/all", "expired/deleted")) {
-            source.client.retention(stream).limit(3_600_000, 0).join();
+            source.client
+                    .metadata(stream)
+                    .set(0, Events.json("$metadata", "{}"), 0, 3_600_000, 0)
+                    .join();
             for (int position = 0; position < 3; position++) {
                 source.client
                         .transfer(StreamName.of(stream))
@@ -202,6 +258,9 @@ class BackupTest {
         assertThat(under(target, "expired/")).isEqualTo(under(source, "expired/"));
         assertThat(target.blocking.append("expired/deleted", StreamliftClient.STREAM_EXISTS, TestCluster.oneEvent()))
                 .isInstanceOf(AppendResult.WrongPosition.class);
+        assertThat(target.blocking.append("expired/all", 2, TestCluster.oneEvent()))
+                .as("what may be a retry")
+                .isInstanceOf(AppendResult.Unknown.class);
         assertThat(target.blocking.append("expired/all", StreamliftClient.STREAM_EXISTS, TestCluster.oneEvent()))
                 .isEqualTo(new AppendResult.Appended(3, 4));
         target.client.retention("expired/all").limit(0, 0).join();

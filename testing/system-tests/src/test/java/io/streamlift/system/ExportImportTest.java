@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -97,6 +98,19 @@ class ExportImportTest {
         importLines(line("plain/1", 3, 7), "").failedSaying("plain/1: it has other events from position 0 on");
 
         assertThat(eventsOf(cluster, "plain/1")).hasSize(2);
+    }
+
+    @Test
+    void eventsThatCannotBeGivenBackAreNamed() throws IOException {
+        String first = line("again", 1, 1).replace("{", "{\"id\": \"" + UUID.randomUUID() + "\", ");
+        importLines(first, "").succeeded();
+
+        importLines(first.replace("1}", "2}") + line("again", 1, 3), "").failedSaying("again: it has other events");
+        assertThat(eventsOf(cluster, "again")).hasSize(1);
+
+        cluster.client.retention("again").delete().join();
+        importLines(first + line("again", 1, 3), "").failedSaying("again: its positions below 1 have been deleted");
+        assertThat(eventsOf(cluster, "again")).as("the later event is added").hasSize(1);
     }
 
     @ParameterizedTest

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.AppendResult;
+import io.streamlift.client.Events;
 import io.streamlift.local.LocalProcess;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
@@ -85,6 +86,48 @@ class LostRegistryTest {
                     .contains("moved/truncated: the directories of most")
                     .doesNotContain("three/", "many/");
             salvage(List.of(nodes.get(0), nodes.get(3))).failedSaying("three/grown: the directories of most");
+        }
+    }
+
+    @Test
+    void nodesThatNoWitnessKnowsAreMissedAndADamagedIdentityStopsNothing() throws Exception {
+        try (TestCluster old = new TestCluster("lost-registry-factor-two", 2)) {
+            List<LocalProcess> nodes = old.local.nodes();
+            old.cli("settings --default-factor 2").succeeded();
+            fill(old, "s", 3, 50);
+            old.local.kill(old.local.processes());
+
+            salvage(nodes.subList(0, 1)).failedSaying("the node with id");
+            verify().failedSaying("the node with id");
+
+            java.nio.file.Files.writeString(nodes.getFirst().dataDir().resolve("node/identity"), "rot");
+            assertThat(salvage(nodes).out()).contains("3 events");
+        }
+    }
+
+    @Test
+    void anOldOrDamagedDirectoryIsNamedAndGivesWhatItHas() throws Exception {
+        try (TestCluster old = new TestCluster("lost-registry-old", 3)) {
+            old.appendToEach(List.of("s"));
+            LocalProcess home = old.homeOf("s");
+            home.stop();
+            home.copyDataTo(dir.resolve("copy"));
+            home.start();
+            for (String word : List.of("one", "two", "secondsecond", "four", "five")) {
+                assertThat(old.blocking.append("s", List.of(Events.json(word, "1"))))
+                        .isInstanceOf(AppendResult.Appended.class);
+            }
+            old.local.kill(old.local.processes());
+            salvage(old.local.nodes()).succeeded();
+
+            assertThat(SalvageTest.replaceInFiles(home.dataDir(), "secondsecond", "rottenrotten", "journal"))
+                    .isPositive();
+            // On a slow machine the events have been sealed too.
+            assertThat(salvage(old.local.nodes()).out()).containsPattern("[3-6] events");
+
+            home.restoreDataFrom(dir.resolve("copy"));
+            salvage(old.local.nodes()).failedSaying("it is an old copy");
+            verify().failedSaying("s: the backup lacks");
         }
     }
 
@@ -174,5 +217,9 @@ class LostRegistryTest {
     private Cli salvage(List<LocalProcess> nodes) {
         return Cli.run("backup salvage " + dir.resolve("partial")
                 + nodes.stream().map(node -> " " + node.dataDir()).collect(Collectors.joining()));
+    }
+
+    private Cli verify() {
+        return Cli.run("backup verify " + dir.resolve("partial"));
     }
 }

@@ -320,8 +320,7 @@ class SalvageTest {
     }
 
     /** Changes the files whose names have the prefix, and returns in how many places. */
-    private static int replaceInFiles(Path directory, String text, String replacement, String prefix)
-            throws IOException {
+    static int replaceInFiles(Path directory, String text, String replacement, String prefix) throws IOException {
         int places = 0;
         try (Stream<Path> files = Files.walk(directory)) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {

@@ -1,0 +1,87 @@
+package io.streamlift.system;
+
+import static io.streamlift.system.StreamContents.fill;
+import static io.streamlift.system.StreamContents.under;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.client.AppendResult;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The backup that the release 70ac8b2b made has four generations, of which the third is full. */
+class ReleasedBackupTest {
+    @TempDir
+    Path dir;
+
+    @Test
+    void everyGenerationIsVerifiedAndRestoredAndTheLastIsExtended() throws Exception {
+        Path archive = Path.of("../releases/70ac8b2b/backup.tar.xz").toAbsolutePath();
+        assertThat(new ProcessBuilder("tar", "xf", archive.toString())
+                        .directory(dir.toFile())
+                        .start()
+                        .waitFor())
+                .isZero();
+        Path backup = dir.resolve("backup");
+        try (TestCluster cluster = new TestCluster("released-backup", 3)) {
+            cluster.cli("backup restore " + backup).succeeded();
+            assertThat(cluster.blocking.describe("three").factor()).isEqualTo(3);
+            assertThat(cluster.client
+                            .metadata("described")
+                            .get()
+                            .join()
+                            .orElseThrow()
+                            .position())
+                    .isEqualTo(1);
+            assertThat(cluster.client
+                            .retention("described")
+                            .get()
+                            .join()
+                            .retention()
+                            .maxCount())
+                    .isEqualTo(4);
+            assertThat(cluster.client.retention("emptied").get().join().nextPosition())
+                    .isEqualTo(12);
+            assertThat(cluster.blocking.append("gone", TestCluster.oneEvent()))
+                    .isInstanceOf(AppendResult.Deleted.class);
+
+            // This cluster now stands for the one that the release saved.
+            cluster.cli("backup create " + dir.resolve("own")).succeeded();
+            Files.copy(
+                    dir.resolve("own/part-1-of-1/source"),
+                    backup.resolve("part-1-of-1/source"),
+                    StandardCopyOption.REPLACE_EXISTING);
+            fill(cluster, "large", 2, 50);
+            Map<String, List<String>> extended = under(cluster, "");
+            assertThat(cluster.json("backup create " + backup).get("events").asLong())
+                    .isEqualTo(2);
+            assertThat(Cli.run("backup verify " + backup).succeeded().err()).contains("generations from 3 to 5");
+            cluster.cli("backup restore " + backup + " --unpaced --as 5/").succeeded();
+            assertThat(under(cluster, "5/")).isEqualTo(extended);
+
+            for (int number = 1; number <= 4; number++) {
+                String generation = backup + " --generation " + number;
+                Cli.run("backup verify " + generation).succeeded();
+                cluster.cli("backup restore " + generation + " --unpaced --as " + number + "/")
+                        .succeeded();
+                Path export = dir.resolve("export-" + number);
+                cluster.cli("export " + export + " --unpaced --prefix " + number + "/")
+                        .succeeded();
+                byte[] lines = Files.readString(export)
+                        .replace("{\"stream\":\"" + number + "/", "{\"stream\":\"")
+                        .getBytes(StandardCharsets.UTF_8);
+                assertThat(HexFormat.of()
+                                .formatHex(MessageDigest.getInstance("SHA-256").digest(lines)))
+                        .as(generation)
+                        .isEqualTo(Files.readString(Path.of(export + ".sha256")).strip());
+            }
+        }
+    }
+}
