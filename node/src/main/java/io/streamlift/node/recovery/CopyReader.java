@@ -72,7 +72,7 @@ public final class CopyReader {
         } else if (from >= sealedEnd) {
             done.accept(log.wholeAppends(from, LogReader.PIECE_BYTES));
         } else {
-            shard.history.slice(replica, new Point(Ballot.NONE, from), true, slice -> {
+            shard.history.slice(replica, new Point(Ballot.NONE, from), true, () -> true, slice -> {
                 if (slice != null) {
                     done.accept(Runs.joinFirst(slice.runs(), LogReader.PIECE_BYTES));
                 } else {

@@ -27,6 +27,8 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.HashSet;
+import io.streamlift.protocol.stream.StreamName;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a replica's log wherever it lies, in memory or sealed, and has damaged history fetched again from a peer. */
@@ -47,6 +49,8 @@ public final class LogReader {
 
     private record Copied(StreamLog log, long from, long toExclusive, EventBlock events) {}
 
+    private record Fetcher(StreamName stream, int peer) {}
+
     /** Leaves out reads in the background, which the disk may put off. */
     public final OpenReads openReads = new OpenReads();
 
@@ -64,6 +68,12 @@ public final class LogReader {
     /** A third, so that an append never waits behind readers. */
     private final ReadBudget forIds;
 
+    private final PeerReads forPeers;
+    private final MendRequests mendRequests;
+
+    /** Those whose fetch is being read. They repeat it while they wait. */
+    private final Set<Fetcher> fetchers = new HashSet<>();
+
     /** A stream's tails all ask for the same events, one after another. */
     private @Nullable Copied lastCopied;
 
@@ -79,7 +89,11 @@ public final class LogReader {
             Stats stats,
             ReadBudget fromMemory,
             ReadBudget fromDisk,
-            ReadBudget forIds) {
+            ReadBudget forIds,
+            PeerReads forPeers,
+            MendRequests mendRequests) {
+        this.forPeers = forPeers;
+        this.mendRequests = mendRequests;
         this.forIds = forIds;
         this.fromMemory = fromMemory;
         this.fromDisk = fromDisk;
@@ -167,6 +181,7 @@ public final class LogReader {
         fromMemory.flush();
         fromDisk.flush();
         forIds.flush();
+        forPeers.flush();
     }
 
     private void readEvents(
@@ -199,8 +214,65 @@ public final class LogReader {
         return events;
     }
 
-    /** Reads the next piece of the log after one of its points. Gives null if that failed as for {@link #events}. */
-    public void slice(Replica replica, Point after, boolean background, Consumer<@Nullable LogSlice> done) {
+    /**
+     * Reads the next piece of the log after one of its points, for a peer. Gives null if that failed as for {@link #events}.
+     *
+     * @param stillWanted asked once there is room for the piece; if it says no, {@code done} is never called
+     */
+    public void slice(
+            Replica replica,
+            Point after,
+            boolean background,
+            BooleanSupplier stillWanted,
+            Consumer<@Nullable LogSlice> done) {
+        StreamLog log = replica.log();
+        if (!needsDisk(log, after)) {
+            if (stillWanted.getAsBoolean()) {
+                readSlice(replica, after, background, done);
+            }
+            return;
+        }
+        forPeers.admit(replica, background, settle -> {
+            if (!stillWanted.getAsBoolean()) {
+                settle.accept(0);
+            } else if (log != replica.log()) {
+                settle.accept(0);
+                done.accept(null);
+            } else {
+                readSlice(replica, after, background, slice -> {
+                    settle.accept(slice == null ? 0 : slice.sizeBytes());
+                    done.accept(slice);
+                });
+            }
+        });
+    }
+
+    /** Reads a piece that a peer has asked for. If it cannot be read or sent now, {@code done} is never called, and the peer asks again. */
+    public void fetch(Replica replica, int peer, Point after, Consumer<LogSlice> done) {
+        var fetcher = new Fetcher(replica.stream(), peer);
+        if ((needsDisk(replica.log(), after) && forPeers.isSwamped(false)) || !fetchers.add(fetcher)) {
+            return;
+        }
+        BooleanSupplier stillWanted = () -> {
+            boolean wanted = !peers.isCongested(peer) && replica.log().holds(after);
+            if (!wanted) {
+                fetchers.remove(fetcher);
+            }
+            return wanted;
+        };
+        slice(replica, after, false, stillWanted, slice -> {
+            fetchers.remove(fetcher);
+            if (slice != null) {
+                done.accept(slice);
+            }
+        });
+    }
+
+    private static boolean needsDisk(StreamLog log, Point after) {
+        return Math.max(after.position(), log.floor()) < log.memoryStart();
+    }
+
+    private void readSlice(Replica replica, Point after, boolean background, Consumer<@Nullable LogSlice> done) {
         StreamLog log = replica.log();
         if (after.position() >= log.memoryStart()) {
             done.accept(log.pieceAfter(after, PIECE_BYTES));
@@ -285,8 +357,11 @@ public final class LogReader {
         }
     }
 
-    /** Answers a peer whose history is damaged at a position. */
+    /** Answers a peer whose history is damaged at a position, unless too much waits to be read or sent. The peer asks again. */
     public void offerMend(Replica replica, int peer, long position) {
+        if (peers.isCongested(peer)) {
+            return;
+        }
         StreamLog log = replica.log();
         Consumer<List<Run>> send = runs -> {
             if (!mayMendOthers(replica)) {
@@ -309,14 +384,21 @@ public final class LogReader {
                     .filter(run -> run.endPosition() > position)
                     .limit(1)
                     .toList());
-        } else {
-            replica.pins++;
-            storage.readHistory(replica.stream(), position, position + 1, false, 1, true, chunks -> {
-                replica.pins--;
-                send.accept(
-                        log == replica.log()
-                                ? chunks.stream().limit(1).map(Run::of).toList()
-                                : List.of());
+        } else if (!forPeers.isSwamped(true)) {
+            forPeers.admit(replica, true, settle -> {
+                if (peers.isCongested(peer)) {
+                    settle.accept(0);
+                    return;
+                }
+                replica.pins++;
+                storage.readHistory(replica.stream(), position, position + 1, false, 1, true, chunks -> {
+                    replica.pins--;
+                    settle.accept(chunks.isEmpty() ? 0 : chunks.getFirst().events().sizeBytes());
+                    send.accept(
+                            log == replica.log()
+                                    ? chunks.stream().limit(1).map(Run::of).toList()
+                                    : List.of());
+                });
             });
         }
     }
@@ -340,8 +422,11 @@ public final class LogReader {
         return sentUnder.recovery().equals(replica.record().recovery()) && isInUse(replica);
     }
 
-    /** Stores what a peer sent in place of damaged history. See {@link #takesMendsFrom}. */
+    /** Stores what a peer sent in place of damaged history, if no other answer has come first. See {@link #takesMendsFrom}. */
     public void mend(Replica replica, LogSlice slice) {
+        if (sealer.isFlooded()) {
+            return;
+        }
         StreamLog log = replica.log();
         Point certain = slice.committed().min(log.committed());
         List<Chunk> chunks = slice.runs().stream()
@@ -350,7 +435,7 @@ public final class LogReader {
                 .filter(run -> run.endPosition() <= replica.state().endSharedWith(slice.committed()))
                 .map(Run::toChunk)
                 .toList();
-        if (!chunks.isEmpty()) {
+        if (!chunks.isEmpty() && mendRequests.close(replica.stream(), chunks.getFirst().firstPosition(), chunks.getLast().endPosition())) {
             stats.count(Stat.HISTORY_MENDED);
             mends++;
             sealer.store(replica, chunks, () -> {});
@@ -402,13 +487,20 @@ public final class LogReader {
         if (!isInUse(replica)) {
             return;
         }
+        int[] sources = IntStream.concat(replica.record().nodes().stream(), others.stream().mapToInt(node -> node))
+                .distinct()
+                .filter(node -> node != membership.self())
+                .toArray();
+        // The others were not asked by whichever read came first.
+        if (sources.length == 0 || (!mendRequests.open(replica.stream(), position) && others.isEmpty())) {
+            return;
+        }
         StreamMessage mend = new StreamMessage(
                 replica.stream(),
                 replica.record(),
                 new StreamMessage.Mend(position, replica.log().committed()));
-        IntStream.concat(replica.record().nodes().stream(), others.stream().mapToInt(node -> node))
-                .distinct()
-                .filter(node -> node != membership.self())
-                .forEach(node -> peers.send(node, mend));
+        for (int node : sources) {
+            peers.send(node, mend);
+        }
     }
 }

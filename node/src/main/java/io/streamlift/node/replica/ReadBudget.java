@@ -5,9 +5,9 @@ import io.streamlift.node.loop.Turn;
 import java.util.ArrayDeque;
 
 /**
- * Bounds the events that have been read for clients, or are being read, and have not yet been handed to their
+ * Bounds the events that have been read for clients or peers, or are being read, and have not yet been handed to their
  * connections. A request of a few bytes can ask for a megabyte, so counting requests is not enough. Reads that find no
- * room wait in order; each stands for a call or a subscription, and those are bounded.
+ * room wait in order; each stands for a call, a subscription or a copy, and those are bounded.
  */
 final class ReadBudget {
     private static final int MAX_USEFUL_WAITING = 1024;

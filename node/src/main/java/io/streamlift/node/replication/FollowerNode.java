@@ -21,8 +21,8 @@ public interface FollowerNode extends LocalNode {
     /** Tells the pacer of a piece that has been admitted. */
     void received(Replica replica, int from, LogSlice slice);
 
-    /** Reads what follows a point that the log holds. It never calls back if that cannot be read. */
-    void readAfter(Replica replica, Point point, BiConsumer<LogSlice, SliceNotes> read);
+    /** Reads what follows a point that the log holds. It never calls back if that cannot be read, or sent to the peer now. */
+    void readAfter(Replica replica, int peer, Point point, BiConsumer<LogSlice, SliceNotes> read);
 
     /** P5: as {@link #afterDurable}, but it also waits for witnesses if the ballot may come to rest on this disk alone. */
     void afterCounted(Replica replica, Ballot ballot, Runnable task);

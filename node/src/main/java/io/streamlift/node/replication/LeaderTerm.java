@@ -146,6 +146,7 @@ public final class LeaderTerm {
 
     public void end() {
         over = true;
+        pieces.release();
     }
 
     /** Writes the events, or with none the mark, and sends them without waiting for the flush. */

@@ -123,12 +123,8 @@ public record ShardNode(ShardContext shard) implements FollowerNode {
     }
 
     @Override
-    public void readAfter(Replica replica, Point point, BiConsumer<LogSlice, SliceNotes> read) {
-        shard.history.slice(replica, point, false, slice -> {
-            if (slice != null) {
-                read.accept(slice, shard.replicas.notesOf(replica, slice));
-            }
-        });
+    public void readAfter(Replica replica, int peer, Point point, BiConsumer<LogSlice, SliceNotes> read) {
+        shard.history.fetch(replica, peer, point, slice -> read.accept(slice, shard.replicas.notesOf(replica, slice)));
     }
 
     @Override

@@ -7,56 +7,67 @@ import io.streamlift.node.replica.ShardContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.BooleanSupplier;
+import io.streamlift.node.replica.SharedPieces;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the log for all the members of a term. Sync nodes want the same pieces at about the same time, so they share. */
 final class SliceReader {
     private final ShardContext shard;
     private final Replica replica;
-    private @Nullable Reading latest;
+    private final SharedPieces.Key key = new SharedPieces.Key();
 
-    private static final class Reading {
-        final Point after;
-        final List<Consumer<@Nullable LogSlice>> waiting = new ArrayList<>(2);
+    /** The latest read that the disk has begun and not finished. */
+    private @Nullable Reading open;
 
-        @Nullable
-        LogSlice slice;
-
-        Reading(Point after) {
-            this.after = after;
-        }
-    }
+    private record Reading(Point after, List<Consumer<@Nullable LogSlice>> waiting) {}
 
     SliceReader(ShardContext shard, Replica replica) {
         this.shard = shard;
         this.replica = replica;
     }
 
-    /** As {@link History#slice}. */
-    void read(Point after, boolean background, Consumer<@Nullable LogSlice> done) {
-        Reading shared = latest;
+    /** As {@link io.streamlift.node.replica.LogReader#slice}. */
+    void read(Point after, boolean background, BooleanSupplier stillWanted, Consumer<@Nullable LogSlice> done) {
         if (after.position() >= replica.log().memoryStart()) {
-            latest = null;
-            shard.history.slice(replica, after, background, done);
-        } else if (shared == null || !shared.after.equals(after)) {
-            start(after, background, done);
-        } else if (shared.slice == null) {
-            shared.waiting.add(done);
-        } else {
-            done.accept(shared.slice);
+            release();
+            shard.history.slice(replica, after, background, stillWanted, done);
+            return;
         }
+        if (!stillWanted.getAsBoolean() || share(after, done)) {
+            return;
+        }
+        var reading = new Reading(after, new ArrayList<>(List.of(done)));
+        // Another member's read of the same piece may have begun while this one waited for room.
+        BooleanSupplier begins = () -> {
+            boolean needed = stillWanted.getAsBoolean() && !share(after, done);
+            open = needed ? reading : open;
+            return needed;
+        };
+        shard.history.slice(replica, after, background, begins, slice -> {
+            open = reading.equals(open) ? null : open;
+            if (slice != null) {
+                shard.sharedPieces.keep(key, slice);
+            }
+            reading.waiting().forEach(each -> each.accept(slice));
+        });
     }
 
-    private void start(Point after, boolean background, Consumer<@Nullable LogSlice> done) {
-        Reading reading = new Reading(after);
-        reading.waiting.add(done);
-        latest = reading;
-        shard.history.slice(replica, after, background, slice -> {
-            reading.slice = slice;
-            if (slice == null && reading.equals(latest)) {
-                latest = null;
-            }
-            reading.waiting.forEach(each -> each.accept(slice));
-        });
+    /** Lets go of the last piece. */
+    void release() {
+        shard.sharedPieces.drop(key);
+    }
+
+    /** Gives a piece that has been read or is being read, and says whether there was one. */
+    private boolean share(Point after, Consumer<@Nullable LogSlice> done) {
+        if (open != null && open.after().equals(after)) {
+            open.waiting().add(done);
+            return true;
+        }
+        LogSlice kept = shard.sharedPieces.get(key, after);
+        if (kept != null) {
+            done.accept(kept);
+        }
+        return kept != null;
     }
 }

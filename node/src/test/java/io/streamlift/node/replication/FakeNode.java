@@ -136,7 +136,7 @@ final class FakeNode implements FollowerNode {
     public void received(Replica replica, int from, LogSlice slice) {}
 
     @Override
-    public void readAfter(Replica replica, Point point, BiConsumer<LogSlice, SliceNotes> read) {
+    public void readAfter(Replica replica, int peer, Point point, BiConsumer<LogSlice, SliceNotes> read) {
         read.accept(replica.log().pieceAfter(point, Integer.MAX_VALUE), SliceNotes.NONE);
     }
 
