@@ -16,10 +16,12 @@ import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.SealedIds;
 import io.streamlift.storage.ShardStorage;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +29,6 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.HashSet;
-import io.streamlift.protocol.stream.StreamName;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a replica's log wherever it lies, in memory or sealed, and has damaged history fetched again from a peer. */
@@ -393,7 +393,8 @@ public final class LogReader {
                 replica.pins++;
                 storage.readHistory(replica.stream(), position, position + 1, false, 1, true, chunks -> {
                     replica.pins--;
-                    settle.accept(chunks.isEmpty() ? 0 : chunks.getFirst().events().sizeBytes());
+                    settle.accept(
+                            chunks.isEmpty() ? 0 : chunks.getFirst().events().sizeBytes());
                     send.accept(
                             log == replica.log()
                                     ? chunks.stream().limit(1).map(Run::of).toList()
@@ -435,7 +436,11 @@ public final class LogReader {
                 .filter(run -> run.endPosition() <= replica.state().endSharedWith(slice.committed()))
                 .map(Run::toChunk)
                 .toList();
-        if (!chunks.isEmpty() && mendRequests.close(replica.stream(), chunks.getFirst().firstPosition(), chunks.getLast().endPosition())) {
+        if (!chunks.isEmpty()
+                && mendRequests.close(
+                        replica.stream(),
+                        chunks.getFirst().firstPosition(),
+                        chunks.getLast().endPosition())) {
             stats.count(Stat.HISTORY_MENDED);
             mends++;
             sealer.store(replica, chunks, () -> {});
@@ -487,7 +492,8 @@ public final class LogReader {
         if (!isInUse(replica)) {
             return;
         }
-        int[] sources = IntStream.concat(replica.record().nodes().stream(), others.stream().mapToInt(node -> node))
+        int[] sources = IntStream.concat(
+                        replica.record().nodes().stream(), others.stream().mapToInt(node -> node))
                 .distinct()
                 .filter(node -> node != membership.self())
                 .toArray();

@@ -48,7 +48,8 @@ final class MendRequests {
     boolean close(StreamName stream, long from, long toExclusive) {
         return askedMillis
                 .keySet()
-                .removeIf(damage ->
-                        damage.position() >= from && damage.position() < toExclusive && damage.stream().equals(stream));
+                .removeIf(damage -> damage.position() >= from
+                        && damage.position() < toExclusive
+                        && damage.stream().equals(stream));
     }
 }

@@ -4,11 +4,11 @@ import io.streamlift.node.log.LogSlice;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.replica.SharedPieces;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.BooleanSupplier;
-import io.streamlift.node.replica.SharedPieces;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the log for all the members of a term. Sync nodes want the same pieces at about the same time, so they share. */

@@ -38,7 +38,8 @@ class PeerMemoryTest {
         cluster.runFor(ofSeconds(5));
         long readBefore = count(a, "pieces_from_history_total");
         cluster.onSentTo((_, message) -> {
-            if (message.body() instanceof StreamMessage.Replicate piece && piece.slice().sizeBytes() > 0) {
+            if (message.body() instanceof StreamMessage.Replicate piece
+                    && piece.slice().sizeBytes() > 0) {
                 long open = count(a, "pieces_from_history_total") - readBefore - piecesSent++;
                 mostOpenReads = Math.max(mostOpenReads, open);
             }
@@ -74,7 +75,9 @@ class PeerMemoryTest {
         SimStream stream = replicate(1).getFirst();
         stream.appendAndAwaitAck(LARGE);
         cluster.runFor(ofSeconds(40));
-        a.rotHistory();
+        for (int flips = 0; flips < 20 && a.canRead(stream, 0); flips++) {
+            a.rotHistory();
+        }
         cluster.onSentTo((_, message) -> piecesSent += message.body() instanceof StreamMessage.Mended ? 1 : 0);
 
         for (int i = 0; i < 30; i++) {
@@ -89,7 +92,8 @@ class PeerMemoryTest {
 
     private List<SimStream> replicate(int count) {
         cluster.startAll();
-        List<SimStream> streams = Stream.generate(() -> cluster.createStreamOn("a")).limit(count).toList();
+        List<SimStream> streams =
+                Stream.generate(() -> cluster.createStreamOn("a")).limit(count).toList();
         streams.forEach(stream -> stream.moveAndAwaitSettled("a", "b", "c"));
         return streams;
     }
