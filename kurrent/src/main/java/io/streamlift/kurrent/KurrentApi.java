@@ -3,6 +3,7 @@ package io.streamlift.kurrent;
 import io.netty.channel.ChannelPipeline;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.sharing.SharedTails;
+import io.streamlift.client.sharing.TailMemory;
 import io.streamlift.kurrent.grpc.Call;
 import io.streamlift.kurrent.grpc.CallException;
 import io.streamlift.kurrent.grpc.GrpcServer;
@@ -46,7 +47,7 @@ public final class KurrentApi {
     private final Supplier<StreamliftClient> client;
     private final BooleanSupplier serving;
     private final Map<String, Method> methods = new TreeMap<>();
-    private final SharedTails tails = new SharedTails();
+    private final SharedTails tails;
     private final GrpcServer server = new GrpcServer(this::start);
 
     /**
@@ -60,7 +61,9 @@ public final class KurrentApi {
             Doorkeeper doorkeeper,
             Supplier<StreamliftClient> client,
             Supplier<ClusterView> view,
-            BooleanSupplier serving) {
+            BooleanSupplier serving,
+            TailMemory tailMemory) {
+        tails = new SharedTails(tailMemory);
         this.doorkeeper = doorkeeper;
         this.client = client;
         this.serving = serving;
@@ -92,7 +95,7 @@ public final class KurrentApi {
     }
 
     public long heldBytes() {
-        return server.heldBytes();
+        return server.heldBytes() + tails.heldBytes();
     }
 
     public long evictions() {

@@ -45,7 +45,10 @@ final class SubscribeCall implements TailListener {
                 streams.client(),
                 Streams.patience(call.timeout()),
                 streams.pass().identity(call.remoteAddress()),
-                MAX_BACKLOG_BYTES);
+                MAX_BACKLOG_BYTES,
+                call::evict);
+        call.onProgress(reader::progressed);
+        call.whenGone(reader::stop);
     }
 
     void start(ReadRequest.Start start) {
@@ -70,15 +73,13 @@ final class SubscribeCall implements TailListener {
 
     @Override
     public void onEvents(SharedBatch batch) {
-        call.hold(batch.sizeBytes());
         call.thread().execute(() -> {
-            call.release(batch.sizeBytes());
             if (call.hasEnded()) {
                 return;
             }
             Format format = source.idsAsText() ? Format.IDS_AS_TEXT : Format.IDS_AS_NUMBERS;
             byte[] framed = batch.encoded(format, first -> source.frames(first.events()));
-            call.sendFramed(framed, () -> reader.taken(batch));
+            call.sendShared(framed, () -> reader.taken(batch));
             nextPosition = batch.nextPosition();
             tellIfCaughtUp();
         });

@@ -15,6 +15,7 @@ import io.netty.channel.DefaultChannelId;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.local.LocalServerChannel;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.sharing.TailMemory;
 import io.streamlift.kurrent.schema.AppendPart;
 import io.streamlift.kurrent.schema.BatchPart;
 import io.streamlift.kurrent.schema.Name;
@@ -160,7 +161,8 @@ class GrpcFuzzTest {
                 () -> {
                     throw new AssertionError("no test asks for gossip");
                 },
-                () -> true);
+                () -> true,
+                new TailMemory(32 << 20));
         // Netty tells a server from a client by the parent.
         EmbeddedChannel channel =
                 new EmbeddedChannel(new LocalServerChannel(), DefaultChannelId.newInstance(), true, false);

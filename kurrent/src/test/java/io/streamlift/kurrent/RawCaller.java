@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.streamlift.client.sharing.TailMemory;
 import io.streamlift.protocol.budget.Budget;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -55,7 +56,8 @@ final class RawCaller implements AutoCloseable {
                 () -> {
                     throw new AssertionError("no test asks for gossip");
                 },
-                () -> true);
+                () -> true,
+                new TailMemory(32 << 20));
         Channel listener = new ServerBootstrap()
                 .group(threads)
                 .channel(NioServerSocketChannel.class)

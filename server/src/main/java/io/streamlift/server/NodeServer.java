@@ -5,6 +5,7 @@ import io.netty.util.ResourceLeakDetector;
 import io.streamlift.client.ClientOptions;
 import io.streamlift.client.Credentials;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.sharing.TailMemory;
 import io.streamlift.kurrent.KurrentApi;
 import io.streamlift.node.ClientSession;
 import io.streamlift.node.Node;
@@ -152,8 +153,14 @@ public final class NodeServer {
                 () -> node.stats().snapshot().getOrDefault("cached_replicas", 0L), IdleGc::collectInBackground);
         acceptor.repeat(IdleGc.CHECK_MILLIS, ebb::check);
         HeapSizer.of(options.loops()).ifPresent(plateau -> acceptor.repeat(HeapSizer.CHECK_MILLIS, plateau::level));
+        TailMemory tailMemory = new TailMemory(Math.clamp(heapBytes / 8, 20 << 20, 256 << 20));
         kurrent = new KurrentApi(
-                options.advertisedHttp(), new GrpcDoorkeeper(gate), this::ownClient, node::view, this::isServing);
+                options.advertisedHttp(),
+                new GrpcDoorkeeper(gate),
+                this::ownClient,
+                node::view,
+                this::isServing,
+                tailMemory);
         http = new HttpApi(
                 Addresses.resolve(options.http()),
                 gate,
@@ -161,6 +168,7 @@ public final class NodeServer {
                 this::isServing,
                 this::stats,
                 this::hasStoodStillSince,
+                tailMemory,
                 kurrent::adopt);
     }
 

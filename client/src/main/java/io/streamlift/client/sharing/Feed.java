@@ -111,7 +111,7 @@ final class Feed implements SubscriptionListener {
             if (tails.isEmpty()) {
                 return;
             }
-            SharedBatch batch = new SharedBatch(tails.get(0).stream, events, recoveryEpoch, hold(events));
+            SharedBatch batch = new SharedBatch(tails.get(0).stream, events, recoveryEpoch, hold(events), all.memory);
             // From the last, since a tail that leaves gives its place to the last.
             for (int i = tails.size() - 1; i >= 0; i--) {
                 SharedTail tail = tails.get(i);
@@ -119,7 +119,7 @@ final class Feed implements SubscriptionListener {
                     remove(tail);
                     tail.start =
                             TailStart.resuming(events.firstPosition(), Math.max(BEFORE_ANY_RECOVERY, recoveryEpoch));
-                    tail.reader.pause(tail, batch.sizeBytes());
+                    tail.reader.pause(tail, batch.backlogBytes());
                 }
             }
             moveTo(events.nextPosition());

@@ -23,6 +23,9 @@ public final class SharedTail implements AutoCloseable {
     /** What its next subscription is likely to bring at once. */
     int expectedBytes;
 
+    /** What its present subscription has brought. */
+    long turnBytes;
+
     /** The reader's round in which that is counted, or 0. */
     int round;
 

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * The tails of one reader, with one bound on the events that wait for it, however many tails it has. Beyond the bound a tail
  * pauses: it gives up its subscription and keeps only its position. Tails open, and go on after a pause, in turn and as the reader makes room.
+ * A tail also pauses when the process has no {@link TailMemory} for its events.
  */
 public final class TailReader {
     /** What a tail counts as while it opens. A reader with a bound of 4 MiB thus opens 2,048 at a time. */
@@ -18,11 +19,15 @@ public final class TailReader {
     /** Tails that have not opened by then make way for the next, since their nodes may be down. */
     private static final long ROUND_MILLIS = 500;
 
+    /** A tail that has brought this much makes way for those that wait. */
+    private static final int TURN_BYTES = 128 << 10;
+
     final StreamliftClient client;
     final Feed.Terms terms;
 
     private final SharedTails all;
     private final int maxBacklogBytes;
+    private final TailMemory.Holder memory;
     private final AtomicLong backlogBytes = new AtomicLong();
     private final Set<SharedTail> waiting = new LinkedHashSet<>(0);
     private volatile boolean anyWaiting;
@@ -33,13 +38,21 @@ public final class TailReader {
     private int round = 1;
     private boolean roundIsTimed;
     private boolean starting;
+    private boolean awaitsMemory;
     private boolean stopped;
 
-    TailReader(SharedTails all, StreamliftClient client, Feed.Terms terms, int maxBacklogBytes) {
+    TailReader(
+            SharedTails all,
+            StreamliftClient client,
+            Feed.Terms terms,
+            int maxBacklogBytes,
+            Object caller,
+            Runnable evict) {
         this.all = all;
         this.client = client;
         this.terms = terms;
         this.maxBacklogBytes = maxBacklogBytes;
+        memory = all.memory.new Holder(caller, all.heldBytes, this::memoryGranted, evict);
     }
 
     /**
@@ -55,29 +68,43 @@ public final class TailReader {
         return tail;
     }
 
+    /** Says that some bytes have left for the reader, so that it has not stalled. Any thread may call it. */
+    public void progressed() {
+        memory.progressed();
+    }
+
     /** Says that a batch has left for the reader. Any thread may call it. */
     public void taken(SharedBatch batch) {
+        memory.release(batch.charge);
         batch.hold.release();
-        if (backlogBytes.addAndGet(-batch.sizeBytes()) < lowWaterBytes() && anyWaiting) {
+        if (backlogBytes.addAndGet(-batch.backlogBytes()) < lowWaterBytes() && anyWaiting) {
             synchronized (all) {
                 startWaiting();
             }
         }
     }
 
-    /** Starts no more tails. A reader that closes many calls this first, or each would make way for one that waits. */
+    /** Frees the backlog and starts no more tails. Every reader calls this in the end, before it closes its tails. */
     public void stop() {
         synchronized (all) {
             stopped = true;
         }
+        memory.close();
     }
 
-    /** Hands the batch over, unless the reader is too far behind. */
+    /** Hands the batch over, unless the reader is too far behind, it is another tail's turn, or there is no memory. */
     boolean offer(SharedTail tail, SharedBatch batch) {
-        if (backlogBytes.get() >= maxBacklogBytes) {
+        // Otherwise a few busy tails would keep the backlog above the mark at which others start, for ever.
+        boolean turnIsOver = tail.turnBytes >= TURN_BYTES && !waiting.isEmpty();
+        if (backlogBytes.get() >= (turnIsOver ? lowWaterBytes() : maxBacklogBytes)) {
             return false;
         }
-        backlogBytes.addAndGet(batch.sizeBytes());
+        if (!memory.hold(batch.charge)) {
+            awaitsMemory = true;
+            return false;
+        }
+        backlogBytes.addAndGet(batch.backlogBytes());
+        tail.turnBytes += batch.backlogBytes();
         tail.listener.onEvents(batch);
         arrived(tail);
         return true;
@@ -122,7 +149,7 @@ public final class TailReader {
 
     private void startWaiting() {
         // A tail that fails at once comes back here.
-        if (starting || stopped) {
+        if (starting || stopped || awaitsMemory) {
             return;
         }
         starting = true;
@@ -139,6 +166,13 @@ public final class TailReader {
             roundIsTimed = true;
             CompletableFuture.delayedExecutor(ROUND_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
                     .execute(this::nextRound);
+        }
+    }
+
+    private void memoryGranted() {
+        synchronized (all) {
+            awaitsMemory = false;
+            startWaiting();
         }
     }
 

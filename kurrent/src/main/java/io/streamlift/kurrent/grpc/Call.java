@@ -1,9 +1,7 @@
 package io.streamlift.kurrent.grpc;
 
 import com.google.protobuf.MessageLite;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Headers;
@@ -24,6 +22,8 @@ public final class Call {
     private final Channel stream;
     private final Http2Headers headers;
     private final Shares shares;
+    private final Outbox outbox;
+    private Runnable onProgress = () -> {};
     private boolean opened;
     private volatile boolean ended;
 
@@ -42,6 +42,7 @@ public final class Call {
         this.stream = stream;
         this.headers = headers;
         this.shares = shares;
+        outbox = new Outbox(stream, this::progressed);
         watch = InputWatch.of(stream.parent());
         noteInput();
         begunNanos = arrivedNanos;
@@ -131,6 +132,15 @@ public final class Call {
     }
 
     public void sendFramed(byte[] framed, Runnable sent) {
+        sendFramed(framed, framed.length, sent);
+    }
+
+    /** Sends bytes that several calls share, and that the method has therefore counted elsewhere. */
+    public void sendShared(byte[] framed, Runnable sent) {
+        sendFramed(framed, 0, sent);
+    }
+
+    private void sendFramed(byte[] framed, int bytes, Runnable sent) {
         if (hasEnded()) {
             return;
         }
@@ -138,20 +148,33 @@ public final class Call {
             opened = true;
             var _ = stream.write(new DefaultHttp2HeadersFrame(Headers.opening()));
         }
-        int bytes = framed.length;
-        if (!hold(bytes)) {
+        if (bytes > 0 && !hold(bytes)) {
             return;
         }
-        var _ = stream.writeAndFlush(new DefaultHttp2DataFrame(Unpooled.wrappedBuffer(framed)))
-                .addListener(write -> {
-                    release(bytes);
-                    if (write.isSuccess()) {
-                        shares.connection().touch();
-                        shares.slot().touch();
-                        // Later, because this is inside a flush, and what it runs may send.
-                        thread().execute(sent);
-                    }
-                });
+        outbox.send(framed, write -> {
+            release(bytes);
+            if (write.isSuccess()) {
+                // Later, because this is inside a flush, and what it runs may send.
+                thread().execute(sent);
+            }
+        });
+    }
+
+    /** Runs the action each time that the socket has taken some of what was sent. */
+    public void onProgress(Runnable action) {
+        onProgress = action;
+    }
+
+    private void progressed() {
+        shares.connection().touch();
+        shares.slot().touch();
+        shares.memory().touch();
+        onProgress.run();
+    }
+
+    /** Resets the call, as a full budget does. Any thread may call it. */
+    public void evict() {
+        shares.memory().evict();
     }
 
     public void send(MessageLite message) {
@@ -193,6 +216,7 @@ public final class Call {
         }
         if (!ended) {
             ended = true;
+            outbox.writeAll();
             CallException failure = unknown("the node was at its limit, and evicted the call");
             var _ = stream.writeAndFlush(new DefaultHttp2HeadersFrame(Headers.closing(opened, failure), true));
         }
@@ -244,6 +268,7 @@ public final class Call {
     private void end(@Nullable CallException failure) {
         if (!hasEnded()) {
             ended = true;
+            outbox.writeAll();
             var _ = stream.writeAndFlush(new DefaultHttp2HeadersFrame(Headers.closing(opened, failure), true));
             setReading(true);
         }

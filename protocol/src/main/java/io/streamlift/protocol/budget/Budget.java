@@ -248,9 +248,14 @@ public final class Budget {
             }
         }
 
-        private void evict() {
-            become(State.EVICTED, amount);
-            onEvicted.run();
+        /** Evicts it, unless it has been evicted or closed. */
+        public void evict() {
+            synchronized (Budget.this) {
+                if (!isClosed()) {
+                    become(State.EVICTED, amount);
+                    onEvicted.run();
+                }
+            }
         }
 
         /** An evictable share goes to the back of its account's queue. */

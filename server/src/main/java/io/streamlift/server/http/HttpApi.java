@@ -11,6 +11,7 @@ import io.netty.util.concurrent.DefaultEventExecutorGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutorGroup;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.sharing.TailMemory;
 import io.streamlift.kurrent.grpc.Standstills;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.server.access.Authenticator;
@@ -32,7 +33,7 @@ public final class HttpApi implements AutoCloseable {
     /** Longer than the gap between a tail's keep-alives, so a tail is closed only if its reader has stopped. */
     private static final int IDLE_SECONDS = 60;
 
-    private final Traffic traffic = new Traffic();
+    private final Traffic traffic;
 
     /** Their queues are bounded by the connections, each of which has one request or one tail's window in them. */
     private final EventExecutorGroup workers;
@@ -58,8 +59,10 @@ public final class HttpApi implements AutoCloseable {
             BooleanSupplier serving,
             Supplier<NodeMetrics> stats,
             Standstills standstills,
+            TailMemory tailMemory,
             BiConsumer<ChannelPipeline, Budget.Share> grpc) {
         this.grpc = grpc;
+        traffic = new Traffic(tailMemory);
         // In this order, browsers and curl get HTTP/1.1. Only gRPC clients, which offer nothing else, get HTTP/2.
         Optional<SslContext> tls = gate.publicTls("http/1.1", "h2");
         routes = new Routes(gate, client, serving, () -> metrics(serving.getAsBoolean(), stats));
@@ -96,7 +99,10 @@ public final class HttpApi implements AutoCloseable {
 
     private void accept(ChannelPipeline pipeline, Budget.Share slot) {
         pipeline.addLast(new ConnectionSorter(
-                apiThreads, IDLE_SECONDS, http1 -> serveHttp1(http1, slot), http2 -> grpc.accept(http2, slot)));
+                apiThreads,
+                IDLE_SECONDS,
+                http1 -> serveHttp1(http1.addLast(new WriteProbe()), slot),
+                http2 -> grpc.accept(http2.addLast(new WriteProbe()), slot)));
     }
 
     private void serveHttp1(ChannelPipeline pipeline, Budget.Share slot) {

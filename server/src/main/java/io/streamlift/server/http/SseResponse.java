@@ -29,8 +29,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * An answer of server-sent events, which lasts for as long as its reader stays. Any thread may queue messages. They leave in order, and
- * those that gather during one write leave together in the next. They count against the port's memory until the socket has taken
- * them, and an answer that is evicted from there is closed.
+ * those that gather during one write leave together in the next. Until the socket has taken them, events count against the memory
+ * for tails, and other messages against the port's. An answer that is evicted from either is closed.
  */
 final class SseResponse {
     private static final Duration TAIL_DEADLINE = Duration.ofSeconds(10);
@@ -39,7 +39,7 @@ final class SseResponse {
     private static final int KEEP_ALIVE_SECONDS = 15;
 
     /** Events are made into text only for the next write, since small ones take five times the room then. */
-    private static final int WRITE_BYTES = 64 << 10;
+    private static final int WRITE_BYTES = 32 << 10;
 
     /** Roughly what the heap spends on a queued message beside its content. */
     private static final int MESSAGE_OVERHEAD_BYTES = 128;
@@ -76,7 +76,11 @@ final class SseResponse {
         // Closed behind the opening, whose id a tail from the end needs in order to resume.
         backlog = traffic.memory.open(() -> HttpPort.disconnect(channel)).identifyAs(slot);
         reader = traffic.sharedTails.newReader(
-                client, TAIL_DEADLINE, caller.identity(channel.remoteAddress()), maxBacklogBytes);
+                client,
+                TAIL_DEADLINE,
+                caller.identity(channel.remoteAddress()),
+                maxBacklogBytes,
+                () -> HttpPort.disconnect(channel));
     }
 
     /** The connection's thread. */
@@ -88,6 +92,7 @@ final class SseResponse {
     void watch(Caller caller, Runnable ended) {
         Runnable forget = caller.onLostAccess(denial -> thread().execute(() -> denied(denial)));
         ChannelFutureListener closed = _ -> {
+            reader.stop();
             ended.run();
             backlog.close();
             forget.run();
@@ -95,6 +100,7 @@ final class SseResponse {
         var _ = channel.closeFuture().addListener(closed);
         unwatch = () -> {
             forget.run();
+            reader.stop();
             backlog.close();
             var _ = channel.closeFuture().removeListener(closed);
         };
@@ -147,21 +153,25 @@ final class SseResponse {
             textBytes += text.length;
             queuedBytes += heldBytes(next);
         }
-        long held = Math.max(queuedBytes, textBytes);
-        if (held > queuedBytes) {
-            backlog.hold(held - queuedBytes);
-        }
-        ByteBuf text = join(parts, textBytes);
-        if (last) {
-            var _ = channel.write(new DefaultHttpContent(text));
+        long held = queuedBytes;
+        Runnable finish = () -> {
             var _ = channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).addListener(ChannelFutureListener.CLOSE);
-            return;
-        }
-        var _ = channel.writeAndFlush(new DefaultHttpContent(text)).addListener(write -> {
-            if (write.isSuccess()) {
-                written(messages, held);
-            } else {
+        };
+        writeInSlices(
+                Unpooled.wrappedBuffer(parts.toArray(byte[][]::new)), last ? finish : () -> written(messages, held));
+    }
+
+    /** The socket copies what it is given, so the readers of a large event would otherwise each have their own. */
+    private void writeInSlices(ByteBuf text, Runnable then) {
+        ByteBuf slice = text.readRetainedSlice(Math.min(WRITE_BYTES, text.readableBytes()));
+        var _ = channel.writeAndFlush(new DefaultHttpContent(slice)).addListener(write -> {
+            reader.progressed();
+            if (!write.isSuccess()) {
                 var _ = channel.close();
+            } else if (text.isReadable()) {
+                thread().execute(() -> writeInSlices(text, then));
+            } else {
+                then.run();
             }
         });
     }
@@ -180,22 +190,8 @@ final class SseResponse {
         }
     }
 
-    /** A single part is not copied, so that the readers of a large event all wait on the same bytes. */
-    private static ByteBuf join(List<byte[]> parts, int bytes) {
-        if (parts.size() == 1) {
-            return Unpooled.wrappedBuffer(parts.getFirst());
-        }
-        ByteBuf joined = Unpooled.wrappedBuffer(new byte[bytes]).clear();
-        parts.forEach(joined::writeBytes);
-        return joined;
-    }
-
     private static int heldBytes(Message message) {
-        return MESSAGE_OVERHEAD_BYTES
-                + switch (message) {
-                    case Text text -> text.bytes.length;
-                    case Events events -> events.batch.sizeBytes();
-                };
+        return message instanceof Text text ? MESSAGE_OVERHEAD_BYTES + text.bytes.length : 0;
     }
 
     private void begin() {

@@ -116,7 +116,6 @@ final class TailSet {
     private void end() {
         ended = true;
         traffic.tailSets.remove(id);
-        response.reader.stop();
         tails.values().forEach(Entry::close);
         traffic.tails.addAndGet(-tails.size());
         tails.clear();

@@ -1,6 +1,7 @@
 package io.streamlift.server.http;
 
 import io.streamlift.client.sharing.SharedTails;
+import io.streamlift.client.sharing.TailMemory;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.registry.wire.Descriptors;
 import java.util.HashMap;
@@ -16,7 +17,7 @@ final class Traffic {
 
     final Budget connections = Budget.ofHeap(HEAP_BYTES_A_CONNECTION, 1, Descriptors.forHttpPort());
 
-    /** Request bodies, unsent answers and the backlogs of tails. The least leaves room to pin the largest body. */
+    /** Request bodies and unsent answers, other than the events of tails. The least leaves room to pin the largest body. */
     final Budget memory = Budget.ofHeap(8, 20 << 20, 128 << 20);
 
     /** The tails of all {@link TailSet}s. One set can pin half of them. */
@@ -25,12 +26,16 @@ final class Traffic {
     /** By id. Each has a connection, which bounds them. */
     final Map<String, TailSet> tailSets = new ConcurrentHashMap<>();
 
-    final SharedTails sharedTails = new SharedTails();
+    final SharedTails sharedTails;
     final AtomicInteger tails = new AtomicInteger();
     final AtomicInteger reads = new AtomicInteger();
 
     private final LongAdder requests = new LongAdder();
     private final LongAdder serverErrors = new LongAdder();
+
+    Traffic(TailMemory tailMemory) {
+        sharedTails = new SharedTails(tailMemory);
+    }
 
     void answered(int status) {
         requests.increment();
@@ -44,7 +49,7 @@ final class Traffic {
         stats.put("http_connections", connections.used());
         stats.put("http_tails", tails.longValue());
         stats.put("http_subscriptions", (long) sharedTails.subscriptions());
-        stats.put("http_held_bytes", memory.used());
+        stats.put("http_held_bytes", memory.used() + sharedTails.heldBytes());
         stats.put("http_requests_total", requests.sum());
         stats.put("http_server_errors_total", serverErrors.sum());
         return stats;

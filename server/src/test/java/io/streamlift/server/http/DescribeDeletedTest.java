@@ -3,6 +3,7 @@ package io.streamlift.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.sharing.TailMemory;
 import io.streamlift.protocol.client.ClientCodec;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
@@ -80,6 +81,7 @@ class DescribeDeletedTest {
                     () -> true,
                     NodeMetrics::none,
                     _ -> CompletableFuture.completedFuture(false),
+                    new TailMemory(32 << 20),
                     (_, _) -> {});
             try {
                 URI uri = URI.create("http://127.0.0.1:" + api.address().getPort() + "/v1/streams/s");

@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.streamlift.authority.Authority;
 import io.streamlift.authority.Holder;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.sharing.TailMemory;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.access.Secret;
@@ -103,7 +104,7 @@ class EveryRouteIsGuardedTest {
                 head,
                 route.readsBody() ? body.getBytes(StandardCharsets.UTF_8) : new byte[0],
                 Runnable::run,
-                new Traffic(),
+                new Traffic(new TailMemory(32 << 20)),
                 new Budget(1).open(() -> {}),
                 new Requester(System.nanoTime(), System.nanoTime(), () -> true, () -> false, consent -> consent)));
         return answer.isCompletedExceptionally() && answer.exceptionNow() instanceof Denial denial

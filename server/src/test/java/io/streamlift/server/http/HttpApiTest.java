@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.sharing.TailMemory;
 import io.streamlift.protocol.Limits;
 import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.metrics.NodeMetrics;
@@ -50,6 +51,7 @@ class HttpApiTest {
             serving::get,
             () -> NodeMetrics.none().with(Map.of("tails", 2L, "tails_total", 5L)),
             _ -> CompletableFuture.completedFuture(false),
+            new TailMemory(32 << 20),
             (_, _) -> {
                 this.grpcIsBusy.complete(true);
                 this.grpcMayGoOn.join();

@@ -10,6 +10,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.sharing.TailMemory;
 import io.streamlift.protocol.access.Token;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.stream.Event;
@@ -135,7 +136,7 @@ class HttpFuzzTest {
                         channel.eventLoop(),
                         new SiteCheck(true, "localhost"),
                         routes,
-                        new Traffic()));
+                        new Traffic(new TailMemory(32 << 20))));
         channel.writeInbound(Unpooled.wrappedBuffer(bytes));
         channel.runPendingTasks();
         StringBuilder answer = new StringBuilder();

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class RawCaller implements AutoCloseable {
     static final int DATA = 0;
     static final int HEADERS = 1;
+    static final int RESET = 3;
     static final int SETTINGS = 4;
     static final int WINDOW_UPDATE = 8;
     static final int END_STREAM = 1;

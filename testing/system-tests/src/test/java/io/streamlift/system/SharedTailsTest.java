@@ -9,6 +9,7 @@ import io.streamlift.client.StreamliftException;
 import io.streamlift.client.sharing.SharedBatch;
 import io.streamlift.client.sharing.SharedTails;
 import io.streamlift.client.sharing.TailListener;
+import io.streamlift.client.sharing.TailMemory;
 import io.streamlift.client.sharing.TailReader;
 import io.streamlift.client.sharing.TailStart;
 import io.streamlift.protocol.stream.StoredEvent;
@@ -29,7 +30,7 @@ class SharedTailsTest {
     private static final int ROUNDS = 300;
 
     private final Random random = new Random(1);
-    private final SharedTails shared = new SharedTails();
+    private final SharedTails shared = new SharedTails(new TailMemory(128 << 20));
     private final Queue<String> faults = new ConcurrentLinkedQueue<>();
     private final List<String> streams = TestCluster.names("shared/", 5);
 
@@ -39,7 +40,8 @@ class SharedTailsTest {
                 ScheduledExecutorService later = Executors.newSingleThreadScheduledExecutor()) {
             List<Follower> followers = new ArrayList<>();
             // It takes nothing, and must hold up nobody who shares its feeds.
-            TailReader stuck = shared.newReader(cluster.client, TestCluster.PATIENCE, "token", Integer.MAX_VALUE);
+            TailReader stuck = shared.newReader(
+                    cluster.client, TestCluster.PATIENCE, "token", Integer.MAX_VALUE, () -> faults.add("evicted"));
             streams.forEach(stream -> stuck.follow(stream, TailStart.at(0), true, new Follower(0, _ -> {})));
 
             for (int round = 0; round < ROUNDS; round++) {
@@ -71,7 +73,8 @@ class SharedTailsTest {
 
     private List<Follower> addReader(
             StreamliftClient client, ScheduledExecutorService later, long firstKept, int round) {
-        TailReader reader = shared.newReader(client, TestCluster.PATIENCE, "token", MAX_BACKLOG_BYTES);
+        TailReader reader =
+                shared.newReader(client, TestCluster.PATIENCE, "token", MAX_BACKLOG_BYTES, () -> faults.add("evicted"));
         int delayMillis = random.nextBoolean() ? 0 : random.nextInt(200);
         List<Follower> followers = new ArrayList<>();
         for (String stream : streams) {

@@ -18,6 +18,7 @@ import io.streamlift.protocol.client.ClientCodec;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.Frames;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
@@ -27,6 +28,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Nested;
@@ -211,14 +213,17 @@ class SmallHeapTest {
             });
         }
 
-        /** They share one delivery, so they pass the limit all at once, and the memory may be free again before it is looked at. */
+        /** Subscribers of the same stream and the same caller that do read must get all of it. */
         @Test
         void grpcSubscriptionsOfOneStreamThatAreNeverRead() throws Exception {
             byte[] calls = calls(100, id -> insider.read(id, "heavy", true));
-            long evicted = (long) gauge("grpc_evictions_total");
+            double evicted = gauge("grpc_evictions_total");
             withstands(() -> {
                 repeat(4, () -> insider.grpc(calls));
-                awaitGauge("grpc_evictions_total", evicted + 1);
+                TestCluster.eventually(
+                        "all have arrived", () -> gauge("grpc_evictions_total") - evicted + gauge("grpc_calls") > 400);
+                awaitGauge("grpc_held_bytes", 1_000_000);
+                awaitGrpcData(insider.grpc(insider.read(1, "heavy", true)), data -> data.length() >= 8_000_000);
             });
         }
 
@@ -231,8 +236,11 @@ class SmallHeapTest {
             // On one connection, since a socket's buffers take several of these events.
             byte[] calls = calls(streams.size(), id -> insider.read(id, streams.get(id / 2), true));
             withstands(() -> {
+                double evicted = gauge("grpc_evictions_total");
                 insider.grpc(calls);
                 awaitGauge("grpc_held_bytes", 16 << 20);
+                // The only other call is the customer's, which is checked afterwards, so this is a stalled one.
+                awaitGauge("grpc_evictions_total", (long) evicted + 1);
             });
         }
 
@@ -265,7 +273,7 @@ class SmallHeapTest {
                 Socket httpTail = customer.http("GET " + path, "Accept: text/event-stream\r\n\r\n");
                 Socket grpcTail = customer.grpc(customer.read(1, stream, true));
                 awaitText(httpTail, "id: 0");
-                awaitText(grpcTail, "test");
+                awaitGrpcData(grpcTail, data -> data.indexOf("test") >= 0);
 
                 attack.run();
 
@@ -280,7 +288,7 @@ class SmallHeapTest {
                     assertThat(client.blocking().read(stream, 0, 100)).hasSizeGreaterThanOrEqualTo(3);
                 }
                 awaitText(httpTail, "native");
-                awaitText(grpcTail, "native");
+                awaitGrpcData(grpcTail, data -> data.indexOf("native") >= 0 && data.length() >= 600_000);
                 writers.awaitProgress();
             }
             TestCluster.eventually(
@@ -344,6 +352,24 @@ class SmallHeapTest {
         return join(IntStream.range(0, count)
                 .mapToObj(i -> onStream.apply(2 * i + 1))
                 .toArray(byte[][]::new));
+    }
+
+    /** Reads whole frames until their data is enough. A reset leaves the connection open, so it is looked for. */
+    private static void awaitGrpcData(Socket socket, Predicate<StringBuilder> enough) throws IOException {
+        DataInputStream in = new DataInputStream(socket.getInputStream());
+        StringBuilder data = new StringBuilder();
+        while (!enough.test(data)) {
+            int lengthAndType = in.readInt();
+            in.skipNBytes(1 + Integer.BYTES);
+            byte[] payload = in.readNBytes(lengthAndType >>> Byte.SIZE);
+            int type = lengthAndType & 0xff;
+            assertThat(type)
+                    .as("a frame of the subscription that is being read")
+                    .isNotEqualTo(RawCaller.RESET);
+            if (type == RawCaller.DATA) {
+                data.append(new String(payload, ISO_8859_1));
+            }
+        }
     }
 
     private static void awaitText(Socket socket, String text) throws IOException {

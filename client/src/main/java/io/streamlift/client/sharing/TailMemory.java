@@ -1,0 +1,315 @@
+package io.streamlift.client.sharing;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The memory of a process for events that wait for the readers of tails. A batch counts once, however many readers wait for it.
+ *
+ * <p>A tail can fetch its events again, so a reader for which there is no room pauses, and is woken in its turn. Only a reader that has
+ * stopped reading is evicted, and only while others wait. No reader is called under this object's lock.
+ */
+public final class TailMemory {
+    /** A reader that has been offered events, and has taken no byte for this long, has stalled. */
+    static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** Roughly what the heap spends on a batch for each reader that waits for it. */
+    static final int REFERENCE_BYTES = 128;
+
+    /** Up to this a batch need not wait its turn, so that live events pass readers that are catching up. */
+    private static final int SMALL_BYTES = 32 << 10;
+
+    private static final long CHECK_MILLIS = 250;
+
+    /** The bytes of one batch. */
+    static final class Charge {
+        private long bytes;
+        private int readers;
+        private @Nullable Holder payer;
+
+        Charge(long bytes) {
+            this.bytes = bytes;
+        }
+    }
+
+    /** Queues take turns, so neither another caller's readers nor a crowd that never read hold up one that keeps up. */
+    private record QueueKey(Object caller, boolean hasRead) {}
+
+    private final long capacity;
+    private final LongSupplier clock;
+    private final Executor later;
+    private final Set<Holder> holders = new LinkedHashSet<>();
+    private final Map<Object, Long> paidByCaller = new HashMap<>();
+    private final Map<QueueKey, Set<Holder>> queues = new LinkedHashMap<>();
+    private long used;
+    private boolean checkIsDue;
+
+    public TailMemory(long capacity) {
+        this(
+                capacity,
+                System::nanoTime,
+                CompletableFuture.delayedExecutor(CHECK_MILLIS, TimeUnit.MILLISECONDS, Runnable::run));
+    }
+
+    TailMemory(long capacity, LongSupplier clock, Executor later) {
+        this.capacity = capacity;
+        this.clock = clock;
+        this.later = later;
+    }
+
+    /** Corrects the estimate of a batch's size. The bytes exist already, so they count even if there is no room. */
+    synchronized void growTo(Charge charge, long bytes) {
+        if (bytes > charge.bytes) {
+            if (charge.payer != null) {
+                charge.payer.pay(bytes - charge.bytes);
+            }
+            charge.bytes = bytes;
+        }
+    }
+
+    /** Large batches leave room for small ones, and each caller for the others. */
+    private boolean fits(Object caller, long bytes) {
+        long margin = Math.min(bytes, capacity / 8) + paidByCaller.getOrDefault(caller, 0L) / 4;
+        return used == 0 || used + bytes + margin <= capacity;
+    }
+
+    /** Reserves room for the readers whose turn has come, and returns what wakes them. */
+    private List<Runnable> grant() {
+        if (queues.isEmpty()) {
+            return List.of();
+        }
+        List<Runnable> wakes = new ArrayList<>();
+        for (int granted = -1; granted < wakes.size(); ) {
+            granted = wakes.size();
+            for (var entry : new LinkedHashMap<>(queues).entrySet()) {
+                Holder first = entry.getValue().iterator().next();
+                if (fits(first.caller, first.wantedBytes)) {
+                    first.leaveQueue();
+                    first.reserve(first.wantedBytes);
+                    first.wantedBytes = 0;
+                    first.reservedNanos = clock.getAsLong();
+                    wakes.add(first.wake);
+                    if (queues.remove(entry.getKey()) != null) {
+                        queues.put(entry.getKey(), entry.getValue());
+                    }
+                }
+            }
+        }
+        return wakes;
+    }
+
+    private void checkSoon() {
+        if (!checkIsDue) {
+            checkIsDue = true;
+            later.execute(() -> check().forEach(Runnable::run));
+        }
+    }
+
+    /** Runs for as long as any reader waits or has a reservation. */
+    private synchronized List<Runnable> check() {
+        checkIsDue = false;
+        long now = clock.getAsLong();
+        for (Holder holder : holders) {
+            if (holder.reservedBytes > 0 && now - holder.reservedNanos >= STALL_NANOS) {
+                holder.reserve(0); // Its stream's node may be down.
+            }
+            if (holder.reservedBytes > 0 || holder.queue != null) {
+                checkSoon();
+            }
+        }
+        List<Runnable> actions = new ArrayList<>(grant());
+        if (!queues.isEmpty()) {
+            evictStalled(now, actions);
+        }
+        return actions;
+    }
+
+    /** Evicts as much as is waited for, largest first. It spares callers, and readers, that hold little beside the others. */
+    private void evictStalled(long now, List<Runnable> actions) {
+        Map<Object, Long> byCaller = new HashMap<>();
+        Map<Holder, Long> stalled = new LinkedHashMap<>();
+        long wanted = 0;
+        for (Holder holder : holders) {
+            long part = holder.part();
+            wanted += holder.evicted ? -part : holder.queue == null ? 0 : holder.wantedBytes;
+            if (part > 0) {
+                byCaller.merge(holder.caller, part, Long::sum);
+                if (!holder.evicted && now - holder.progressNanos >= STALL_NANOS) {
+                    stalled.put(holder, part);
+                }
+            }
+        }
+        long most = byCaller.values().stream().max(Comparator.naturalOrder()).orElse(0L);
+        var victims = stalled.entrySet().stream()
+                .filter(entry -> 2 * byCaller.getOrDefault(entry.getKey().caller, 0L) >= most)
+                .sorted(Map.Entry.<Holder, Long>comparingByValue().reversed())
+                .toList();
+        for (var victim : victims) {
+            if (wanted > 0 && 8 * victim.getValue() >= victims.get(0).getValue()) {
+                wanted -= victim.getValue();
+                victim.getKey().evicted = true;
+                actions.add(victim.getKey().evict);
+            }
+        }
+    }
+
+    /** What one reader holds. It must be closed in the end, even if it is evicted. */
+    final class Holder {
+        private final Object caller;
+        private final LongAdder gauge;
+        private final Runnable wake;
+        private final Runnable evict;
+        private final ArrayDeque<Charge> charges = new ArrayDeque<>(1);
+        private volatile long progressNanos;
+        private @Nullable QueueKey queue;
+        private long wantedBytes;
+        private long reservedBytes;
+        private long reservedNanos;
+        private boolean hasRead;
+        private boolean evicted;
+        private boolean closed;
+
+        Holder(Object caller, LongAdder gauge, Runnable wake, Runnable evict) {
+            this.caller = caller;
+            this.gauge = gauge;
+            this.wake = wake;
+            this.evict = evict;
+            synchronized (TailMemory.this) {
+                holders.add(this);
+            }
+        }
+
+        /** Returns false if there is no room. The reader is then woken once room has been reserved for a batch of that size. */
+        boolean hold(Charge charge) {
+            synchronized (TailMemory.this) {
+                if (closed) {
+                    return false;
+                }
+                long bytes = REFERENCE_BYTES + (charge.readers == 0 ? charge.bytes : 0);
+                if (!admits(bytes)) {
+                    wantedBytes = Math.max(wantedBytes, REFERENCE_BYTES + charge.bytes);
+                    // One that has unread events first shows that it still reads.
+                    if (charges.isEmpty()) {
+                        joinQueue();
+                    }
+                    return false;
+                }
+                if (charge.readers++ == 0) {
+                    charge.payer = this;
+                }
+                if (charges.isEmpty()) {
+                    progressed();
+                }
+                charges.add(charge);
+                pay(bytes);
+                return true;
+            }
+        }
+
+        void progressed() {
+            progressNanos = clock.getAsLong();
+        }
+
+        void release(Charge charge) {
+            List<Runnable> wakes;
+            synchronized (TailMemory.this) {
+                if (!charges.remove(charge)) {
+                    return;
+                }
+                progressed();
+                hasRead = true;
+                drop(charge);
+                if (wantedBytes > 0) {
+                    joinQueue();
+                }
+                wakes = grant();
+            }
+            wakes.forEach(Runnable::run);
+        }
+
+        void close() {
+            synchronized (TailMemory.this) {
+                closed = true;
+                holders.remove(this);
+                leaveQueue();
+                reserve(0);
+                charges.forEach(this::drop);
+                charges.clear();
+            }
+        }
+
+        private boolean admits(long bytes) {
+            if (bytes <= SMALL_BYTES && reservedBytes > SMALL_BYTES && fits(caller, bytes)) {
+                return true; // The reservation is for another of this reader's tails.
+            }
+            long reserved = reservedBytes;
+            reserve(0);
+            boolean itsTurn = reserved > 0 || bytes <= SMALL_BYTES || !hasQueue();
+            return bytes <= reserved || (itsTurn && fits(caller, bytes));
+        }
+
+        private boolean hasQueue() {
+            return queues.containsKey(new QueueKey(caller, true)) || queues.containsKey(new QueueKey(caller, false));
+        }
+
+        /** Its part of the batches that it waits for. */
+        private long part() {
+            long bytes = 0;
+            for (Charge charge : charges) {
+                bytes += REFERENCE_BYTES + charge.bytes / charge.readers;
+            }
+            return bytes;
+        }
+
+        private void drop(Charge charge) {
+            pay(-REFERENCE_BYTES);
+            if (--charge.readers == 0 && charge.payer != null) {
+                charge.payer.pay(-charge.bytes);
+                charge.payer = null;
+            }
+        }
+
+        private void reserve(long bytes) {
+            pay(bytes - reservedBytes);
+            reservedBytes = bytes;
+        }
+
+        private void pay(long bytes) {
+            if (bytes != 0) {
+                used += bytes;
+                gauge.add(bytes);
+                paidByCaller.merge(caller, bytes, Long::sum);
+                paidByCaller.remove(caller, 0L);
+            }
+        }
+
+        private void joinQueue() {
+            if (queue == null) {
+                queue = new QueueKey(caller, hasRead);
+                queues.computeIfAbsent(queue, key -> new LinkedHashSet<>()).add(this);
+                checkSoon();
+            }
+        }
+
+        private void leaveQueue() {
+            Set<Holder> others = queues.get(queue);
+            if (others != null && others.remove(this) && others.isEmpty()) {
+                queues.remove(queue);
+            }
+            queue = null;
+        }
+    }
+}

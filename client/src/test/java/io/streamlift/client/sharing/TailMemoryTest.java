@@ -1,0 +1,125 @@
+package io.streamlift.client.sharing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.client.sharing.TailMemory.Charge;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class TailMemoryTest {
+    private static final int MIB = 1 << 20;
+
+    private final Queue<Runnable> timers = new ArrayDeque<>();
+    private final LongAdder held = new LongAdder();
+    private long nowNanos;
+    private final TailMemory memory = new TailMemory(16 * MIB, () -> nowNanos, timers::add);
+
+    @Test
+    void aBatchCountsOnceUntilItsLastReaderHasTakenIt() {
+        Charge shared = new Charge(MIB);
+        List<Reader> readers =
+                Stream.generate(() -> new Reader("app", shared)).limit(400).toList();
+        assertThat(readers).allMatch(reader -> reader.holds);
+        assertThat(held.sum()).isEqualTo(MIB + 400 * TailMemory.REFERENCE_BYTES);
+
+        memory.growTo(shared, 3 * MIB);
+        readers.subList(0, 399).forEach(Reader::take);
+        assertThat(held.sum()).isEqualTo(3 * MIB + TailMemory.REFERENCE_BYTES);
+        readers.get(399).holder.close();
+        assertThat(held.sum()).isZero();
+    }
+
+    @Test
+    void slowReadersAreAllServedInTurnAndNoneIsEvicted() {
+        List<Reader> readers = crowd("app", 100);
+        for (Reader next : readers) {
+            nowNanos += TailMemory.STALL_NANOS;
+            readers.forEach(reader -> reader.holder.progressed());
+            check();
+            assertThat(held.sum()).isLessThanOrEqualTo(16 * MIB);
+            assertThat(next.holds).isTrue();
+            next.take();
+        }
+        assertThat(readers).noneMatch(reader -> reader.evicted);
+        assertThat(held.sum()).isZero();
+    }
+
+    @Test
+    void aReaderThatKeepsUpPassesACrowdOfItsOwnCallerThatNeverReads() {
+        Reader prompt = new Reader("app", new Charge(MIB));
+        prompt.take();
+        List<Reader> stalled = crowd("app", 400);
+        prompt.offer();
+        assertThat(prompt.holds).isFalse();
+
+        nowNanos += TailMemory.STALL_NANOS;
+        check();
+        check();
+
+        assertThat(prompt.holds).isTrue();
+        assertThat(prompt.evicted).isFalse();
+        assertThat(stalled.get(0).evicted).isTrue();
+    }
+
+    @Test
+    void aStalledReaderStaysWhileNobodyWaitsOrItsCallerHoldsLittle() {
+        Reader modest = new Reader("modest", new Charge(MIB));
+        nowNanos += TailMemory.STALL_NANOS;
+        check();
+        List<Reader> greedy = crowd("greedy", 100);
+        nowNanos += TailMemory.STALL_NANOS;
+        check();
+
+        assertThat(greedy.get(0).evicted).isTrue();
+        assertThat(modest.evicted).isFalse();
+    }
+
+    @Test
+    void oneCallerLeavesRoomForOthers() {
+        assertThat(crowd("greedy", 100)).anyMatch(reader -> !reader.holds);
+        assertThat(new Reader("other", new Charge(MIB)).holds).isTrue();
+    }
+
+    private List<Reader> crowd(String caller, int count) {
+        return Stream.generate(() -> new Reader(caller, new Charge(MIB)))
+                .limit(count)
+                .toList();
+    }
+
+    private void check() {
+        if (!timers.isEmpty()) {
+            timers.remove().run();
+        }
+    }
+
+    private final class Reader {
+        final TailMemory.Holder holder;
+        final Charge batch;
+        boolean holds;
+        boolean evicted;
+
+        Reader(String caller, Charge batch) {
+            this.batch = batch;
+            holder = memory.new Holder(caller, held, this::offer, this::evict);
+            offer();
+        }
+
+        void offer() {
+            holds = holder.hold(batch);
+        }
+
+        void take() {
+            holds = false;
+            holder.release(batch);
+        }
+
+        void evict() {
+            evicted = true;
+            holder.close();
+        }
+    }
+}
