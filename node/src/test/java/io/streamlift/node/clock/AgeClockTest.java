@@ -12,9 +12,7 @@ class AgeClockTest {
     private long ownMillis = -77_000;
     private long theirMillis = 123_000;
     private int theirBoot = 1;
-    private long wallAheadMillis;
-    private final AgeClock clock = new AgeClock(
-            () -> ownMillis * 1_000_000, () -> ownMillis + wallAheadMillis, new ClockHistory(0, START, List.of()));
+    private final AgeClock clock = new AgeClock(() -> ownMillis * 1_000_000, new ClockHistory(0, START, List.of()));
 
     @Test
     void countsWhatTwoTimersHaveCounted() {
@@ -40,26 +38,6 @@ class AgeClockTest {
 
         assertThat(clock.now()).isBetween(START + 5_000, START + 6_000);
         assertThat(clock.report(1, 0, true).countMillis()).isLessThanOrEqualTo(START + 5_000);
-    }
-
-    @Test
-    void twoFastTimersAreHeldToTheTimeOfDay() {
-        for (int i = 0; i < 100; i++) {
-            beat(1, 500, 500, PEER, AgeClock.REGISTRY);
-            wallAheadMillis -= 250;
-        }
-
-        assertThat(clock.judged()).isBetween(START + 25_000, START + 26_000);
-    }
-
-    @Test
-    void aTimeOfDayThatStepsEitherWayChangesNothing() {
-        for (long step : new long[] {0, -3_600_000, 86_400_000, -86_400_000}) {
-            wallAheadMillis += step;
-            beat(25, 500, 500, PEER);
-        }
-
-        assertThat(clock.judged()).isEqualTo(START + 50_000);
     }
 
     @Test
