@@ -1,7 +1,9 @@
 package io.streamlift.node.replica;
 
 import io.streamlift.protocol.stream.StreamName;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
@@ -22,6 +24,9 @@ final class MendRequests {
     /** When each was last asked for, oldest first. */
     private final LinkedHashMap<Damage, Long> askedMillis = new LinkedHashMap<>();
 
+    /** An answered request keeps its time, since reads go on failing until the answer has been stored. */
+    private final Set<Damage> unanswered = new HashSet<>();
+
     MendRequests(LongSupplier clock) {
         this.clock = clock;
     }
@@ -38,18 +43,17 @@ final class MendRequests {
             if (now - askedMillis.firstEntry().getValue() < KEEP_MILLIS) {
                 return false;
             }
-            askedMillis.pollFirstEntry();
+            unanswered.remove(askedMillis.pollFirstEntry().getKey());
         }
         askedMillis.putLast(damage, now);
+        unanswered.add(damage);
         return true;
     }
 
     /** Closes the requests that a range answers, and says whether there were any. */
     boolean close(StreamName stream, long from, long toExclusive) {
-        return askedMillis
-                .keySet()
-                .removeIf(damage -> damage.position() >= from
-                        && damage.position() < toExclusive
-                        && damage.stream().equals(stream));
+        return unanswered.removeIf(damage -> damage.position() >= from
+                && damage.position() < toExclusive
+                && damage.stream().equals(stream));
     }
 }
