@@ -35,7 +35,7 @@ final class AntiEntropyScanner {
     void tick(NodeHealth reported) {
         boolean wanted = home.nowMillis() >= dueMillis
                 || !reported.isProven()
-                || !reported.lagging().isEmpty();
+                || reported.lagging().count(home.peers::takesEvents) > 0;
         if (sweeping || !wanted) {
             return;
         }

@@ -128,7 +128,7 @@ public final class Handovers {
 
     /** For a leader whose disk is full. */
     boolean toMemberWithRoom(Leader leader) {
-        return toAny(leader, Successors.withRoom(shard, leader.record(), leader::mayHandOverTo));
+        return toAny(leader, Successors.withRoom(shard, leader.record(), leader::mayHandOverInMoveTo));
     }
 
     /** For a leader in mid-move that cannot reach the registry. */

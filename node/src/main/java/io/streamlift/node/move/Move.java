@@ -54,6 +54,10 @@ public final class Move {
 
     private static final long SYNC_STALL_MILLIS = 10_000;
     private static final int SHORT_BYTES = 16 << 10;
+
+    /** The same under a cap. Such a log is sent without waiting for the cap, so it must be small beside what its start is charged. */
+    private static final int CAPPED_SHORT_BYTES = 1 << 10;
+
     private static final long HOLD_AFTER_MILLIS = 100;
     private static final long HOLD_UNTIL_MILLIS = 300;
     private static final long RETRY_MILLIS = 100;
@@ -100,6 +104,7 @@ public final class Move {
     private boolean unsynced;
     private boolean asking;
     private long askAgainMillis = Long.MIN_VALUE;
+    private long allHadRoomMillis;
     private long jointSinceMillis;
     private long jointSincePosition;
     private long firstSyncedMillis = Long.MAX_VALUE;
@@ -114,6 +119,7 @@ public final class Move {
         this.changed = changed;
         probation = new Probation(shard);
         beganMillis = shard.nowMillis();
+        allHadRoomMillis = beganMillis;
         beganPosition = replica.log().last().position();
         shelterMillis = shard.setbacks.shelterMillis(replica.stream());
         inherited = plan.factor() == 1 && !replica.isRecordFresh();
@@ -193,6 +199,7 @@ public final class Move {
             term.setSyncUrgent(isCopyUrgent());
             askToVerify(term);
             dismiss(node -> term.members().stalledMillis(node) >= SYNC_STALL_MILLIS, " took nothing for a long time");
+            dismissIfFull(term);
             dismiss(node -> isFallingBehind(node, term), " could not keep up with its appends");
             if (isLong() && isSteady(term)) {
                 shard.turn.defer(changed);
@@ -289,7 +296,8 @@ public final class Move {
     /** After a setback the sync nodes must show that they work before appends depend on them. */
     private boolean isShort() {
         return isFromLoneOwner()
-                && replica.state().copyBytes() < SHORT_BYTES
+                && replica.state().copyBytes()
+                        < (shard.pacer.caps.binds(replica.moveJob()) ? CAPPED_SHORT_BYTES : SHORT_BYTES)
                 && shard.setbacks.count(replica.stream()) == 0
                 && plan.next().all(shard.peers::isAlive);
     }
@@ -358,6 +366,15 @@ public final class Move {
             NodeList culprits = plan.next().filter(atFault);
             shard.setbacks.avoid(culprits);
             abort(shard.membership.names(culprits) + fault);
+        }
+    }
+
+    /** A promotion needs every member of next, also those that it keeps. */
+    private void dismissIfFull(LeaderTerm term) {
+        if (plan.next().count(term.members()::isLeftBehind) == 0) {
+            allHadRoomMillis = shard.nowMillis();
+        } else if (!isLong() || shard.nowMillis() - allHadRoomMillis >= SYNC_STALL_MILLIS) {
+            dismiss(term.members()::isLeftBehind, " ran out of room");
         }
     }
 

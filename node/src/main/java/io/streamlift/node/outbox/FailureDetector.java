@@ -53,6 +53,10 @@ final class FailureDetector {
         return returns;
     }
 
+    void noteReturn(Peer peer) {
+        peer.lastReturn = ++returns;
+    }
+
     long nextTimeQuestion() {
         return ++timeQuestion;
     }
@@ -91,7 +95,7 @@ final class FailureDetector {
         if (peer.down && !membership.view().isRetired(node)) {
             peer.down = false;
             peer.changedAt = table.awakeMillis;
-            peer.lastReturn = ++returns;
+            noteReturn(peer);
             // The pings that told it that it was missed may have been lost.
             peer.watchedUntil = Math.max(peer.watchedUntil, table.awakeMillis + STEADY_MILLIS);
         }
@@ -102,7 +106,7 @@ final class FailureDetector {
         peer.shunned = shunned;
         peer.changedAt = table.awakeMillis;
         if (!shunned) {
-            peer.lastReturn = ++returns;
+            noteReturn(peer);
         }
     }
 

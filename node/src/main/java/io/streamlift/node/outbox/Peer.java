@@ -15,6 +15,7 @@ final class Peer implements PacketLossDetector.Link {
     boolean everAnswered;
     boolean shunned;
     boolean full;
+    boolean dropsEvents;
     boolean reachesRegistry;
     long answeredTimeQuestion;
     int jitterPerMille;

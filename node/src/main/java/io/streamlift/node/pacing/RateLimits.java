@@ -71,7 +71,11 @@ public final class RateLimits {
 
     /** Whether the job has a cap, or may have one that is not known yet. */
     public boolean mayBind(long job) {
-        return !isKnown(job) || rateOf(job) < NO_CAP;
+        return !isKnown(job) || binds(job);
+    }
+
+    public boolean binds(long job) {
+        return rateOf(job) < NO_CAP;
     }
 
     boolean isKnown(long job) {

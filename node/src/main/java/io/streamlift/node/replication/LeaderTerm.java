@@ -306,6 +306,7 @@ public final class LeaderTerm {
         boolean proving = false;
         for (Progress member : members.all) {
             proving |= member.proofRound != 0
+                    && !members.isLeftBehind(member.node)
                     && members.voters.vouchesFor(members.voters.maskOf(shard.peers::isAlive), member.node);
         }
         boolean unfinished = waiting || proving;

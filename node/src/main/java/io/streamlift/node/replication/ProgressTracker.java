@@ -47,6 +47,12 @@ public final class ProgressTracker {
         return node == shard.self() || (logSender != null && logSender.isSynced());
     }
 
+    /** Whether the member lacks events, and its disk has no room for them. */
+    public boolean isLeftBehind(int node) {
+        LogSender logSender = shipperTo(node);
+        return logSender != null && logSender.isLeftBehind();
+    }
+
     /** Whether some member needs a part of the leader's history that could not be read. */
     public boolean isHeldUpByDamage() {
         return logSenders.stream().anyMatch(LogSender::isUnreadable);

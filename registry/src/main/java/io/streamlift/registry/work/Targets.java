@@ -17,6 +17,7 @@ final class Targets {
     private final NodeTable nodes;
     private final Zones zones;
     private final Placement anywhere;
+    private final NodeList avoidedAndFull;
     private final Map<Long, Placement> pools = new HashMap<>();
     private final Map<NodeList, Placement> poolsWithout = new HashMap<>();
 
@@ -24,10 +25,12 @@ final class Targets {
         this(nodes, waves, NodeList.EMPTY);
     }
 
-    /** Targets that add none of these nodes to a quorum. */
+    /** Targets that add none of these nodes to a quorum, and keep none of them whose disk is full. */
     Targets(NodeTable nodes, Waves waves, NodeList avoided) {
         zones = new Zones(nodes, waves);
         this.nodes = nodes;
+        avoidedAndFull =
+                avoided.filter(id -> nodes.exists(id) && nodes.get(id).health.full());
         Placement usual = nodes.placement();
         anywhere = avoided.isEmpty()
                 ? usual
@@ -114,7 +117,8 @@ final class Targets {
             case DRAIN -> replace(stream, quorum, wave.drained);
             case REBALANCE -> {
                 NodeList usual = usualQuorum(nodes.slot(stream.slot()), quorum.size());
-                yield usual.all(id -> anywhere.accepts(id) || (quorum.contains(id) && nodes.isUsableIn(usual, id)))
+                yield usual.all(id -> anywhere.accepts(id)
+                                || (quorum.contains(id) && nodes.isUsableIn(usual, id) && mayStayIn(quorum, id)))
                         ? usual
                         : NodeList.EMPTY;
             }
@@ -134,7 +138,15 @@ final class Targets {
     }
 
     private NodeList keptByUpgrade(Wave wave, NodeList quorum) {
-        return quorum.filter(id -> nodes.isUsableIn(quorum, id) && !nodes.get(id).draining && wave.allows(id));
+        NodeList kept = quorum.filter(id ->
+                nodes.isUsableIn(quorum, id) && mayStayIn(quorum, id) && !nodes.get(id).draining && wave.allows(id));
+        NodeList withRoom = kept.filter(nodes::takesAppends);
+        return withRoom.size() >= wave.spec.factor() ? withRoom : kept;
+    }
+
+    private boolean mayStayIn(NodeList quorum, int id) {
+        // Creations during a wave depend on this, so earlier versions' must replay as they ran.
+        return !(nodes.hasThirdVersion() && nodes.isOverdueIn(quorum, id)) && !avoidedAndFull.contains(id);
     }
 
     private boolean canReplace(NodeList quorum, int leaving) {
@@ -149,7 +161,7 @@ final class Targets {
     }
 
     private NodeList keptBesides(NodeList quorum, int leaving) {
-        return quorum.filter(id -> id != leaving && !nodes.isOverdueIn(quorum, id));
+        return quorum.filter(id -> id != leaving && !nodes.isOverdueIn(quorum, id) && !avoidedAndFull.contains(id));
     }
 
     /** If the stream needs a new first, its slot's home is the best, since clients look there. */

@@ -278,7 +278,7 @@ public final class SimNode implements CopyHolder {
                 disk.boot(),
                 disk.position(),
                 0,
-                0,
+                1,
                 Fitness.FIT,
                 0,
                 false,

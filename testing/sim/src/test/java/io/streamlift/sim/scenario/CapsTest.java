@@ -198,6 +198,19 @@ class CapsTest {
         assertThat(stream.quorum()).containsExactlyInAnyOrder("a", "b", "d");
     }
 
+    @Test
+    void shortStreamsKeepToTheCapToo() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        for (int i = 0; i < 100; i++) {
+            cluster.createStreamOn("a").appendAndAwaitAck("x".repeat(15_000));
+        }
+
+        cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 3).withCap(100_000));
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(copiedBy(cluster.node("a"))).isBetween(500_000L, 1_100_000L);
+    }
+
     private static Long copiedBy(SimNode node) {
         return requireNonNull(node.stats().get("copied_bytes_total"));
     }
