@@ -37,8 +37,10 @@ metadata:
 spec:
   serviceName: streamlift-node
   replicas: 3
-  # After a cold start, no pod is ready until others run. Updates still go one pod at a time.
+  # After a cold start, no pod is ready until others run.
   podManagementPolicy: Parallel
+  # A rolling update of such a set would take a pod while another is down. Evict the pods instead: see docs/operations/kubernetes.md.
+  updateStrategy: { type: OnDelete }
   selector:
     matchLabels: { app: streamlift-node }
   template:

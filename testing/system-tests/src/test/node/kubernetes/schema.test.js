@@ -43,5 +43,6 @@ test("each StatefulSet has a budget, and a headless Service that names its pods 
       selector: { matchLabels: labels },
     });
     assert.equal(spec.podManagementPolicy, "Parallel");
+    assert.equal(spec.updateStrategy?.type, "OnDelete");
   }
 });

@@ -139,6 +139,14 @@ public final class Handovers {
                 && toAny(leader, Successors.nearRegistry(shard, leader.record(), term.members()::canSucceed));
     }
 
+    /** A member plans only moves whose nodes it reaches. So it can lead one that a cut link would make this node give up. */
+    boolean ifTargetIsOutOfReach(Leader leader) {
+        return leader.planner != NodeList.NOBODY
+                && !leader.record().next().all(shard.peers::isAlive)
+                && leader.mayHandOverInMoveTo(leader.planner)
+                && toAny(leader, leader.planner);
+    }
+
     static boolean toAny(Leader leader, int successor) {
         if (successor != NodeList.NOBODY) {
             leader.handOver(successor);

@@ -180,6 +180,14 @@ public final class Leaders {
         }
     }
 
+    public void nudged(Replica replica, int asker) {
+        attend(replica, true);
+        Leader leader = of(replica);
+        if (leader != null && replica.record().isMoving() && replica.record().quorum().contains(asker)) {
+            leader.planner = asker;
+        }
+    }
+
     public void tick() {
         handovers.tick();
         rows.tick();

@@ -194,7 +194,9 @@ final class OpenRow {
     private void send(Entry entry, Receipt receipt) {
         for (int i = 0; i < quorum.size(); i++) {
             int node = quorum.get(i);
-            if (node != shard.self() && shard.peers.takesEvents(node)) {
+            if (!shard.peers.takesEvents(node)) {
+                shard.peers.passedOver(node);
+            } else if (node != shard.self()) {
                 shard.peers.send(node, entry, receipt);
                 sent[i] = entry.end();
             }

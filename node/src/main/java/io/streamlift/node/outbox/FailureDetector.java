@@ -55,6 +55,7 @@ final class FailureDetector {
 
     void noteReturn(Peer peer) {
         peer.lastReturn = ++returns;
+        peer.missedEvents = false;
     }
 
     long nextTimeQuestion() {

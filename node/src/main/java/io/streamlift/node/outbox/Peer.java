@@ -16,6 +16,7 @@ final class Peer implements PacketLossDetector.Link {
     boolean shunned;
     boolean full;
     boolean dropsEvents;
+    boolean missedEvents;
     boolean reachesRegistry;
     long answeredTimeQuestion;
     int jitterPerMille;

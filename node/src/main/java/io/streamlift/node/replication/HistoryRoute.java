@@ -21,6 +21,12 @@ final class HistoryRoute {
     /** Less than this is not worth the wait for a spill. */
     private static final int MIN_BYTES = 16 << 10;
 
+    /**
+     * Two full buffers take a thousand flushes, so this allows each over half a second. A member whose disk hangs is found out sooner,
+     * since it stops answering probes.
+     */
+    private static final long MAX_STORING_MILLIS = 600_000;
+
     private enum Phase {
         UNDECIDED,
         COPYING,
@@ -80,9 +86,11 @@ final class HistoryRoute {
         return true;
     }
 
-    /** For how long the member has been storing. It answers probes meanwhile, even if its disk will never take the history. */
-    long storingMillis() {
-        return phase == Phase.STORING ? shard.nowMillis() - sentMillis : 0;
+    /** For how long the member has been storing, beyond what a disk that works and has room may need. */
+    long overdueMillis() {
+        return phase == Phase.STORING
+                ? shard.nowMillis() - sentMillis - (shard.peers.health.isFull(member) ? 0 : MAX_STORING_MILLIS)
+                : 0;
     }
 
     void acked(Point held) {

@@ -19,15 +19,39 @@ public final class Availability {
     private final BitSet unreachable = new BitSet();
     private final BitSet lagging = new BitSet();
 
-    public Availability(NodeTable nodes) {
+    /** The nodes that lagged in the last report of a peer that is down. Nobody else knows which of their shared streams it led. */
+    private final BitSet laggedBehindDownPeer = new BitSet();
+
+    public Availability(NodeTable nodes, RecordCounts census) {
         this.nodes = nodes;
+        BitSet lastReports = new BitSet();
         for (NodeEntry node : nodes.all()) {
             // An isolated node misses all its peers, through no fault of theirs.
             if (node.isConnected()) {
                 node.health.unreachable().filter(nodes::exists).stream().forEach(unreachable::set);
                 node.health.lagging().filter(nodes::exists).stream().forEach(lagging::set);
+            } else if (!node.isUp() && !node.isRetired() && !node.health.lagging().isEmpty()) {
+                lastReports.set(node.id());
             }
         }
+        if (!lastReports.isEmpty()) {
+            census.forEach((shape, _) -> shape.quorum().stream().filter(lastReports::get).forEach(id -> heedLastReport(nodes.get(id), shape.quorum())));
+        }
+    }
+
+    /** A peer that was being cut off names all the others. That says nothing against those that ran on, and took its streams over. */
+    private void heedLastReport(NodeEntry down, NodeList quorum) {
+        quorum.filter(down.health.lagging()::contains).stream().forEach(id -> {
+            laggedBehindDownPeer.set(id);
+            if (nodes.get(id).bootedMillis >= down.heardMillis) {
+                lagging.set(id);
+            }
+        });
+    }
+
+    /** As {@link #of}, for a node that has not been ready since it started. */
+    public Readiness ofStarting(int node) {
+        return of(node) == Readiness.READY && laggedBehindDownPeer.get(node) ? Readiness.CATCHING_UP : of(node);
     }
 
     public Readiness of(int node) {

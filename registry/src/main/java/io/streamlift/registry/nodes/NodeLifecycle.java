@@ -1,5 +1,6 @@
 package io.streamlift.registry.nodes;
 
+import io.streamlift.registry.table.Restarts;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.registry.placement.DiskWeights;
@@ -58,8 +59,18 @@ public final class NodeLifecycle {
         }
     }
 
+    /** To be called before the node is given its next boot. */
+    void restarting(NodeEntry node) {
+        if (nodes.hasThirdVersion() && node.boot > 0 && !node.farewell && !Restarts.isSteady(node, tables.globals)) {
+            nodes.setRestarts(node.id(), node.restarts.plus(node.bootedMillis, tables.globals));
+        }
+    }
+
     void heardFrom(int id) {
         nodes.edit(id).heardMillis = tables.globals.nowMillis;
+        if (Restarts.isSteady(nodes.get(id), tables.globals)) {
+            nodes.setRestarts(id, Restarts.NONE);
+        }
         if (!nodes.isUp(id)) {
             // If all were down, the fault was hardly theirs, and the first back must not start repairing the rest.
             if (nodes.all().stream().noneMatch(NodeEntry::isUp)) {
@@ -114,14 +125,18 @@ public final class NodeLifecycle {
                 .filter(NodeEntry::isUp)
                 .map(node -> node.traffic)
                 .toList());
-        setSlots(SlotTables.spread(nodes.slots(), nodes.placement(), heat, bulk()));
+        // A node that is only restarting keeps its share, or the rebalance would empty it.
+        Placement among = nodes.hasThirdVersion()
+                ? nodes.placement(node -> nodes.takesStreamsWhileUp(node) && !nodes.isOverdue(node.id()))
+                : nodes.placement();
+        setSlots(SlotTables.spread(nodes.slots(), among, heat, bulk(among)));
     }
 
-    private DiskWeights bulk() {
+    private DiskWeights bulk(Placement among) {
         long[] replicas = new long[nodes.all().size() + 1];
         tables.census.forEach((shape, count) -> shape.quorum().stream().forEach(id -> replicas[id] += count));
         return DiskWeights.of(
-                nodes.placement().accepting().stream()
+                among.accepting().stream()
                         .mapToObj(id -> new DiskWeights.Disk(
                                 id, replicas[id], nodes.get(id).usedBytes, nodes.get(id).freeBytes))
                         .toList(),

@@ -56,7 +56,7 @@ public final class RestartCheck {
         this.nodes = nodes;
         this.node = node;
         this.probe = probe;
-        availability = new Availability(nodes);
+        availability = new Availability(nodes, tables.census);
     }
 
     /** A command. Each node is given all of its own peers, so a later probe for another node serves this one too. */

@@ -47,7 +47,7 @@ final class ClusterReports {
 
     /** Without the registry's members, which only the server knows. */
     Cluster status() {
-        Availability availability = new Availability(nodes);
+        Availability availability = new Availability(nodes, tables.census);
         long[] replicas = new long[nodes.all().size() + 1];
         long[] leads = new long[replicas.length];
         long[] byFactor = new long[Limits.MAX_FACTOR];
@@ -93,12 +93,12 @@ final class ClusterReports {
     }
 
     Unreachable countUnreachable() {
-        return new Unreachable(new Availability(nodes).countUnreachable(tables.census));
+        return new Unreachable(new Availability(nodes, tables.census).countUnreachable(tables.census));
     }
 
     Done requireReady(int node) {
         Rejection.require(nodes.exists(node) && nodes.isUp(node), "the node is not up");
-        Readiness readiness = new Availability(nodes).of(node);
+        Readiness readiness = new Availability(nodes, tables.census).ofStarting(node);
         Rejection.require(readiness == Readiness.READY, "the node is " + readiness);
         return new Done("the node is ready");
     }
@@ -106,7 +106,7 @@ final class ClusterReports {
     Streams list(ListStreams request) {
         Rejection.require(request.limit() >= 1, "the limit must be at least 1");
         List<StreamEntry> found = new ArrayList<>();
-        Availability availability = new Availability(nodes);
+        Availability availability = new Availability(nodes, tables.census);
         if (count(request.condition(), availability) == 0) {
             return new Streams(found, null);
         }

@@ -78,8 +78,18 @@ public final class NodeTable {
         return get(id).isUp();
     }
 
-    /** Whether the node is up, and not cut off from the cluster or from a majority of that quorum. */
+    /** Whether the node is in touch with that quorum, and not in a crash loop. */
     public boolean isUsableIn(NodeList quorum, int id) {
+        return isInTouchWith(quorum, id) && !get(id).restarts.isLoop();
+    }
+
+    /** The nodes that it cannot reach, though the registry hears from them. */
+    public NodeList cutFrom(int id) {
+        return get(id).health.unreachable().filter(peer -> exists(peer) && isUsable(peer) && get(peer).mayBeRunning(globals.nowMillis));
+    }
+
+    /** Whether the node is up, and not cut off from the cluster or from a majority of that quorum. */
+    private boolean isInTouchWith(NodeList quorum, int id) {
         NodeEntry node = get(id);
         return node.isConnected()
                 && (node.health.cut() == PeerCut.NONE
@@ -103,7 +113,7 @@ public final class NodeTable {
 
     /** Whether the node is up, and can be used in any quorum. */
     public boolean isUsable(int id) {
-        return isUp(id) && get(id).health.cut() == PeerCut.NONE;
+        return isUp(id) && get(id).health.cut() == PeerCut.NONE && !get(id).restarts.isLoop();
     }
 
     /** Whether the quorum is one node, which {@link NodeEntry#awaitsTestimony}. */
@@ -139,11 +149,12 @@ public final class NodeTable {
         return isOverdueIn(NodeList.EMPTY, id);
     }
 
-    /** The same, or has for so long been cut off from a majority of that quorum, or too full to keep up with it. */
+    /** The same, or has for so long been cut off from a majority of that quorum, too full to keep up with it, or in a crash loop. */
     public boolean isOverdueIn(NodeList quorum, int id) {
         NodeEntry node = get(id);
         return node.isRetired()
-                || ((!isUsableIn(quorum, id) || isFullAndBehindIn(quorum, id))
+                || (quorum.contains(id) && node.restarts.isLoop())
+                || ((!isInTouchWith(quorum, id) || isFullAndBehindIn(quorum, id))
                         && globals.nowMillis - node.downMillis >= globals.graceMillis);
     }
 
@@ -196,6 +207,13 @@ public final class NodeTable {
     public void setDraining(int id, boolean draining) {
         edit(id).draining = draining;
         placement = null;
+    }
+
+    public void setRestarts(int id, Restarts restarts) {
+        if (restarts.isLoop() != get(id).restarts.isLoop()) {
+            placement = null;
+        }
+        edit(id).restarts = restarts;
     }
 
     public void setHealth(int id, NodeHealth health) {
@@ -303,7 +321,11 @@ public final class NodeTable {
     }
 
     private boolean takesStreams(NodeEntry node) {
-        return node.isConnected() && !node.draining && !node.isNearlyFull() && takesAppends(node.id());
+        return node.isConnected() && takesStreamsWhileUp(node);
+    }
+
+    public boolean takesStreamsWhileUp(NodeEntry node) {
+        return !node.draining && !node.isNearlyFull() && takesAppends(node.id()) && !node.restarts.isLoop();
     }
 
     private void index(NodeEntry node) {

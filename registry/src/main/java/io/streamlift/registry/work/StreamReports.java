@@ -65,7 +65,7 @@ public final class StreamReports {
             return "it waits for `streamlift stream recover`, since it may have events that are only on the disks of these retired nodes: "
                     + names(quorum.filter(id -> nodes.get(id).isRetired()));
         }
-        NodeList cutOff = quorum.filter(id -> nodes.isUp(id) && !nodes.isUsableIn(quorum, id));
+        NodeList cutOff = quorum.filter(id -> staysUp(id) && !nodes.isUsableIn(quorum, id));
         if (targets.worker(quorum) == NodeList.NOBODY && !cutOff.isEmpty()) {
             return "it cannot be moved, since these are cut off from their peers: " + names(cutOff);
         }
@@ -117,8 +117,10 @@ public final class StreamReports {
 
     private String prospect(String job, NodeList quorum, NodeList target) {
         if (!target.isEmpty()) {
-            return job + " will move it to " + names(target) + " when its turn comes on "
-                    + nodes.get(targets.worker(quorum)).name();
+            int worker = targets.worker(quorum);
+            return target.count(nodes.cutFrom(worker)::contains) > 0
+                    ? job + " would move it to " + names(target) + ", but " + WaveReports.cutLinks(nodes, worker)
+                    : job + " will move it to " + names(target) + " when its turn comes on " + nodes.get(worker).name();
         }
         String unable = WaveReports.names(nodes, node -> !nodes.placement().accepts(node.id()));
         return job + " has too few nodes for it"
@@ -136,7 +138,11 @@ public final class StreamReports {
     }
 
     private NodeList down(NodeList quorum) {
-        return quorum.filter(id -> !nodes.isUp(id) && !nodes.get(id).isRetired());
+        return quorum.filter(id -> !staysUp(id) && !nodes.get(id).isRetired());
+    }
+
+    private boolean staysUp(int id) {
+        return nodes.isUp(id) && !nodes.get(id).restarts.isLoop();
     }
 
     private String names(NodeList ids) {

@@ -46,6 +46,19 @@ final class Targets {
 
     /** The node that gets the stream's jobs, or nobody while too few are up and in touch to move it. */
     int worker(NodeList quorum) {
+        int first = firstUsable(quorum);
+        if (first == NodeList.NOBODY || nodes.cutFrom(first).isEmpty()) {
+            return first;
+        }
+        // It plans no move that has a node which it cannot reach.
+        NodeList usable = quorum.filter(id -> nodes.isUsableIn(quorum, id));
+        return usable.filter(id -> nodes.cutFrom(id).isEmpty())
+                .union(usable.filter(id -> nodes.cutFrom(id).count(quorum::contains) == 0))
+                .union(usable)
+                .get(0);
+    }
+
+    private int firstUsable(NodeList quorum) {
         IntPredicate usable = id -> nodes.isUsableIn(quorum, id);
         return quorum.majority(usable) && !nodes.needsRecovery(quorum) && !nodes.awaitsTestimony(quorum)
                 ? quorum.first(usable)
@@ -181,7 +194,7 @@ final class Targets {
         if (cutOff.isEmpty()) {
             return anywhere;
         }
-        int worker = worker(quorum);
+        int worker = firstUsable(quorum);
         NodeList avoided = worker == NodeList.NOBODY
                 ? cutOff
                 : cutOff.union(nodes.get(worker).health.unreachable());

@@ -1,5 +1,6 @@
 package io.streamlift.registry.work;
 
+import java.util.stream.Stream;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.RegistryReply.Estimate;
 import io.streamlift.protocol.registry.WaveEstimate;
@@ -140,6 +141,20 @@ public final class WaveReports {
             obstacles.add(unplaced + " streams have too few nodes to go to"
                     + (unable.isEmpty() ? "" : "; down, draining or nearly full: " + unable));
         }
+        nodes.all().stream()
+                .filter(node -> node.isUp() && !nodes.cutFrom(node.id()).isEmpty())
+                .flatMap(node -> {
+                    long held = waves.backlog.remaining(wave, shape -> targets.worker(shape.quorum()) == node.id());
+                    return held == 0 ? Stream.empty() : Stream.of(held + " streams may wait, since " + cutLinks(nodes, node.id()));
+                })
+                .limit(NAMES_SHOWN)
+                .forEach(obstacles::add);
+
+        String looping = names(nodes, node -> node.restarts.isLoop());
+        if (waiting + unplaced > 0 && !looping.isEmpty()) {
+            obstacles.add("these count as down, since they crash soon after each start: " + looping);
+        }
+
         long stranded = waves.backlog.shortOfGoal(wave, shape -> nodes.needsRetiredDisk(shape.quorum()));
         if (stranded > 0) {
             obstacles.add(
@@ -158,6 +173,11 @@ public final class WaveReports {
             obstacles.add("streams that belong on these nodes wait until they are up and have room: " + awaited);
         }
         return obstacles;
+    }
+
+    static String cutLinks(NodeTable nodes, int id) {
+        NodeList cut = nodes.cutFrom(id);
+        return nodes.get(id).name() + " cannot reach " + names(nodes, peer -> cut.contains(peer.id()));
     }
 
     static String names(NodeTable nodes, Predicate<NodeEntry> test) {

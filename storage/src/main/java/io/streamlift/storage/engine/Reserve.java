@@ -22,8 +22,12 @@ public final class Reserve {
     void releaseIfNeeded() {
         volume.measureFree();
         if (bytes > 0 && volume.freeBytes() < bytes) {
-            volume.outerFolder().delete(NAME);
+            release();
         }
+    }
+
+    void release() {
+        volume.outerFolder().delete(NAME);
     }
 
     /** Takes as much of its room as there is. A start needs it only for a moment, so the next one can have it again. */

@@ -1,5 +1,6 @@
 package io.streamlift.storage.engine;
 
+import io.streamlift.storage.NoRoomException;
 import static io.streamlift.protocol.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -52,6 +53,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
     private @Nullable Recovery replayed;
     private @Nullable WitnessStore witnesses;
     private volatile @Nullable Running running;
+    private boolean foundNoRoom;
 
     /**
      * @param salts asked once for each new journal. Whoever can guess its answer can forge journal frames
@@ -91,7 +93,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
             if (!witnesses().isUnreadable() || !hasEarlierFormat()) {
                 witnesses().createIfMissing();
             }
-            IdentityFile.save(volume.folder(), identity);
+            runWithRoom(() -> IdentityFile.save(volume.folder(), identity));
             return;
         }
         if (identity() == null) {
@@ -107,16 +109,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         if (identity() == null) {
             return 0;
         }
-        closeStore();
-        store().requireNoFileMissing();
-        Progress progress = store().progress();
-        Recovery recovery = Recovery.scan(volume.folder(), settings.geometry(), progress.salt(), progress.replayFrom());
-        recovery.requireIntact();
-        if (recovery.end() < progress.journalEnd()) {
-            throw new DamagedException("the journal ends at position " + recovery.end()
-                    + ", but the store covers it up to " + progress.journalEnd());
-        }
-        makeDurable(recovery, progress);
+        Recovery recovery = withRoom(this::recoverJournal);
         replayed = recovery;
         recovery.replay(batch -> {
             if (WitnessStore.isStatement(batch)) {
@@ -245,9 +238,44 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         witnesses().createIfMissing();
     }
 
+    /** A quota or a lack of inodes does not show in the free bytes. So a step of a start that finds no room is given the reserve. */
+    private <T> T withRoom(Supplier<T> step) {
+        try {
+            return step.get();
+        } catch (NoRoomException e) {
+            if (running != null) {
+                throw e;
+            }
+            foundNoRoom = true;
+            reserve.release();
+            return step.get();
+        }
+    }
+
+    private void runWithRoom(Runnable step) {
+        var _ = withRoom(() -> {
+            step.run();
+            return step;
+        });
+    }
+
+    private Recovery recoverJournal() {
+        closeStore();
+        store().requireNoFileMissing();
+        Progress progress = store().progress();
+        Recovery recovery = Recovery.scan(volume.folder(), settings.geometry(), progress.salt(), progress.replayFrom());
+        recovery.requireIntact();
+        if (recovery.end() < progress.journalEnd()) {
+            throw new DamagedException("the journal ends at position " + recovery.end()
+                    + ", but the store covers it up to " + progress.journalEnd());
+        }
+        makeDurable(recovery, progress);
+        return recovery;
+    }
+
     /** That takes room, and so will the first spill. On a full disk it is made by deleting what nothing needs. */
     private void makeDurable(Recovery recovery, Progress progress) {
-        boolean full = !new DiskSpaceGuard(volume, store(), recovery::end, settings).isEnoughForAppends(0);
+        boolean full = foundNoRoom || !new DiskSpaceGuard(volume, store(), recovery::end, settings).isEnoughForAppends(0);
         if (full) {
             recovery.deleteSpareSegments();
             store().deleteDrafts();

@@ -128,6 +128,9 @@ public final class WitnessStore {
                 awaitingSave.add(done);
                 saveSoon();
             }
+        } else {
+            // It gets no answer. But it may let events go, and while any are held this node's testimony does not count.
+            fileIsBehind |= latest.raise(statement);
         }
     }
 

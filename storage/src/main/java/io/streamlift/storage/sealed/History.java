@@ -76,14 +76,14 @@ public final class History {
     }
 
     /**
-     * Whether other entries of the runs hold an intact copy of all of a chunk, so that it can be left out. The chunk
+     * Whether other entries of the runs hold an intact copy of all that is kept of a chunk, so that it can be left out. The chunk
      * itself does not count, nor do those that are left out already, even if they should read as intact this time.
      */
     public boolean isDurablyMended(Entry chunk, List<Entry> leftOut) {
         Predicate<Entry> stays =
                 other -> !other.isSameAs(chunk) && leftOut.stream().noneMatch(other::isSameAs);
         return store.read(layers -> {
-            long at = chunk.first();
+            long at = Math.max(chunk.first(), layers.durable().truncatedBelow(chunk.stream()));
             for (long before = -1; at > before && at < chunk.end(); ) {
                 before = at;
                 at = endOfIntactChunk(layers.durable(), chunk.stream(), at, stays);
@@ -95,7 +95,8 @@ public final class History {
     /** What cannot be read of a range that was found damaged, or null if it has since been mended or deleted. */
     public @Nullable DamagedRange stillDamaged(DamagedRange range) {
         return store.<@Nullable DamagedRange>read(layers -> {
-            long at = intactEnd(layers, range.stream(), range.from(), range.toExclusive());
+            long from = Math.max(range.from(), layers.truncatedBelow(range.stream()));
+            long at = intactEnd(layers, range.stream(), from, range.toExclusive());
             boolean damaged = at < range.toExclusive()
                     && new ChunkFinder(layers, range.stream(), at, at + 1, false, 1, SEARCH_BYTES).holding(at, false)
                             != null;

@@ -1,5 +1,8 @@
 package io.streamlift.storage.sealed;
 
+import io.streamlift.storage.table.RangeTombstone;
+import java.util.Objects;
+import java.util.stream.Stream;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.table.Entry;
 import io.streamlift.storage.table.Kind;
@@ -18,6 +21,18 @@ record Layers(List<Memtable> buffers, List<SortedRun> states, List<SortedRun> hi
     /** What would survive a crash. */
     Layers durable() {
         return new Layers(List.of(), states, history);
+    }
+
+    /** A position below which none of the stream's events is kept. One from before its history was written anew does not count. */
+    long truncatedBelow(StreamName stream) {
+        long hash = NameFilter.hash(stream.utf8());
+        return Stream.concat(
+                        buffers.stream().map(buffer -> buffer.added(stream)).filter(Objects::nonNull).map(Memtable.Added::cut),
+                        history.stream().filter(run -> run.mayHold(stream.utf8(), hash)).map(run -> run.cutOf(stream.utf8())))
+                .takeWhile(cut -> cut.above() == RangeTombstone.NONE.above())
+                .mapToLong(RangeTombstone::upTo)
+                .max()
+                .orElse(0);
     }
 
     Memtable.@Nullable Latest bufferedState(StreamName stream) {

@@ -35,6 +35,9 @@ class StartOnAFilledDiskTest {
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private volatile long capacityBytes = 1L << 40;
 
+    /** As a quota is, or a lack of inodes. */
+    private volatile boolean limitIsHidden;
+
     @TempDir
     Path directory;
 
@@ -55,6 +58,12 @@ class StartOnAFilledDiskTest {
     void close() {
         loop.close();
         assertThat(failure).isNotDone();
+    }
+
+    @Test
+    void storageStartsThoughTheLackOfRoomDoesNotShowInTheFreeBytes() throws Exception {
+        limitIsHidden = true;
+        storageStartsAgainAndAgain();
     }
 
     @Test
@@ -101,7 +110,7 @@ class StartOnAFilledDiskTest {
     private Object limited(Class<?> type, Object real) {
         return Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
             if (method.getName().equals("freeBytes")) {
-                return freeBytes();
+                return limitIsHidden ? 1L << 40 : freeBytes();
             }
             if (method.getName().equals("write")
                     && (long) arguments[0] + (int) arguments[2] - ((OpenFile) real).size() > freeBytes()) {

@@ -32,6 +32,18 @@ class WitnessStoreTest {
     private final Map<Integer, Long> answered = new HashMap<>();
 
     @Test
+    void eventsAreLetGoThoughNoSaveEverEnds() {
+        WitnessStore store = new WitnessStore(folder, work::add);
+        for (int serial = 1; serial <= 5_000; serial++) {
+            store.add(new WitnessStatement(new DiskWatermark(1, 1, 5), 0, serial, new byte[10]), NO_ROOM, _ -> {});
+        }
+
+        store.add(store.heldEvents().getFirst().withoutEvents(), NO_ROOM, _ -> {});
+
+        assertThat(store.heldEvents()).isEmpty();
+    }
+
+    @Test
     void whatWasAnsweredOutlastsAFailureAtAnyStepAndAPowerCut() {
         Random random = new Random(1);
         long position = 0;

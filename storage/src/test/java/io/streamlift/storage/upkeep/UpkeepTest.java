@@ -70,6 +70,21 @@ class UpkeepTest {
     }
 
     @Test
+    void aChunkIsMendedOnceItsKeptEventsAre() {
+        seal(Samples.adding(STREAM, List.of(Samples.chunk(STREAM, 0, 4, DATA_BYTES))));
+        Stored.damage(folder, stored(Kind.CHUNK).getLast());
+        upkeep.scrub(reports::add);
+        tasks.runFor(A_SCRUB_MILLIS);
+
+        seal(new Seal(STREAM, new byte[1], Seal.KEEP_ALL, 1, chunks(1, 4), false));
+        reports.clear();
+        tasks.runFor(2 * A_SCRUB_MILLIS);
+
+        assertThat(reports).isEmpty();
+        assertThat(stored(Kind.CHUNK)).hasSize(3).allMatch(entry -> entry.value() != null);
+    }
+
+    @Test
     void runsStayFewAndNoFileIsLeftBehind() {
         for (int round = 0; round < 200; round++) {
             addToTenStreams(round);

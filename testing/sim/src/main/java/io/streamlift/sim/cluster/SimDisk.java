@@ -1,5 +1,6 @@
 package io.streamlift.sim.cluster;
 
+import io.streamlift.storage.task.WritePacer;
 import io.streamlift.node.log.JournalReplay;
 import io.streamlift.sim.world.Clock;
 import io.streamlift.sim.world.Dice;
@@ -41,6 +42,7 @@ public final class SimDisk {
     private MemoryDisk contents = new MemoryDisk();
     private long leastSlowNanos;
     private long slowNanos;
+    private long spillNanos;
     private boolean stalled;
     private long stalledSinceNanos;
 
@@ -58,6 +60,11 @@ public final class SimDisk {
     public void slowTo(Duration least, Duration most) {
         leastSlowNanos = least.toNanos();
         slowNanos = most.toNanos();
+    }
+
+    /** Makes each step of a spill take this much longer. A real spill is hundreds of flushes, and a simulated one only a few. */
+    public void slowSpillsTo(Duration latency) {
+        spillNanos = latency.toNanos();
     }
 
     /** Finishes no work until {@link #recover}. */
@@ -80,6 +87,7 @@ public final class SimDisk {
         contents.folder().stopFailing();
         stalled = false;
         slowNanos = 0;
+        spillNanos = 0;
         while (!stalledWork.isEmpty()) {
             stalledWork.remove().run();
         }
@@ -100,7 +108,7 @@ public final class SimDisk {
     }
 
     boolean isSlow() {
-        return stalled || slowNanos > 0;
+        return stalled || slowNanos > 0 || spillNanos > 0;
     }
 
     boolean isFailing() {
@@ -109,7 +117,15 @@ public final class SimDisk {
 
     NodeStorage open(SimProcess process, Clock clock, Consumer<Throwable> fatal) {
         SimProcess.Loop loop = process.newLoop();
-        Workers workers = Workers.sharing(task -> submit(loop, task), loop::schedule);
+        Executor any = task -> submit(loop, task);
+        Executor flusher = task -> {
+            if (spillNanos == 0) {
+                any.execute(task);
+            } else {
+                world.afterNanos(spillNanos, () -> any.execute(task));
+            }
+        };
+        Workers workers = new Workers(any, any, any, any, flusher, any, any, any, any, any, loop::schedule, WritePacer.NONE);
         InstantSource time = () -> Instant.ofEpochMilli(clock.wallMillis());
         return contents.open(hardware.engine(), workers, time, dice::anyLong, fatal);
     }

@@ -22,6 +22,20 @@ class DamageAndRetentionTest {
     private final SimStream stream = cluster.createStreamOn("a");
 
     @Test
+    void aFollowerMendsAChunkThatBeginsWithADeletedEvent() {
+        stream.moveAndAwaitSettled("a", "b");
+        stream.appendAndAwaitAck("x".repeat(5_000), "y".repeat(5_000));
+        cluster.runFor(ofMinutes(4));
+        stream.retainAndAwait(new RetentionChange(1, null, false));
+        cluster.runFor(ofMinutes(4));
+
+        rot("b");
+        cluster.runFor(ofMinutes(20));
+
+        assertThat(cluster.node("b").stats().get("history_mended_total")).isPositive();
+    }
+
+    @Test
     void damageToExpiredEventsThatThePeerHasFreedDoesNotBlockReads() {
         stream.moveAndAwaitSettled("a", "b");
         String leader = stream.quorum().getFirst();

@@ -32,6 +32,35 @@ class HistoryChannelTest {
     private final List<StreamMessage.History> pieces = new ArrayList<>();
 
     @Test
+    void aCopyIsNotThrownAwayWhileItsTargetStoresIt() {
+        SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b");
+        SimStream stream = longStreamOnA(cluster);
+        stream.moveTo("b");
+        cluster.runUntil(() -> pieces.stream().anyMatch(StreamMessage.History::last));
+
+        cluster.node("b").disk().slowSpillsTo(ofSeconds(12));
+        cluster.runFor(ofSeconds(100));
+
+        assertThat(stream.isSettledOn("b")).isTrue();
+        assertThat(cluster.node("a").stats()).containsEntry("moves_aborted_total", 0L);
+    }
+
+    @Test
+    void aCopyIsGivenUpIfItsTargetsDiskHangsAtTheLastPiece() {
+        SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b");
+        SimStream stream = longStreamOnA(cluster);
+        cluster.node("b").disk().slowSpillsTo(ofSeconds(5));
+        stream.moveTo("b");
+        cluster.runUntil(() -> pieces.stream().anyMatch(StreamMessage.History::last));
+        cluster.runFor(ofSeconds(1));
+
+        cluster.node("b").disk().stall();
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(cluster.node("a").stats().get("moves_aborted_total")).isPositive();
+    }
+
+    @Test
     void allTheHistoryGoesPastTheJournalHoweverManySpillsOvertakeIt() {
         SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b");
         SimStream stream = longStreamOnA(cluster);

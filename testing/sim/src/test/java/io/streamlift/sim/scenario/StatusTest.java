@@ -1,5 +1,6 @@
 package io.streamlift.sim.scenario;
 
+import java.time.Duration;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -33,6 +34,46 @@ class StatusTest {
     private final SimNode a = cluster.node("a");
     private final SimNode b = cluster.node("b");
     private final SimNode c = cluster.node("c");
+
+    @Test
+    void aNodeIsNotReadyWhileTheLeaderWhoseEventsItMissedIsDown() {
+        var three = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream behind = three.createStreamOn("a");
+        behind.moveAndAwaitSettled("a", "b", "c");
+        SimNode b = three.node("b");
+        b.stop();
+        three.runFor(ofSeconds(2));
+        behind.appendAndAwaitAck("missed");
+        three.node("a").stop();
+        three.runFor(ofSeconds(2));
+
+        b.start();
+        three.runFor(ofSeconds(20));
+        assertThat(three.registry().isReady(b)).isFalse();
+
+        three.node("a").start();
+        three.runUntil(() -> three.registry().isReady(b));
+        assertThat(behind.inspectOn("b").end()).isEqualTo(1);
+    }
+
+    @Test
+    void aNodeIsNotReadyBeforeItHasCaughtUpThoughAnotherMemberIsDown() {
+        var three = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream behind = three.createStreamOn("a");
+        behind.moveAndAwaitSettled("a", "b", "c");
+        SimNode b = three.node("b");
+        b.stop();
+        Traffic.fill(behind, 16_384);
+        long end = behind.inspectOn("a").end();
+        three.node("c").stop();
+        three.runFor(ofSeconds(10));
+
+        three.node("a").disk().slowTo(Duration.ofMillis(100));
+        b.start();
+        three.runUntil(() -> b.isServing() && three.registry().isReady(b));
+
+        assertThat(behind.inspectOn("b").end()).isEqualTo(end);
+    }
 
     @Test
     void noStreamWaitsForANodeThatWasSafeToRestartAfterAnotherCrashed() {
