@@ -1,5 +1,6 @@
 package io.streamlift.registry.nodes;
 
+import io.streamlift.registry.table.RecordCounts;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.protocol.registry.RegistryReply.Probe;
@@ -52,11 +53,11 @@ public final class RestartCheck {
     private long unreplicated;
     private long atRisk;
 
-    private RestartCheck(NodeTable nodes, int node, long probe) {
+    private RestartCheck(NodeTable nodes, RecordCounts census, int node, long probe) {
         this.nodes = nodes;
         this.node = node;
         this.probe = probe;
-        availability = new Availability(nodes, tables.census);
+        availability = new Availability(nodes, census);
     }
 
     /** A command. Each node is given all of its own peers, so a later probe for another node serves this one too. */
@@ -95,7 +96,7 @@ public final class RestartCheck {
     public static RestartSafety verdict(Tables tables, Waves waves, String name, long probe) {
         Rejection.require(probe > 0, "a restart can be judged only after a probe");
         RestartCheck check = new RestartCheck(
-                tables.nodes, Rejection.requireNode(tables.nodes, name).id(), probe);
+                tables.nodes, tables.census, Rejection.requireNode(tables.nodes, name).id(), probe);
         tables.census.forEach(check::add);
         check.countLastCopies(tables);
         String inflow = check.inflow(tables, waves);

@@ -106,9 +106,10 @@ public final class NodeTable {
         return !globals.hasThirdVersion() || get(id).health.takesAppends();
     }
 
-    /** Whether the nodes that a move adds to a quorum are too full for the stream to take appends afterwards. */
+    /** Whether a move would stop a stream from taking appends, or adds nodes that are too full for it to take any. */
     public boolean wouldFreeze(NodeList quorum, NodeList next) {
-        return !next.majority(id -> takesAppends(id) || quorum.contains(id));
+        boolean isFrozen = !quorum.majority(this::takesAppends);
+        return !next.majority(id -> takesAppends(id) || (isFrozen && quorum.contains(id)));
     }
 
     /** Whether the node is up, and can be used in any quorum. */

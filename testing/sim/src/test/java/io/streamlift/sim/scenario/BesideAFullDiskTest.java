@@ -1,5 +1,7 @@
 package io.streamlift.sim.scenario;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -76,13 +78,25 @@ class BesideAFullDiskTest {
     }
 
     @Test
-    void aStreamThatShrinksKeepsAMemberWithRoom() {
+    void aWaveDoesNotShrinkAStreamOntoAFullMemberAndSaysWhy() {
         SimStream stream = replicated();
         fill("a");
-        cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 1));
+        long wave = cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 2).withOnto(List.of("a", "b")));
         cluster.runFor(ofSeconds(10));
 
-        assertThat(stream.quorum()).hasSize(1).doesNotContain("a");
+        assertThat(stream.isSettledOn("a", "b", "c")).isTrue();
+        assertThat(cluster.wave(wave).obstacle()).contains("full: a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aStreamThatShrinksKeepsMembersWithRoom(int factor) {
+        SimStream stream = replicated();
+        fill("a");
+        cluster.startWave(WaveSpec.of(Selection.EVERYTHING, factor));
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(stream.quorum()).hasSize(factor).doesNotContain("a");
     }
 
     private SimStream replicated() {
