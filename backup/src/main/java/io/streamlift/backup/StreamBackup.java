@@ -45,7 +45,7 @@ final class StreamBackup {
         this.earlier = earlier;
         this.full = full;
         head = SavedStream.of(listed.stream(), factor, listed.record());
-        if (earlier != null) {
+        if (earlier != null && earlier.latest() != null) {
             head = full && !earlier.interrupted()
                     ? head.withMetadata(earlier.latest().metadata())
                     : head.withHistoryOf(earlier.latest());

@@ -37,20 +37,21 @@ public final class EarlierStreams {
     /**
      * What a run begins with.
      *
-     * @param latest the entry to go on from, which may be a part that an interrupted run left
+     * @param latest the entry to go on from, which may be a part that an interrupted run left. It is never from before the last finished
+     *     generation, since the operator may have been told that those can be deleted
      * @param best what to keep if the stream cannot be read
      * @param interrupted whether all of the latest was copied by runs that were interrupted since the last one that finished
      */
-    public record Found(SavedStream latest, SavedStream best, boolean interrupted) {}
+    public record Found(@Nullable SavedStream latest, SavedStream best, boolean interrupted) {}
 
-    /** Null if no entry has all its files. It looks behind the last finished generation only if that could not read the stream. */
+    /** Null if no entry has all its files. It looks behind the last finished generation only if that lacks the stream's events. */
     public @Nullable Found find(StreamName name) {
         SavedStream latest = null;
         SavedStream best = null;
         for (Cursor cursor : newestFirst) {
             SavedStream saved = cursor.advanceTo(name);
             if (saved != null && saved.extents().stream().allMatch(extent -> isPresent(cursor.generation, extent))) {
-                latest = latest == null ? saved : latest;
+                latest = latest == null && cursor.generation.number() >= lastFinished ? saved : latest;
                 best = best == null || hasMore(saved, best) ? saved : best;
                 if (cursor.finished
                         && (saved.problem().isEmpty() || !saved.extents().isEmpty())) {
@@ -60,10 +61,9 @@ public final class EarlierStreams {
                 break;
             }
         }
-        return latest == null || best == null
-                ? null
-                : new Found(
-                        latest, best, latest.extents().stream().allMatch(extent -> extent.generation() > lastFinished));
+        boolean interrupted =
+                latest != null && latest.extents().stream().allMatch(extent -> extent.generation() > lastFinished);
+        return best == null ? null : new Found(latest, best, interrupted);
     }
 
     /** Gives an entry that has no events, since its stream could not be read, the best that there is of it. */

@@ -65,7 +65,7 @@ public final class ExportCommand implements Callable<Integer> {
                     lines.writeTo(out);
                 }
             } else {
-                DurableFiles.write(file, lines);
+                DurableFiles.create(file, lines);
             }
         } catch (IOException e) {
             throw unwritable(e);

@@ -77,7 +77,7 @@ final class EventJson {
     }
 
     /** Any native client can call any bytes JSON. Passed on unchecked, they could forge fields, or whole events. */
-    private static byte @Nullable [] asJson(byte[] content) {
+    static byte @Nullable [] asJson(byte[] content) {
         if (CompactJson.is(content)) {
             return content;
         }

@@ -66,6 +66,10 @@ public final class EventLine {
                 readField(field, in);
             }
         }
+        if (exactData != null && Arrays.equals(json, NULL) && !Arrays.equals(EventJson.asJson(exactData), NULL)) {
+            // A table with a column for each has a null in the one that a row does not use.
+            json = null;
+        }
         byte[] data = exactData != null ? exactData : json;
         if (stream == null || timeMillis == 0 || data == null) {
             throw ApiException.malformed("an event needs stream, time, and data or data_base64");

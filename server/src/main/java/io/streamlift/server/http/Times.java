@@ -1,5 +1,7 @@
 package io.streamlift.server.http;
 
+import java.text.ParsePosition;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
@@ -27,19 +29,32 @@ public final class Times {
 
     /** Throws {@link IllegalArgumentException} with what is wrong. */
     public static Instant parse(String text) {
+        // RFC 3339 allows a space for the T, and SQL databases write one.
+        String iso = text.replace(' ', 'T');
         try {
-            // RFC 3339 allows a space for the T, and SQL databases write one.
-            OffsetDateTime time = OffsetDateTime.parse(text.replace(' ', 'T'), FORM);
+            OffsetDateTime time = OffsetDateTime.parse(iso, FORM);
             if (Math.abs(time.getYear()) > LAST_YEAR) {
                 throw outOfRange(text);
             }
             return time.toInstant();
         } catch (DateTimeParseException e) {
-            throw new IllegalArgumentException(
-                    "a time needs its zone, as in 2024-05-01T09:30:00Z or 2024-05-01T11:30:00+02:00; this one is '"
-                            + text + "'",
-                    e);
+            throw new IllegalArgumentException(complaintAbout(text, iso, e), e);
         }
+    }
+
+    private static String complaintAbout(String text, String iso, DateTimeParseException failure) {
+        String examples = "as in 2024-05-01T09:30:00Z or 2024-05-01T11:30:00+02:00; this one is '" + text + "'";
+        if (failure.getCause() instanceof DateTimeException impossible) {
+            return "there is no such time as '" + text + "': " + impossible.getMessage();
+        }
+        ParsePosition local = new ParsePosition(0);
+        if (DateTimeFormatter.ISO_LOCAL_DATE_TIME.parseUnresolved(iso, local) != null
+                && local.getIndex() == iso.length()) {
+            return "a time needs its zone, " + examples;
+        }
+        String rest = text.substring(failure.getErrorIndex());
+        return "a time must be written " + examples
+                + (rest.isEmpty() ? ", which ends too soon" : ", which cannot be read from '" + rest + "' on");
     }
 
     /** In UTC, always with milliseconds. A formatter would take a sixth of the time of writing an event. */

@@ -70,6 +70,35 @@ class ExportImportTest {
     }
 
     @Test
+    void anExportReplacesNeitherALinkNorAPipe() throws Exception {
+        fill(cluster, "linked/1", 3, 10);
+        String longName = "t".repeat(255);
+        Path link = Files.createSymbolicLink(dir.resolve("link"), Path.of(longName));
+        Path pipe = dir.resolve("pipe");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+
+        cluster.cli("export " + pipe + " --prefix linked/").failedSaying("exists already");
+        cluster.cli("export " + link + " --prefix linked/").succeeded();
+
+        assertThat(link).isSymbolicLink();
+        assertThat(Files.readAllLines(dir.resolve(longName))).hasSize(3);
+    }
+
+    @Test
+    void aNullBesideTheBytesMarksThemAsJsonOnlyIfTheySayNull() throws IOException {
+        String row =
+                "{\"stream\": \"columns\", \"time\": \"2024-05-01T09:30:00Z\", \"data\": null, \"data_base64\": \"%s\"}\n";
+
+        importLines(row.formatted("CgJoaRD/AQ==") + row.formatted("IDc=") + row.formatted("IG51bGwK"), "")
+                .succeeded();
+
+        assertThat(cluster.blocking.read("columns", 0, 3))
+                .extracting(stored -> stored.event().json())
+                .containsExactly(false, false, true);
+    }
+
+    @Test
     void anImportedEventsAgeCountsFromItsOwnTimeOnEveryReplica() throws IOException {
         importLines(
                         line("aged", 400 * 24, 1) + line("aged", 25, 2) + line("aged", 23, 3) + line("aged", 1, 4),
@@ -117,6 +146,8 @@ class ExportImportTest {
     @CsvSource(delimiter = '|', textBlock = """
             {"stream": "bad", "data": 1}                                                | needs stream, time
             {"stream": "bad", "data": 1, "time": "2024-05-01T09:30:00"}                 | needs its zone
+            {"stream": "bad", "data": 1, "time": "2023-02-29T09:30:00Z"}                | not a leap year
+            {"stream": "bad", "data": 1, "time": "2024-05-01 09:30:00 UTC"}             | from ' UTC' on
             {"stream": "bad", "data": 1, "time": "1969-05-01T09:30:00Z"}                | between the years
             {"stream": "bad", "data": 1, "time": "2024-05-01T09:30:00Z", "position": 2} | next position of bad is 1
             {"stream": "bad", "data": 1, "time": "2024-05-01T09:30:00Z", "typ": "a"}    | no field 'typ'
