@@ -291,7 +291,7 @@ paths:
     delete:
       operationId: removeRetentionDefault
       tags: [streams]
-      summary: Remove a prefix's default. The streams that were created with it keep their limits.
+      summary: Remove a prefix's default, which must exist. The streams that were created with it keep their limits.
       parameters:
         - { name: prefix, in: query, required: true, schema: { type: string, minLength: 1 } }
         - { name: expected_version, in: query, required: true, schema: { $ref: "#/components/schemas/Count" } }

@@ -54,8 +54,12 @@ test("an append that is cut short stores nothing", async () => {
 });
 
 test("callers that never finish a message, or never read one, are cut off before they crowd others out", async () => {
-  await client.appendToStream("heavy", binaryEvent({ type: "big", data: new Uint8Array(1_000_000) }));
-  const subscribe = frame(field(1, field(1, name("heavy"), field(3)), field(6)));
+  // Readers of one stream would share one copy of its event, and crowd nobody out.
+  const heavy = range(0, 90).map((n) => `heavy-${n}`);
+  for (const stream of heavy) {
+    await client.appendToStream(stream, binaryEvent({ type: "big", data: new Uint8Array(1_000_000) }));
+  }
+  const subscribe = (stream) => frame(field(1, field(1, name(stream), field(3)), field(6)));
   const unfinished = () => {
     const call = open("Append");
     call.write(frame(Buffer.alloc(12 << 20), 16 << 20));
@@ -63,7 +67,7 @@ test("callers that never finish a message, or never read one, are cut off before
   };
   const stalls = {
     writers: () => range(0, 8).map(unfinished),
-    readers: () => range(0, 90).map(() => open("Read").end(subscribe)),
+    readers: () => heavy.map((stream) => open("Read").end(subscribe(stream))),
   };
   for (const [who, stall] of Object.entries(stalls)) {
     const calls = stall().map((call) => call.on("error", () => {}));
@@ -71,7 +75,7 @@ test("callers that never finish a message, or never read one, are cut off before
     await eventually(`some ${who} are cut off`, cutOff);
     assert.ok((await gauge(node, "grpc_held_bytes")) <= 64 << 20);
     await client.appendToStream("served", numbered(0, 1));
-    assert.equal((await read(client, "heavy")).length, 1);
+    assert.equal((await read(client, heavy[0])).length, 1);
     calls.forEach((call) => call.close(http2.constants.NGHTTP2_CANCEL));
     await eventually("their memory is given back", async () => (await gauge(node, "grpc_held_bytes")) === 0);
   }
@@ -81,9 +85,11 @@ test("readers that ask for more than the heap all at once harm only themselves",
   const events = range(0, 1000).map(() => binaryEvent({ type: "small", data: new Uint8Array(1000) }));
   await client.appendToStream("wide", events);
   const [readAll, subscribe] = [[5 << 3, 0xe8, 0x07], field(6)];
-  for (const extent of [readAll, subscribe]) {
-    const request = frame(field(1, field(1, name("wide"), field(3)), extent));
-    const calls = range(0, 5000).map(() => open("Read").end(request));
+  // Subscriptions from one revision would share their events, and so not ask for much.
+  const revision = (n) => [2 << 3, 0x80 | (n % 512 & 0x7f), (n % 512) >> 7];
+  for (const [extent, from] of [[readAll, () => field(3)], [subscribe, revision]]) {
+    const request = (n) => frame(field(1, field(1, name("wide"), from(n)), extent));
+    const calls = range(0, 5000).map((n) => open("Read").end(request(n)));
     calls.forEach((call) => call.on("error", () => {}));
     const cutOff = () => calls.filter((call) => call.rstCode === http2.constants.NGHTTP2_ENHANCE_YOUR_CALM).length;
     await eventually("most are cut off", () => cutOff() > calls.length / 2);

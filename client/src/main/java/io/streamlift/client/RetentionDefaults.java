@@ -46,6 +46,7 @@ public final class RetentionDefaults {
                 .thenApply(RegistryReply.RetentionDefaults::rollouts);
     }
 
+    /** Fails as invalid if that very prefix has no default. */
     public CompletableFuture<Void> remove(String prefix) {
         return change(new RetentionDefault(prefix, Retention.UNLIMITED, Retention.UNLIMITED, 0), Action.REMOVE);
     }

@@ -48,6 +48,7 @@ final class SubscribeCall implements TailListener {
                 MAX_BACKLOG_BYTES,
                 call::evict);
         call.onProgress(reader::progressed);
+        reader.sharesConnection(call::connectionBusyNanos);
         call.whenGone(reader::stop);
     }
 

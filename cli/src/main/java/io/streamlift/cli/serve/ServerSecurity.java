@@ -3,6 +3,7 @@ package io.streamlift.cli.serve;
 import io.streamlift.protocol.net.Addresses;
 import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.tls.Tls;
+import io.streamlift.server.access.TrialHandshake;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Objects;
@@ -47,7 +48,9 @@ final class ServerSecurity {
         if (insecure) {
             throw new IllegalArgumentException("give --tls or --insecure, not both");
         }
-        return Tls.loadAs(role, certificate);
+        Tls tls = Tls.loadAs(role, certificate);
+        TrialHandshake.require(role, tls);
+        return tls;
     }
 
     private void requireHarmless(String listen) {

@@ -44,8 +44,10 @@ final class AdminCall extends NodeCall {
             // A call ends only with an answer, so the node is asked something that every caller may ask.
             return new Request.Administer(id, new AdminRequest.ListWaves());
         }
-        if (request instanceof AdminRequest.Sequenced change) {
-            return new Request.Administer(id, new AdminRequest.Ordered(ticket, change));
+        if (request.unwrapped() instanceof AdminRequest.Sequenced change) {
+            var ordered = new AdminRequest.Ordered(
+                    ticket, change, request instanceof AdminRequest.Ordered given ? given.delegate() : 0);
+            return new Request.Administer(id, link.knowsThirdVersion ? ordered : SecondVersion.translate(ordered));
         }
         return link.knowsThirdVersion ? plain : new Request.Administer(id, SecondVersion.translate(request));
     }
@@ -62,7 +64,7 @@ final class AdminCall extends NodeCall {
 
     /** Had an earlier attempt of a retirement taken effect, its ticket would bring that answer again. It is often told to wait first. */
     private boolean isRemembered() {
-        return request instanceof AdminRequest.Retire;
+        return request.unwrapped() instanceof AdminRequest.Retire;
     }
 
     @Override

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,17 +21,26 @@ import org.jspecify.annotations.Nullable;
  * The memory of a process for events that wait for the readers of tails. A batch counts once, however many readers wait for it.
  *
  * <p>A tail can fetch its events again, so a reader for which there is no room pauses, and is woken in its turn. Only a reader that has
- * stopped reading is evicted, and only while others wait. No reader is called under this object's lock.
+ * stopped reading is evicted, and only while others wait; and a new one that has waited long behind such readers of its own caller. No reader is called under this object's lock.
  */
 public final class TailMemory {
     /** A reader that has been offered events, and has taken no byte for this long, has stalled. */
     static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** Readers that share a connection take turns on it, so each may go this long without a byte. */
+    static final long STALL_ON_BUSY_CONNECTION_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+    /** Each reader that never reads holds up those behind it until it has stalled, so a crowd of them would for minutes. */
+    static final long MAX_WAIT_BEHIND_STALLED_NANOS = TimeUnit.SECONDS.toNanos(15);
 
     /** Roughly what the heap spends on a batch for each reader that waits for it. */
     static final int REFERENCE_BYTES = 128;
 
     /** Up to this a batch need not wait its turn, so that live events pass readers that are catching up. */
     private static final int SMALL_BYTES = 32 << 10;
+
+    /** Even a reader that is far behind may wait this long for its next batch. */
+    private static final long FETCH_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private static final long CHECK_MILLIS = 250;
 
@@ -46,7 +56,7 @@ public final class TailMemory {
     }
 
     /** Queues take turns, so neither another caller's readers nor a crowd that never read hold up one that keeps up. */
-    private record QueueKey(Object caller, boolean hasRead) {}
+    private record QueueKey(Object caller, boolean hasRead, boolean keepsUp) {}
 
     private final long capacity;
     private final LongSupplier clock;
@@ -80,9 +90,11 @@ public final class TailMemory {
         }
     }
 
-    /** Large batches leave room for small ones, and each caller for the others. */
-    private boolean fits(Object caller, long bytes) {
-        long margin = Math.min(bytes, capacity / 8) + paidByCaller.getOrDefault(caller, 0L) / 4;
+    /** Large batches leave room for small ones, each caller for the others, and readers that may be slow for those that keep up. */
+    private boolean fits(Holder holder, long bytes) {
+        long margin = Math.min(bytes, capacity / 8)
+                + paidByCaller.getOrDefault(holder.caller, 0L) / 4
+                + (holder.keepsUp || bytes <= SMALL_BYTES ? 0 : capacity / 4);
         return used == 0 || used + bytes + margin <= capacity;
     }
 
@@ -96,7 +108,7 @@ public final class TailMemory {
             granted = wakes.size();
             for (var entry : new LinkedHashMap<>(queues).entrySet()) {
                 Holder first = entry.getValue().iterator().next();
-                if (fits(first.caller, first.wantedBytes)) {
+                if (fits(first, first.wantedBytes)) {
                     first.leaveQueue();
                     first.reserve(first.wantedBytes);
                     first.wantedBytes = 0;
@@ -147,7 +159,7 @@ public final class TailMemory {
             wanted += holder.evicted ? -part : holder.queue == null ? 0 : holder.wantedBytes;
             if (part > 0) {
                 byCaller.merge(holder.caller, part, Long::sum);
-                if (!holder.evicted && now - holder.progressNanos >= STALL_NANOS) {
+                if (!holder.evicted && holder.hasStalled(now)) {
                     stalled.put(holder, part);
                 }
             }
@@ -157,11 +169,27 @@ public final class TailMemory {
                 .filter(entry -> 2 * byCaller.getOrDefault(entry.getKey().caller, 0L) >= most)
                 .sorted(Map.Entry.<Holder, Long>comparingByValue().reversed())
                 .toList();
+        Set<Object> callers = new HashSet<>();
         for (var victim : victims) {
             if (wanted > 0 && 8 * victim.getValue() >= victims.get(0).getValue()) {
                 wanted -= victim.getValue();
                 victim.getKey().evicted = true;
                 actions.add(victim.getKey().evict);
+                callers.add(victim.getKey().caller);
+            }
+        }
+        evictLongWaiting(callers, now, actions);
+    }
+
+    private void evictLongWaiting(Set<Object> callers, long now, List<Runnable> actions) {
+        for (Holder holder : holders) {
+            if (holder.queue != null
+                    && !holder.hasRead
+                    && callers.contains(holder.caller)
+                    && now - holder.queuedNanos >= MAX_WAIT_BEHIND_STALLED_NANOS) {
+                holder.leaveQueue();
+                holder.evicted = true;
+                actions.add(holder.evict);
             }
         }
     }
@@ -178,7 +206,21 @@ public final class TailMemory {
         private long wantedBytes;
         private long reservedBytes;
         private long reservedNanos;
+        private long queuedNanos;
         private boolean hasRead;
+
+        /** Whether it has waited longer for events than it took to read those before, and has not been slow since. */
+        private boolean keepsUp;
+
+        /** When any reader of its connection last took a byte, if it shares one. */
+        volatile @Nullable LongSupplier connectionProgress;
+
+        /** When it last began or ceased to have unread events. */
+        private long changedNanos = clock.getAsLong();
+
+        /** For how long it last had them. */
+        private long busyNanos = STALL_NANOS;
+
         private boolean evicted;
         private boolean closed;
 
@@ -198,8 +240,9 @@ public final class TailMemory {
                 if (closed) {
                     return false;
                 }
+                judgePace();
                 long bytes = REFERENCE_BYTES + (charge.readers == 0 ? charge.bytes : 0);
-                if (!admits(bytes)) {
+                if (!admits(charge, bytes)) {
                     wantedBytes = Math.max(wantedBytes, REFERENCE_BYTES + charge.bytes);
                     // One that has unread events first shows that it still reads.
                     if (charges.isEmpty()) {
@@ -212,6 +255,7 @@ public final class TailMemory {
                 }
                 if (charges.isEmpty()) {
                     progressed();
+                    changedNanos = progressNanos;
                 }
                 charges.add(charge);
                 pay(bytes);
@@ -231,6 +275,11 @@ public final class TailMemory {
                 }
                 progressed();
                 hasRead = true;
+                if (charges.isEmpty()) {
+                    busyNanos = progressNanos - changedNanos;
+                    changedNanos = progressNanos;
+                    keepsUp &= busyNanos < STALL_NANOS;
+                }
                 drop(charge);
                 if (wantedBytes > 0) {
                     joinQueue();
@@ -251,18 +300,37 @@ public final class TailMemory {
             }
         }
 
-        private boolean admits(long bytes) {
-            if (bytes <= SMALL_BYTES && reservedBytes > SMALL_BYTES && fits(caller, bytes)) {
+        /** A wait for memory says nothing about the reader. */
+        private void judgePace() {
+            if (wantedBytes > 0 || reservedBytes > 0) {
+                return;
+            }
+            long unchangedNanos = clock.getAsLong() - changedNanos;
+            if (charges.isEmpty()) {
+                keepsUp |= unchangedNanos > Math.max(busyNanos, FETCH_NANOS);
+            } else {
+                keepsUp &= unchangedNanos < STALL_NANOS;
+            }
+        }
+
+        private boolean admits(Charge charge, long bytes) {
+            if (charge.bytes <= SMALL_BYTES && reservedBytes > SMALL_BYTES && fits(this, bytes)) {
                 return true; // The reservation is for another of this reader's tails.
             }
             long reserved = reservedBytes;
             reserve(0);
-            boolean itsTurn = reserved > 0 || bytes <= SMALL_BYTES || !hasQueue();
-            return bytes <= reserved || (itsTurn && fits(caller, bytes));
+            boolean itsTurn = reserved > 0 || bytes <= SMALL_BYTES || !(hasQueue(true) || hasQueue(keepsUp));
+            return bytes <= reserved || (itsTurn && fits(this, bytes));
         }
 
-        private boolean hasQueue() {
-            return queues.containsKey(new QueueKey(caller, true)) || queues.containsKey(new QueueKey(caller, false));
+        private boolean hasQueue(boolean ofThoseThatKeepUp) {
+            return queues.containsKey(new QueueKey(caller, true, ofThoseThatKeepUp))
+                    || queues.containsKey(new QueueKey(caller, false, ofThoseThatKeepUp));
+        }
+
+        private boolean hasStalled(long now) {
+            boolean connectionIsBusy = connectionProgress != null && now - connectionProgress.getAsLong() < STALL_NANOS;
+            return now - progressNanos >= (connectionIsBusy ? STALL_ON_BUSY_CONNECTION_NANOS : STALL_NANOS);
         }
 
         /** Its part of the batches that it waits for. */
@@ -298,7 +366,8 @@ public final class TailMemory {
 
         private void joinQueue() {
             if (queue == null) {
-                queue = new QueueKey(caller, hasRead);
+                queue = new QueueKey(caller, hasRead, keepsUp);
+                queuedNanos = clock.getAsLong();
                 queues.computeIfAbsent(queue, key -> new LinkedHashSet<>()).add(this);
                 checkSoon();
             }

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * The tails of one reader, with one bound on the events that wait for it, however many tails it has. Beyond the bound a tail
@@ -73,6 +74,11 @@ public final class TailReader {
         memory.progressed();
     }
 
+    /** Says that it shares its connection, and gives the {@link System#nanoTime} at which events last left on that. */
+    public void sharesConnection(LongSupplier progressNanos) {
+        memory.connectionProgress = progressNanos;
+    }
+
     /** Says that a batch has left for the reader. Any thread may call it. */
     public void taken(SharedBatch batch) {
         memory.release(batch.charge);
@@ -113,6 +119,7 @@ public final class TailReader {
     /** Queues a tail that is in no feed. */
     void pause(SharedTail tail, int missedBytes) {
         uncount(tail);
+        tail.turnBytes = 0;
         tail.expectedBytes = Math.max(OPENING_BYTES, missedBytes);
         waiting.add(tail);
         // Before the backlog is read, so that either this call or the next of taken() sees that there is room.

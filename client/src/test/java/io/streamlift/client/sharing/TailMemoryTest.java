@@ -84,6 +84,56 @@ class TailMemoryTest {
         assertThat(new Reader("other", new Charge(MIB)).holds).isTrue();
     }
 
+    @Test
+    void aReaderThatKeepsUpDoesNotWaitForSlowOnes() {
+        Reader prompt = new Reader("app", new Charge(MIB));
+        prompt.take();
+        assertThat(crowd("app", 100)).anyMatch(reader -> !reader.holds);
+
+        nowNanos += 1_000_000_000;
+        prompt.offer();
+
+        assertThat(prompt.holds).isTrue();
+    }
+
+    @Test
+    void aNewReaderDoesNotWaitForMinutesBehindACrowdThatNeverReads() {
+        List<Reader> stalled = crowd("app", 1_000);
+
+        nowNanos += TailMemory.MAX_WAIT_BEHIND_STALLED_NANOS;
+        check();
+
+        assertThat(stalled.get(999).evicted).isTrue();
+    }
+
+    @Test
+    void readersThatTakeTurnsOnABusyConnectionHaveNotStalled() {
+        List<Reader> readers = crowd("app", 100);
+        readers.forEach(reader -> reader.holder.connectionProgress = () -> nowNanos);
+
+        nowNanos += 5 * TailMemory.STALL_NANOS;
+        check();
+        assertThat(readers).noneMatch(reader -> reader.evicted);
+
+        nowNanos += TailMemory.STALL_ON_BUSY_CONNECTION_NANOS;
+        check();
+        assertThat(readers.get(0).evicted).isTrue();
+    }
+
+    @Test
+    void aReaderThatSharesItsBatchAfterAllGivesUpItsReservation() {
+        List<Reader> blocking = crowd("other", 100);
+        var paused = memory.new Holder("other", held, () -> {}, () -> {});
+        assertThat(paused.hold(new Charge(MIB))).isFalse();
+        blocking.forEach(reader -> reader.holder.close());
+        check();
+
+        Reader first = new Reader("other", new Charge(MIB));
+        assertThat(paused.hold(first.batch)).isTrue();
+
+        assertThat(held.sum()).isEqualTo(MIB + 2 * TailMemory.REFERENCE_BYTES);
+    }
+
     private List<Reader> crowd(String caller, int count) {
         return Stream.generate(() -> new Reader(caller, new Charge(MIB)))
                 .limit(count)

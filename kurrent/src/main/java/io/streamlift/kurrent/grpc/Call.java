@@ -165,6 +165,11 @@ public final class Call {
         onProgress = action;
     }
 
+    /** When its connection was last busy with any call's events. Any thread may ask. */
+    public long connectionBusyNanos() {
+        return outbox.lastSliceNanos();
+    }
+
     private void progressed() {
         shares.connection().touch();
         shares.slot().touch();

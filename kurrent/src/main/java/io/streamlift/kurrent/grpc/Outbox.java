@@ -6,12 +6,15 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
+import io.netty.util.AttributeKey;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
 /** A call's unsent messages, in order. A large one leaves a slice at a time, which tells a slow caller from one that has stalled. */
 final class Outbox {
     private static final int SLICE_BYTES = 32 << 10;
+
+    private static final AttributeKey<Long> LAST_SLICE_NANOS = AttributeKey.valueOf(Outbox.class, "last slice");
 
     private record Unsent(ByteBuf bytes, ChannelFutureListener written) {}
 
@@ -31,6 +34,12 @@ final class Outbox {
         write(SLICE_BYTES);
     }
 
+    /** When a slice of any call's large message last left on the connection. Small ones cannot keep it busy. */
+    long lastSliceNanos() {
+        Long nanos = stream.parent().attr(LAST_SLICE_NANOS).get();
+        return nanos != null ? nanos : System.nanoTime() - Long.MAX_VALUE / 2;
+    }
+
     /** Hands all that is left to the stream, so that trailers can follow. */
     void writeAll() {
         awaitsSlice = false;
@@ -44,13 +53,27 @@ final class Outbox {
                 var _ = write(last.bytes).addListener(last.written);
             } else {
                 awaitsSlice = true;
-                // Later, because the listener runs inside a flush.
+                ChannelFutureListener next = this::sliceWritten;
                 var _ = write(queue.element().bytes.readRetainedSlice(sliceBytes))
-                        .addListener(_ -> stream.eventLoop().execute(() -> {
-                            awaitsSlice = false;
-                            write(SLICE_BYTES);
-                        }));
+                        .addListener(next);
             }
+        }
+    }
+
+    private void sliceWritten(ChannelFuture slice) throws Exception {
+        if (slice.isSuccess()) {
+            stream.parent().attr(LAST_SLICE_NANOS).set(System.nanoTime());
+            // Later, because this runs inside a flush.
+            stream.eventLoop().execute(() -> {
+                awaitsSlice = false;
+                write(SLICE_BYTES);
+            });
+            return;
+        }
+        // At once, because the budget has already given the room of a call that is gone to others.
+        awaitsSlice = false;
+        while (!queue.isEmpty()) {
+            queue.remove().written.operationComplete(slice);
         }
     }
 

@@ -22,8 +22,14 @@ public sealed interface AdminRequest extends RegistryRequest {
     /**
      * Applies the change at most once, and never after one with a later ticket. A repeat is given the first answer.
      * Answered {@code Ticketed}, with nothing changed, if it has no ticket yet or that can no longer be used.
+     *
+     * @param delegate the token that asks, or 0 for the cluster's admin. A token's change passes only that token's tickets.
      */
-    record Ordered(Ticket ticket, Sequenced change) implements AdminRequest {}
+    record Ordered(Ticket ticket, Sequenced change, long delegate) implements AdminRequest {
+        public Ordered(Ticket ticket, Sequenced change) {
+            this(ticket, change, 0);
+        }
+    }
 
     /** What is being asked for, whatever it is wrapped in. */
     default AdminRequest unwrapped() {
@@ -266,6 +272,19 @@ public sealed interface AdminRequest extends RegistryRequest {
 
     /** Answered {@code Certificates}. */
     record ListCertificates() implements AdminRequest {}
+
+    /** Whether its answer is a whole table, which can be a hundred thousand times as large as the request. */
+    default boolean listsTable() {
+        return this instanceof Status
+                || this instanceof ListWaves
+                || this instanceof CountMoves
+                || this instanceof CountPastMoves
+                || this instanceof GetActivity
+                || this instanceof GetVersions
+                || this instanceof ListCertificates
+                || this instanceof ListRetentionDefaults
+                || this instanceof ListTokens;
+    }
 
     /** Whether answering it may take a walk over many streams. */
     default boolean scans() {

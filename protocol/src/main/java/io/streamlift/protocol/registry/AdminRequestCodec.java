@@ -68,6 +68,16 @@ final class AdminRequestCodec {
             ordered.ticket().write(out);
             inner.write(ordered.change(), out);
         });
+        codec.addLater(
+                249,
+                Ordered.class,
+                ordered -> ordered.delegate() != 0,
+                in -> new Ordered(Ticket.read(in), readSequenced(inner, in), in.fixed64()),
+                (ordered, out) -> {
+                    ordered.ticket().write(out);
+                    inner.write(ordered.change(), out);
+                    out.fixed64(ordered.delegate());
+                });
     }
 
     private static Sequenced readSequenced(Union<RegistryRequest> codec, WireReader in) {

@@ -27,6 +27,9 @@ public final class SecondVersion {
     }
 
     public static AdminRequest translate(AdminRequest request) {
+        if (request instanceof AdminRequest.Ordered ordered) {
+            return new AdminRequest.Ordered(ordered.ticket(), ordered.change());
+        }
         return request instanceof AdminRequest.ListRetentionDefaults
                 ? new AdminRequest.ListRetentionDefaults(false)
                 : request;

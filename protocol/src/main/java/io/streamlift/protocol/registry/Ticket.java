@@ -5,7 +5,7 @@ import io.streamlift.protocol.wire.WireWriter;
 
 /**
  * The place of one admin change among all the others, as the registry gave it out. It is a fencing token: once a change
- * with a higher number has been applied, no copy of this one can be. See {@link AdminRequest.Ordered}.
+ * of the same caller or of the cluster's admin has been applied with a higher number, no copy of this one can be. See {@link AdminRequest.Ordered}.
  *
  * @param first the number of the first ticket that the same call was given, which tells which of two calls began later
  * @param issuedMillis by the registry's own clock

@@ -7,8 +7,6 @@ import java.util.Locale;
 import java.util.Optional;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
-import javax.net.ssl.SSLPeerUnverifiedException;
-import javax.net.ssl.SSLSession;
 
 /** What the cluster's authority says the holder of a certificate is, as the one organizational unit of its subject. */
 public enum Role {
@@ -22,15 +20,6 @@ public enum Role {
     /** The organizational unit. */
     public String unit() {
         return name().toLowerCase(Locale.ROOT);
-    }
-
-    /** The role that the other side proved in the handshake, if it showed a certificate. */
-    public static Optional<Role> ofPeer(SSLSession session) {
-        try {
-            return of((X509Certificate) session.getPeerCertificates()[0]);
-        } catch (SSLPeerUnverifiedException anonymous) {
-            return Optional.empty();
-        }
     }
 
     public static Optional<Role> of(X509Certificate certificate) {

@@ -2,10 +2,18 @@ package io.streamlift.protocol.tls;
 
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509TrustManager;
 
@@ -45,11 +53,14 @@ public final class Tls {
     /**
      * Reads the directory again, for the handshakes to come, and says whether it has changed. Open connections are not affected.
      * If {@link #loadAs} would refuse it, this throws the same and changes nothing.
+     *
+     * @param trial is given the new files first, and may refuse them in the same way
      */
-    public boolean reloadAs(Role role) {
+    public boolean reloadAs(Role role, Consumer<Tls> trial) {
         TlsFiles files = TlsFiles.readAs(role, path);
         boolean changed = !files.hasCertificatesOf(keys.latest());
         if (changed) {
+            trial.accept(new Tls(path, files));
             keys.renew(files);
         }
         return changed;
@@ -67,6 +78,21 @@ public final class Tls {
     /** Ends the handshake with anyone whose certificate is not the cluster's, or has another role. */
     public X509TrustManager trusting(Role... roles) {
         return new RoleTrust(() -> keys.latest().trust(), List.of(roles));
+    }
+
+    /**
+     * The role of the caller's certificate, if it showed one that is valid now. A resumed session brings its certificate with no check,
+     * though that may have expired or lost its authority since.
+     */
+    public Optional<Role> roleOfPeer(SSLSession session) {
+        try {
+            Certificate[] shown = session.getPeerCertificates();
+            X509Certificate[] chain = Arrays.copyOf(shown, shown.length, X509Certificate[].class);
+            keys.latest().trust().checkClientTrusted(chain, "UNKNOWN");
+            return Role.of(chain[0]);
+        } catch (SSLPeerUnverifiedException | CertificateException unproven) {
+            return Optional.empty();
+        }
     }
 
     /** The JDK's TLS, with this party's certificate and {@link #trusting} those roles. */

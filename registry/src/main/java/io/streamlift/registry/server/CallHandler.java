@@ -8,6 +8,7 @@ import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.tls.Role;
+import io.streamlift.protocol.tls.Tls;
 import io.streamlift.protocol.wire.Hello;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The serving end of one connection. It stops reading while the caller does not read, or has too many calls open, and
@@ -29,7 +31,8 @@ final class CallHandler extends FrameHandler {
     private static final long GREETING_SECONDS = 10;
 
     private final Function<Call, CompletableFuture<Answer>> service;
-    private final boolean secured;
+    private final @Nullable Tls own;
+    private final TableListings listings;
     private final Runnable evict;
     private final Budget.Share slot;
     private final Budget.Share held;
@@ -41,10 +44,11 @@ final class CallHandler extends FrameHandler {
     CallHandler(
             Channel channel,
             Function<Call, CompletableFuture<Answer>> service,
-            boolean secured,
+            @Nullable Tls own,
             Budget connections,
             Budget memory) {
-        this.secured = secured;
+        this.own = own;
+        listings = new TableListings(channel);
         this.service = service;
         evict = () -> channel.eventLoop().execute(() -> {
             complain(channel, "this member needs the room for other callers");
@@ -78,9 +82,15 @@ final class CallHandler extends FrameHandler {
     protected boolean onGreeting(Channel channel, byte[] payload) {
         Hello hello = Hello.decode(payload);
         SslHandler tls = channel.pipeline().get(SslHandler.class);
-        mayActAsMember = !secured
-                || (tls != null && Role.ofPeer(tls.engine().getSession()).equals(Optional.of(Role.REGISTRY)));
-        Hello.Reply reply = secured && tls == null
+        Optional<Role> role = own == null || tls == null
+                ? Optional.empty()
+                : own.roleOfPeer(tls.engine().getSession());
+        if (tls != null && role.isEmpty()) {
+            complain(channel, "the certificate of its resumed session is no longer valid");
+            return false;
+        }
+        mayActAsMember = own == null || role.equals(Optional.of(Role.REGISTRY));
+        Hello.Reply reply = own != null && tls == null
                 ? Hello.Reply.deny("this registry speaks only TLS; give the server --tls")
                 : hello.role() == Hello.Role.REGISTRY_USER
                         ? hello.answer(hello.cluster(), NodeList.NOBODY)
@@ -107,7 +117,10 @@ final class CallHandler extends FrameHandler {
         open++;
         slot.touch();
         throttle(channel);
-        var _ = service.apply(call).thenAcceptAsync(answer -> send(channel, number, answer), channel.eventLoop());
+        listings.serveInTurn(
+                call,
+                () -> service.apply(call)
+                        .thenAcceptAsync(answer -> send(channel, number, answer), channel.eventLoop()));
     }
 
     @Override
@@ -118,9 +131,13 @@ final class CallHandler extends FrameHandler {
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         throttle(context.channel());
+        listings.resume();
     }
 
     private void send(Channel channel, long number, Answer answer) {
+        if (held.isClosed()) {
+            return; // The task that closes the connection may be behind thousands of these.
+        }
         ByteBuf frame = frame(number, answer::write);
         if (frame == null) {
             send(

@@ -64,8 +64,7 @@ final class Port implements AutoCloseable {
                             // A caller that speaks in the clear gets through, to be refused with a sentence.
                             channel.pipeline().addLast(new OptionalSslHandler(serving));
                         }
-                        channel.pipeline()
-                                .addLast(new CallHandler(channel, service, serving != null, connections, memory));
+                        channel.pipeline().addLast(new CallHandler(channel, service, tls, connections, memory));
                     }
                 })
                 .bind(new InetSocketAddress(address.getHostString(), address.getPort()))

@@ -19,7 +19,7 @@ record RetentionDefaultCommands(RetentionDefaultTable table) {
 
     static final int MAX_OF_ONE_TOKEN = 100;
 
-    RetentionDefaults set(SetRetentionDefault request) {
+    RetentionDefaults set(SetRetentionDefault request, boolean hasThirdVersion) {
         RetentionDefault wanted = request.wanted();
         // An empty one would most likely come from a script's unset variable.
         require(!wanted.prefix().isEmpty(), "a default for retention needs a prefix that is not empty");
@@ -30,6 +30,11 @@ record RetentionDefaultCommands(RetentionDefaultTable table) {
             return new RetentionDefaults(table.version(), List.of(), List.of(), true);
         }
         if (request.action() == SetRetentionDefault.Action.REMOVE) {
+            require(
+                    !hasThirdVersion
+                            || table.all().stream()
+                                    .anyMatch(each -> each.prefix().equals(wanted.prefix())),
+                    "there is no default for retention with the prefix '" + wanted.prefix() + "'");
             requireNoRolloutAround(wanted.prefix());
             table.remove(wanted.prefix());
         } else {

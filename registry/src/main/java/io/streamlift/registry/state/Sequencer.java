@@ -35,6 +35,9 @@ import java.util.function.Function;
  * Applies each admin change once, and never after a later one, however long a copy of it lies in a paused node. Changes
  * are applied only in the order of their tickets. A caller that is still waiting is given a new ticket for one that has
  * been passed, and a stale copy has nobody to use that.
+ *
+ * <p>The change of a prefix's admin passes only its own tickets, or it could pass each of the operator's before that can be used.
+ * It still overrules anyone's earlier change to the same subject.
  */
 final class Sequencer {
     /** So that a change whose caller has given up does not land much later, just because no other has been made. */
@@ -65,14 +68,19 @@ final class Sequencer {
                 ticket.first() <= ticket.number() && ticket.number() <= tickets.lastIssued(),
                 "this registry never issued the request's ticket");
         UUID digest = digestOf(change);
-        TicketTable.Used used = tickets.get(ticket.number());
-        if (used != null && used.digest().equals(digest)) {
+        TicketTable.Used used = tickets.get(ticket.number(), digest);
+        if (used != null) {
             return used.reply();
         }
-        if (tickets.isForgotten(ticket.number())) {
+        long delegate = tables.globals.hasThirdVersion() ? request.delegate() : 0;
+        if (delegate != 0 && tables.tokens.get(delegate) == null) {
+            return new RegistryReply.Unavailable("the request's token has been revoked");
+        }
+        if (tickets.isForgotten(delegate, ticket.number())) {
             return new RegistryReply.Unavailable("the request is too old to tell whether it has been carried out");
         }
-        if (ticket.number() <= tickets.lastUsed() || tables.globals.nowMillis - ticket.issuedMillis() > TICKET_MILLIS) {
+        if (tickets.isPassed(delegate, ticket.number())
+                || tables.globals.nowMillis - ticket.issuedMillis() > TICKET_MILLIS) {
             return new RegistryReply.Ticketed(
                     ticket.number(),
                     new Ticket(tickets.issue(), ticket.first(), tables.globals.nowMillis, ticket.lastNodeId()));
@@ -91,7 +99,7 @@ final class Sequencer {
             subject = "";
         }
         if (!(reply instanceof RegistryReply.Unavailable)) {
-            tickets.add(new TicketTable.Used(ticket.number(), ticket.first(), digest, subject, reply));
+            tickets.add(delegate, new TicketTable.Used(ticket.number(), ticket.first(), digest, subject, reply));
         }
         return reply;
     }

@@ -57,11 +57,13 @@ final class TokenCommands {
     private TokenInfo add(CreateToken request) {
         List<TokenInfo> all = tokens.all();
         if (all.size() == MAX_TOKENS) {
-            tokens.remove(all.stream()
+            long oldest = all.stream()
                     .filter(TokenInfo::revoked)
                     .findFirst()
                     .orElseThrow(() -> new Rejection("there are " + MAX_TOKENS + " tokens already; revoke one"))
-                    .id());
+                    .id();
+            tokens.remove(oldest);
+            tables.tickets.forgetToken(oldest);
         }
         TokenInfo token = new TokenInfo(
                 tokens.version() + 1,

@@ -38,7 +38,8 @@ public final class Meta {
         STREAM_METADATA,
         RETENTION_DEFAULTS,
         RETENTION_ROLLOUT,
-        DIGEST
+        DIGEST,
+        TOKENS_CHANGE
     }
 
     private final KeyValueStore store;

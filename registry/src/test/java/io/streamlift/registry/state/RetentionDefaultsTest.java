@@ -26,6 +26,14 @@ class RetentionDefaultsTest {
     private final Scene scene = new Scene(3);
 
     @Test
+    void aRemovalThatRemovesNothingIsRejected() {
+        var removal = new SetRetentionDefault(
+                new RetentionDefault("none/", 0, 0, 0), Action.REMOVE, SetRetentionDefault.ANY_VERSION);
+
+        assertThat(scene.rejection(removal)).contains("no default", "none/");
+    }
+
+    @Test
     void aNewStreamGetsThoseOfItsLongestPrefixAndNoOtherStreamChanges() {
         scene.create(1, "chat/old");
         Map.of("c", 1, "chat/", 2, "chat/a", 3, "chat/audit/", 0, "chat/b/x", 5)

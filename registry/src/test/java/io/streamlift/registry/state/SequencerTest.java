@@ -2,16 +2,23 @@ package io.streamlift.registry.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.access.Grant;
+import io.streamlift.protocol.access.Right;
+import io.streamlift.protocol.access.Secret;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.Ordered;
 import io.streamlift.protocol.registry.AdminRequest.Retire;
 import io.streamlift.protocol.registry.AdminRequest.Sequenced;
 import io.streamlift.protocol.registry.AdminRequest.SetDefaultFactor;
 import io.streamlift.protocol.registry.AdminRequest.SetGracePeriod;
+import io.streamlift.protocol.registry.AdminRequest.SetRetentionDefault;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Done;
 import io.streamlift.protocol.registry.RegistryReply.Ticketed;
+import io.streamlift.protocol.registry.RetentionDefault;
 import io.streamlift.protocol.registry.Ticket;
 import io.streamlift.registry.table.TicketTable;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** An admin change is applied once, never after a later one, and only to the node that it meant. */
@@ -78,11 +85,70 @@ class SequencerTest {
         assertThat(scene.ask(three)).isInstanceOf(RegistryReply.Unavailable.class);
     }
 
+    @Test
+    void noNumberOfATokensChangesPassesAnotherCallersTicket() {
+        long busy = newToken("busy");
+        Ordered ofOperator = ticketed(new SetDefaultFactor(3));
+        Ordered ofOther = ticketed(newToken("other"), defaultOf("other/", 1));
+        for (int i = 0; i <= TicketTable.MAX_REMEMBERED; i++) {
+            scene.ask(ticketed(busy, defaultOf("busy/", i)));
+        }
+
+        assertThat(scene.ask(ofOther)).isInstanceOf(RegistryReply.RetentionDefaults.class);
+        assertThat(scene.ask(ofOperator)).isInstanceOf(Done.class);
+    }
+
+    @Test
+    void aTokensChangeIsAppliedOnceEvenAfterARestart() {
+        Ordered once = ticketed(newToken("app"), defaultOf("app/", 1));
+        RegistryReply answer = scene.ask(once);
+        scene.registry = new Registry(scene.store);
+
+        assertThat(scene.ask(once)).isEqualTo(answer);
+        assertThat(scene.ask(new Ordered(once.ticket(), once.change()))).isEqualTo(answer);
+    }
+
+    @Test
+    void aTokensTicketIsPassedByItsOwnChangesAndTheOperators() {
+        long token = newToken("app");
+        for (long later : new long[] {token, 0}) {
+            Ordered stale = ticketed(token, defaultOf("app/a", 1));
+            scene.ask(ticketed(later, defaultOf("app/b", 1)));
+
+            assertThat(scene.ask(stale)).isInstanceOf(Ticketed.class);
+        }
+    }
+
+    @Test
+    void aLateChangeDoesNotUndoAnotherCallersLaterOne() {
+        Ordered stale = ticketed(defaultOf("app/", 1));
+        scene.ask(ticketed(newToken("app"), defaultOf("app/", 2)));
+
+        assertThat(scene.rejection(stale)).contains("a later change");
+    }
+
+    private long newToken(String name) {
+        var create = new AdminRequest.CreateToken(
+                name, List.of(new Grant(Right.ADMIN, name)), Secret.random().digest());
+        return ((RegistryReply.Tokens) scene.ask(create)).tokens().getFirst().id();
+    }
+
+    private static Sequenced defaultOf(String prefix, long maxCount) {
+        return new SetRetentionDefault(
+                new RetentionDefault(prefix, 0, maxCount, 0),
+                SetRetentionDefault.Action.SET,
+                SetRetentionDefault.ANY_VERSION);
+    }
+
+    private Ordered ticketed(long token, Sequenced change) {
+        return renewed(new Ordered(Ticket.NONE, change, token));
+    }
+
     private Ordered ticketed(Sequenced change) {
         return renewed(new Ordered(Ticket.NONE, change));
     }
 
     private Ordered renewed(Ordered request) {
-        return new Ordered(((Ticketed) scene.ask(request)).ticket(), request.change());
+        return new Ordered(((Ticketed) scene.ask(request)).ticket(), request.change(), request.delegate());
     }
 }

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Asks the registry for a native client that is not the cluster's admin, as far as its grants go. */
 final class AdminProxy {
@@ -23,6 +24,9 @@ final class AdminProxy {
 
     /** A request takes one more place for each so many of its bytes, which bounds their memory too. */
     private static final int BYTES_A_PLACE = 1 << 10;
+
+    /** The registry answers these one at a time, so this bounds how long another caller waits behind them. */
+    private static final int PLACES_FOR_A_TABLE = 16;
 
     private final Function<RegistryRequest, CompletableFuture<RegistryReply>> registry;
     private final Budget room = new Budget(MAX_OPEN);
@@ -34,11 +38,24 @@ final class AdminProxy {
         this.registry = registry;
     }
 
-    CompletableFuture<Response> run(Caller caller, Request.Administer errand) {
+    /** The room for a request and its answer, which must be closed in the end, or null if there is none now. */
+    Budget.@Nullable Share admit(Caller caller, AdminRequest request) {
         // A request that the registry has cannot be taken back, so it is pinned, and never evicted.
         Budget.Share slot =
-                (errand.request().scans() ? roomForScans : room).open(() -> {}).identify(caller);
-        if (!slot.pin(errand.request().scans() ? 1 : 1 + RequestLimits.sizeBytes(errand.request()) / BYTES_A_PLACE)) {
+                (request.scans() ? roomForScans : room).open(() -> {}).identify(caller);
+        return slot.pin(placesFor(request)) ? slot : null;
+    }
+
+    private static long placesFor(AdminRequest request) {
+        if (request.scans()) {
+            return 1;
+        }
+        return request.listsTable() ? PLACES_FOR_A_TABLE : 1 + RequestLimits.sizeBytes(request) / BYTES_A_PLACE;
+    }
+
+    CompletableFuture<Response> run(Caller caller, Request.Administer errand) {
+        Budget.Share slot = admit(caller, errand.request());
+        if (slot == null) {
             return CompletableFuture.completedFuture(
                     new Response.Failure(errand.id(), ErrorCode.REFUSED, "too many requests await the registry"));
         }
@@ -74,11 +91,12 @@ final class AdminProxy {
             case AdminRequest.ListPending list -> askOfWave(caller, list.wave(), request);
             case AdminRequest.StartWave start -> {
                 caller.require(request);
-                yield askInstead(request, new AdminRequest.StartWave(start.token(), caller.own(start.spec())));
+                yield askInstead(caller, request, new AdminRequest.StartWave(start.token(), caller.own(start.spec())));
             }
             case AdminRequest.SetRetentionDefault set -> {
                 caller.require(Right.ADMIN, set.wanted().prefix());
                 yield askInstead(
+                        caller,
                         request,
                         new AdminRequest.SetRetentionDefault(
                                 caller.own(set.wanted()), set.action(), set.expectedVersion()));
@@ -111,11 +129,10 @@ final class AdminProxy {
     }
 
     /** Under the request's ticket, if it has one. */
-    private CompletableFuture<RegistryReply> askInstead(AdminRequest request, AdminRequest.Sequenced own) {
+    private CompletableFuture<RegistryReply> askInstead(
+            Caller caller, AdminRequest request, AdminRequest.Sequenced own) {
         return registry.apply(
-                request instanceof AdminRequest.Ordered ordered
-                        ? new AdminRequest.Ordered(ordered.ticket(), own)
-                        : own);
+                request instanceof AdminRequest.Ordered ordered ? caller.own(ordered.ticket(), own) : own);
     }
 
     /** A wave's prefix never changes, so there is no race between looking and acting. */
@@ -125,7 +142,9 @@ final class AdminProxy {
                 return CompletableFuture.completedFuture(reply);
             }
             caller.require(wave);
-            return registry.apply(request);
+            return request.unwrapped() instanceof AdminRequest.Sequenced change
+                    ? askInstead(caller, request, change)
+                    : registry.apply(request);
         });
     }
 }

@@ -7,6 +7,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.access.Token;
+import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
@@ -30,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,6 +110,16 @@ public final class Authenticator {
             }
             return reply;
         });
+    }
+
+    /** Takes the room that the request would take on the native port. It must be closed in the end, and is null if there is none now. */
+    public Budget.@Nullable Share admit(Caller caller, AdminRequest request) {
+        return errands.admit(caller, request);
+    }
+
+    /** See {@link Tls#roleOfPeer}. */
+    public Optional<Role> roleOfPeer(SSLSession session) {
+        return Optional.ofNullable(tls).flatMap(own -> own.roleOfPeer(session));
     }
 
     /** To be put before the handlers that write to a caller who may hold a token. */

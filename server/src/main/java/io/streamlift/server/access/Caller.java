@@ -5,6 +5,7 @@ import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RetentionDefault;
+import io.streamlift.protocol.registry.Ticket;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.protocol.stream.StreamName;
@@ -93,6 +94,11 @@ public final class Caller {
     /** Likewise. */
     public RetentionDefault own(RetentionDefault wanted) {
         return wanted.withDelegate(isClusterAdmin() ? 0 : tokenId);
+    }
+
+    /** Likewise, so that the change passes no other caller's ticket. */
+    public AdminRequest.Ordered own(Ticket ticket, AdminRequest.Sequenced change) {
+        return new AdminRequest.Ordered(ticket, change, isClusterAdmin() ? 0 : tokenId);
     }
 
     /** Leaves out those that it may not change. */

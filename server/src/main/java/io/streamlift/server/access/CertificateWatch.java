@@ -54,7 +54,7 @@ public final class CertificateWatch {
 
     private void reload() {
         try {
-            if (tls.reloadAs(role)) {
+            if (tls.reloadAs(role, renewed -> TrialHandshake.require(role, renewed))) {
                 LOG.info("Loaded the changed certificates. This server's own expires at {}", tls.expiry());
                 reportDueNanos = System.nanoTime();
             }

@@ -7,8 +7,10 @@ import io.streamlift.server.access.Authenticator;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -58,14 +60,17 @@ record ApiRequest(
         if (head.uri().indexOf('#') >= 0) {
             throw ApiException.malformed("a # in a path or query is written %23");
         }
-        try {
-            QueryStringDecoder query = new QueryStringDecoder(head.uri());
-            // Only to refuse what is not UTF-8, for which the decoder would put U+FFFD.
-            var _ = percentDecode(query.rawQuery());
-            return query.parameters();
-        } catch (IllegalArgumentException e) {
-            throw ApiException.malformed("the query is not percent-encoded: " + e.getMessage());
+        Map<String, List<String>> parameters = new LinkedHashMap<>();
+        for (String pair :
+                new QueryStringDecoder(head.uri()).rawQuery().replace('+', ' ').split("&", -1)) {
+            String[] parts = pair.split("=", 2);
+            if (!pair.isEmpty()) {
+                parameters
+                        .computeIfAbsent(percentDecode(parts[0]), _ -> new ArrayList<>())
+                        .add(parts.length == 2 ? percentDecode(parts[1]) : "");
+            }
         }
+        return parameters;
     }
 
     long number(String parameter, long least, long most, long unlessGiven) {

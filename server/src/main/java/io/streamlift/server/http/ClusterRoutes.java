@@ -13,6 +13,7 @@ import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.ClusterVersions;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.Ticket;
 import io.streamlift.protocol.registry.Timeline;
 import io.streamlift.protocol.registry.VouchAdvice;
 import io.streamlift.protocol.registry.WaveSpec;
@@ -24,8 +25,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -42,10 +44,10 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
     CompletableFuture<Reply> startWave() {
         WaveSpec spec = Json.parse(request.body(), ClusterRoutes::readSpec);
         caller.require(Right.ADMIN, spec.selection().prefix());
-        return admin().startWave(caller.own(spec)).thenApply(ClusterRoutes::toReply);
+        return askForWave(admin(), new AdminRequest.StartWave(UUID.randomUUID(), caller.own(spec)));
     }
 
-    CompletableFuture<Reply> onWave(String id, BiFunction<Admin, Long, CompletableFuture<WaveStatus>> action) {
+    CompletableFuture<Reply> onWave(String id, LongFunction<AdminRequest> action) {
         if (!id.matches("[0-9]{1,18}")) {
             throw ApiException.notFound("there is no wave '" + id + "'");
         }
@@ -54,7 +56,12 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         CompletableFuture<?> allowed = caller.isClusterAdmin()
                 ? CompletableFuture.completedFuture(true)
                 : admin.wave(wave).thenAccept(caller::require);
-        return allowed.thenCompose(_ -> action.apply(admin, wave)).thenApply(ClusterRoutes::toReply);
+        return allowed.thenCompose(_ -> askForWave(admin, action.apply(wave)));
+    }
+
+    private CompletableFuture<Reply> askForWave(Admin admin, AdminRequest asked) {
+        AdminRequest own = asked instanceof AdminRequest.Sequenced change ? caller.own(Ticket.NONE, change) : asked;
+        return admin.send(own, RegistryReply.Wave.class).thenApply(wave -> toReply(wave.status()));
     }
 
     CompletableFuture<Reply> listWaves() {

@@ -9,6 +9,7 @@ import io.streamlift.protocol.registry.AdminRequest.SetRetentionDefault.Action;
 import io.streamlift.protocol.registry.RegistryReply.RetentionDefaults;
 import io.streamlift.protocol.registry.RetentionDefault;
 import io.streamlift.protocol.registry.RetentionRollout;
+import io.streamlift.protocol.registry.Ticket;
 import io.streamlift.server.access.Caller;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -59,7 +60,10 @@ record RetentionDefaultRoutes(StreamliftClient client, ApiRequest request, Calle
                 .forChange(client, DEADLINE)
                 .admin()
                 .send(
-                        new SetRetentionDefault(caller.own(asked.wanted()), asked.action(), asked.expectedVersion()),
+                        caller.own(
+                                Ticket.NONE,
+                                new SetRetentionDefault(
+                                        caller.own(asked.wanted()), asked.action(), asked.expectedVersion())),
                         RetentionDefaults.class)
                 .thenApply(now -> {
                     if (now.conflict()) {

@@ -7,10 +7,9 @@ import static io.streamlift.server.http.Route.post;
 import static io.streamlift.server.http.Route.put;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.streamlift.client.Admin;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.Fitness;
-import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.access.Caller;
 import io.streamlift.server.metrics.Exposition;
@@ -20,13 +19,16 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /** Which request goes where. Only those marked {@code open} need no token; the rest check what their caller may do. */
 final class Routes {
+    private static final AdminRequest TABLE = new AdminRequest.Status();
+    private static final AdminRequest SCAN = new AdminRequest.ListByPrefix("", null, 1, false);
+
     private final Authenticator gate;
     private final Supplier<StreamliftClient> client;
     private final BooleanSupplier serving;
@@ -39,7 +41,7 @@ final class Routes {
             get("/healthz", (request, _) -> completedFuture(health(request))).withParameters("require"),
             get("/readyz", open(_ -> readiness())),
             get("/metrics", (request, _) -> asCaller(request, _ -> completedFuture(nodeMetrics()))),
-            get("/metrics/cluster", cluster((routes, _) -> routes.metrics())),
+            get("/metrics/cluster", listing(TABLE, ClusterRoutes::new, ClusterRoutes::metrics)),
             post("/v1/streams/{name}/events", streams(StreamRoutes::append)).withBody(),
             get("/v1/streams/{name}/events", streams(StreamRoutes::read))
                     .withParameters("from", "from_time", "limit", "direction"),
@@ -52,22 +54,22 @@ final class Routes {
             put("/v1/streams/{name}/retention", retention(RetentionRoutes::limit))
                     .withBody(),
             get("/v1/streams/{name}/replicas", diagnosis(DiagnosisRoutes::replicas)),
-            get("/v1/streams", api(ListingRoutes::new, (routes, _) -> routes.list()))
+            get("/v1/streams", listing(SCAN, ListingRoutes::new, ListingRoutes::list))
                     .withParameters("prefix", "condition", "wave", "after", "limit"),
-            get("/v1/retention-defaults", defaults(RetentionDefaultRoutes::list)),
+            get("/v1/retention-defaults", listing(TABLE, RetentionDefaultRoutes::new, RetentionDefaultRoutes::list)),
             put("/v1/retention-defaults", defaults(RetentionDefaultRoutes::set)).withBody(),
             delete("/v1/retention-defaults", defaults(RetentionDefaultRoutes::remove))
                     .withParameters(RetentionDefaultRoutes.PREFIX, RetentionDefaultRoutes.EXPECTED),
             post("/v1/heads", many((routes, _) -> routes.heads())).withBody(),
             post("/v1/tails", many((routes, _) -> routes.openTails())).withBody(),
             patch("/v1/tails/{id}", many(ManyStreamsRoutes::changeTails)).withBody(),
-            get("/v1/waves", cluster((routes, _) -> routes.listWaves())),
+            get("/v1/waves", listing(TABLE, ClusterRoutes::new, ClusterRoutes::listWaves)),
             post("/v1/waves", cluster((routes, _) -> routes.startWave())).withBody(),
-            get("/v1/waves/{id}", wave(Admin::wave)),
-            post("/v1/waves/{id}/pause", wave(Admin::pauseWave)),
-            post("/v1/waves/{id}/resume", wave(Admin::resumeWave)),
-            post("/v1/waves/{id}/cancel", wave(Admin::cancelWave)),
-            get("/v1/cluster", cluster((routes, _) -> routes.status())),
+            get("/v1/waves/{id}", wave(AdminRequest.GetWave::new)),
+            post("/v1/waves/{id}/pause", wave(AdminRequest.PauseWave::new)),
+            post("/v1/waves/{id}/resume", wave(AdminRequest.ResumeWave::new)),
+            post("/v1/waves/{id}/cancel", wave(AdminRequest.CancelWave::new)),
+            get("/v1/cluster", listing(TABLE, ClusterRoutes::new, ClusterRoutes::status)),
             get("/v1/cluster/activity", cluster((routes, _) -> routes.activity()))
                     .withParameters("seconds"));
 
@@ -141,8 +143,16 @@ final class Routes {
         return api(ClusterRoutes::new, operation);
     }
 
-    private Route.Handler wave(BiFunction<Admin, Long, CompletableFuture<WaveStatus>> action) {
+    private Route.Handler wave(LongFunction<AdminRequest> action) {
         return cluster((routes, id) -> routes.onWave(id, action));
+    }
+
+    /** Charges the caller as the native port does for that request. */
+    private <R> Route.Handler listing(AdminRequest like, Group<R> group, Function<R, CompletableFuture<Reply>> list) {
+        return api(
+                (client, request, caller) -> new ListingTurn(
+                        gate, caller, like, request.thread(), () -> list.apply(group.of(client, request, caller))),
+                (turn, _) -> turn.take());
     }
 
     private <R> Route.Handler api(Group<R> group, Operation<R> operation) {

@@ -227,7 +227,7 @@ final class Handshake extends ChannelInboundHandlerAdapter {
     }
 
     private Optional<Role> provenRole() {
-        return tls().flatMap(tls -> Role.ofPeer(tls.engine().getSession()));
+        return tls().flatMap(tls -> port.gate().roleOfPeer(tls.engine().getSession()));
     }
 
     private Optional<SslHandler> tls() {

@@ -9,14 +9,17 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.registry.RequestLimits;
 import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.Ticket;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AdminProxyTest {
@@ -62,6 +65,32 @@ class AdminProxyTest {
         }
 
         assertThat(passedOn).hasValueBetween(1, 4);
+    }
+
+    @Test
+    void aListingOfATableIsChargedForItsAnswer() {
+        AdminProxy errands = new AdminProxy(_ -> new CompletableFuture<>());
+        Caller greedy = new Caller("greedy", List.of());
+
+        assertThat(Stream.generate(() -> errands.admit(greedy, new AdminRequest.ListRetentionDefaults()))
+                        .takeWhile(Objects::nonNull))
+                .hasSizeBetween(16, 64);
+    }
+
+    @Test
+    void aTicketIsUsedAsItsCallersWhateverItClaims() {
+        List<RegistryRequest> asked = new ArrayList<>();
+        AdminProxy recording = new AdminProxy(request -> {
+            asked.add(request);
+            return new CompletableFuture<>();
+        });
+        Caller guest = new Caller(7, "guest", List.of(new Grant(Right.ADMIN, "guest/")));
+        var start = new AdminRequest.StartWave(
+                new UUID(1, 1), WaveSpec.of(Selection.ofPrefix("guest/"), 3).withDelegate(7));
+
+        var _ = recording.run(guest, new Request.Administer(1, new AdminRequest.Ordered(Ticket.NONE, start, 0)));
+
+        assertThat(asked).containsExactly(new AdminRequest.Ordered(Ticket.NONE, start, 7));
     }
 
     @Test

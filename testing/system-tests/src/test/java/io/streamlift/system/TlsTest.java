@@ -39,12 +39,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
@@ -102,6 +105,34 @@ class TlsTest {
         }
         try (Socket plain = connect(secured.node())) {
             assertThat(greet(plain, hello).refusal()).contains("only TLS");
+        }
+    }
+
+    @Test
+    void aSessionThatIsResumedDoesNotOutliveItsCertificate() throws Exception {
+        Tls brief = Tls.load(Authority.open(secured.certs(""))
+                .issue(
+                        new Holder(Role.NODE, "brief", List.of()),
+                        Duration.ofDays(1).plusSeconds(15)));
+        SSLSocketFactory resuming = brief.context(Role.values()).getSocketFactory();
+        Map<LocalProcess, Hello> greetings = Map.of(
+                secured.node(), Hello.peer(cluster.status().cluster(), 99, idOf(secured.node())),
+                secured.local.registry().getFirst(), Hello.registryUser(Hello.ANY_CLUSTER));
+        greetings.forEach((server, hello) ->
+                assertThat(isAccepted(resuming, server, hello)).isTrue());
+
+        Thread.sleep(Duration.between(Instant.now(), brief.expiry().plusSeconds(2)));
+
+        greetings.forEach((server, hello) ->
+                assertThat(isAccepted(resuming, server, hello)).isFalse());
+    }
+
+    private boolean isAccepted(SSLSocketFactory sockets, LocalProcess server, Hello hello) {
+        try (Socket wire = connect(server);
+                Socket secure = sockets.createSocket(wire, "127.0.0.1", wire.getPort(), true)) {
+            return greet(secure, hello).accepted();
+        } catch (IOException cutOff) {
+            return false;
         }
     }
 

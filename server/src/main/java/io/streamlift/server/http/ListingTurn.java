@@ -1,0 +1,39 @@
+package io.streamlift.server.http;
+
+import io.streamlift.protocol.budget.Budget;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.server.access.Authenticator;
+import io.streamlift.server.access.Caller;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Runs a token's listing within the bounds of the native port. A native client that finds no room tries again, and so does this. */
+record ListingTurn(
+        Authenticator gate,
+        Caller caller,
+        AdminRequest like,
+        Executor thread,
+        Supplier<CompletableFuture<Reply>> listing) {
+    private static final int ATTEMPTS = 60;
+    private static final long GAP_MILLIS = 50;
+
+    CompletableFuture<Reply> take() {
+        return caller.isClusterAdmin() ? listing.get() : attempt(1);
+    }
+
+    private CompletableFuture<Reply> attempt(int number) {
+        Budget.Share room = gate.admit(caller, like);
+        if (room != null) {
+            return CompletableFuture.completedFuture(listing)
+                    .thenCompose(Supplier::get)
+                    .whenComplete((_, _) -> room.close());
+        }
+        if (number == ATTEMPTS) {
+            throw ApiException.refused("too many requests await the registry");
+        }
+        Executor later = CompletableFuture.delayedExecutor(GAP_MILLIS, TimeUnit.MILLISECONDS, thread);
+        return CompletableFuture.completedFuture(number + 1).thenComposeAsync(this::attempt, later);
+    }
+}
