@@ -1,0 +1,20 @@
+# Readers of tails held each other up in four ways
+
+**Found by** an outside test of the new bound on the memory of tails. No release had these.
+
+**How it showed.**
+
+1. Beside 60 slow readers, a fast tail of another stream waited 21 s for one event.
+2. A client that caught up on 1,000 streams over 20 Mbit/s had 705 subscriptions evicted.
+3. In a busy set, a quiet tail that had once brought 128 KiB got nothing for 40 s.
+4. After a brief shortage, 1,500 tails of one stream stayed up to 11 s late.
+
+**Cause.** In the same order: slow readers could hold all the memory; a stall was judged for each call, though calls take turns on their connection; a tail's turn was never begun anew; and a reader that came to share its batch kept its reservation for 3 s.
+
+**Fix.** A quarter of the memory is kept for readers that keep up. A call on a busy connection has 60 s before it counts as stalled. A pause ends a tail's turn, and a shared batch ends a reservation. A new reader that has waited 15 s behind stalled readers of its own caller is evicted with them, since a crowd of 5,000 would otherwise take minutes to clear.
+
+A first version made "new" and "keeps up" two values of one state. On a slow machine new readers then passed for ones that keep up, and were never cleared.
+
+**Tests.** Four cases of `TailMemoryTest`. The third fault is shown only by the outside script.
+
+**Cost.** Readers that are catching up have three quarters of the memory.
