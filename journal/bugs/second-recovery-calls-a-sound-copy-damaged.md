@@ -1,7 +1,5 @@
 # A second recovery calls a sound copy damaged
 
-This one is open.
-
 **Found by.** Seed 934206349 of the simulator, at 759a8ae9. The code is the same at fd4fe197.
 
 **How it shows.** A stream was lost, and recovered from a copy that ended at position 579. Then it was lost again, and the operator offered the directory of the node that had been retired first. That was sound, was committed up to 579, and had twelve more events.
@@ -11,5 +9,8 @@ The plan took those twelve for a hole. Told to keep positions, it gave up all 57
 
 **Cause.** `RecoveryPlan.sinceLastRecovery` has a case for a copy that the earlier recovery cut at damage, which keeps the copy's end and shortens what can be read. A sound copy falls into that case if its commit point is exactly where the earlier recovery ended.
 
-**The fix that was tried.** [One line](../variants/sound-copy-is-not-damaged.patch) leaves that case to copies that have a hole. With the same condition the seed passes. With the patch, so do 233 tests of `node` and the simulator that concern recovery.
-It came too late for a run of all the tests, and so was not taken. It still needs that run, new seeds, and a case in `RecoveryPlanTest`.
+**Fix.** A sound copy is cut at that point instead. A first patch only skipped the case for sound copies, which would have given such a copy up if the earlier recovery had recorded no end, as the first release's did not.
+
+**Test.** `RecoveryPlanTest.aSoundCopyThatWasCommittedJustAsFarAsAnEarlierRecoveryWentIsNotDamaged`, and the seed.
+
+**Cost.** None.

@@ -294,10 +294,11 @@ public final class NodeCommand {
             header = "Give your word that retired nodes no longer run.",
             description =
                     "If most nodes were retired while they were out of reach, they could still be running and accept"
-                            + " revoked tokens, so 'token revoke' names them and does not succeed. Make sure that their"
+                            + " revoked tokens, or serve lost streams. So 'token revoke' and 'stream recover' name them, and do not"
+                            + " succeed. Make sure that their"
                             + " processes have ended, and then run this.")
     void confirmStopped(
-            @Parameters(paramLabel = "ID", arity = "1..*", description = "The ids that 'token revoke' names.")
+            @Parameters(paramLabel = "ID", arity = "1..*", description = "The ids that those commands name.")
                     List<Integer> ids,
             @Mixin Target target,
             @Mixin Output output) {

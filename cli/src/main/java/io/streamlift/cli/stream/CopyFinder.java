@@ -47,14 +47,22 @@ final class CopyFinder {
      * @param survivors the running nodes that hold a copy
      * @param restsOnUnfinished whether every copy is empty, or may not have caught up with a move
      * @param neverHadAnEvent whether the disks of all its members show that
+     * @param hasLatestCopy whether half of its members run or have their last disks here, and so one of any majority
+     * @param oldHolders the directories and nodes whose copies the stream's members are known to have outlived
      */
-    record Found(RecoveryPlan<Holder> plan, NodeList survivors, boolean restsOnUnfinished, boolean neverHadAnEvent) {}
+    record Found(
+            RecoveryPlan<Holder> plan,
+            NodeList survivors,
+            boolean restsOnUnfinished,
+            boolean neverHadAnEvent,
+            boolean hasLatestCopy,
+            List<Holder> oldHolders) {}
 
     private final Session session;
     private final ClusterStatus status;
     private final List<OldDirectory> directories;
     private final Output output;
-    private final Map<Integer, Boolean> lastDisks = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> witnessedPositions = new ConcurrentHashMap<>();
     private final Set<Integer> warnedOf = ConcurrentHashMap.newKeySet();
 
     CopyFinder(Session session, ClusterStatus status, List<OldDirectory> directories, Output output) {
@@ -69,24 +77,47 @@ final class CopyFinder {
                 .nodes()
                 .filter(id -> ReplicaReport.infoOf(status, id).state() != NodeInfo.State.RETIRED)
                 .union(formerHolders(stream));
-        RecoveryPlan<Holder> plan = plan(stream, survivors);
+        List<Copy<Holder>> copies = read(stream, survivors);
+        RecoveryPlan<Holder> plan = plan(stream, copies);
+        List<Holder> holders = copies.stream().map(Copy::holder).distinct().toList();
+        NodeList quorum = stream.record().quorum();
         return new Found(
                 plan,
                 survivors,
                 plan.restsOnUnfinishedCopies(holder -> mayBeSyncNode(holder, stream)),
-                plan.showsNoEvent() && stream.record().quorum().all(id -> survivors.contains(id) || hasLastDiskOf(id)));
+                plan.showsNoEvent() && quorum.all(id -> survivors.contains(id) || hasLastDiskOf(id)),
+                2 * quorum.count(id -> holders.stream().anyMatch(holder -> mayBeLatestOf(id, holder))) >= quorum.size(),
+                holders.stream()
+                        .filter(holder -> quorum.all(id -> !mayBeLatestOf(id, holder)))
+                        .toList());
     }
 
     /** Whether a directory is that node's, and not an old state of it, which might predate the stream or its first event. */
     private boolean hasLastDiskOf(int node) {
-        return lastDisks.computeIfAbsent(node, _ -> {
-            long witnessed = session.ask(
-                            new AdminRequest.GetWitnessedPosition(node), RegistryReply.WitnessedPosition.class)
-                    .position();
-            return directories.stream()
-                    .anyMatch(directory ->
-                            directory.isOf(status.nodes().get(node - 1)) && directory.journalEnd() >= witnessed);
-        });
+        return directories.stream()
+                .anyMatch(directory -> directory.isOf(status.nodes().get(node - 1)) && reachesEndOf(node, directory));
+    }
+
+    /** A directory whose identity is damaged is judged by its journal alone. */
+    private boolean mayBeLatestOf(int member, Holder holder) {
+        ClusterStatus.NodeStatus node = status.nodes().get(member - 1);
+        return switch (holder) {
+            case OnNode(String name) ->
+                node.info().state() != NodeInfo.State.RETIRED
+                        && node.info().name().equals(name);
+            case InDirectory(OldDirectory directory) ->
+                (directory.isOf(node) || directory.identity().isEmpty()) && reachesEndOf(member, directory);
+        };
+    }
+
+    private boolean reachesEndOf(int node, OldDirectory directory) {
+        return directory.journalEnd()
+                >= witnessedPositions.computeIfAbsent(
+                        node,
+                        _ -> session.ask(
+                                        new AdminRequest.GetWitnessedPosition(node),
+                                        RegistryReply.WitnessedPosition.class)
+                                .position());
     }
 
     /** The nodes that the stream has left, and that still have their copies. They come last, since theirs are older. */
@@ -111,7 +142,7 @@ final class CopyFinder {
     }
 
     /** Reads all that those nodes and the directories hold of the stream. */
-    private RecoveryPlan<Holder> plan(StreamEntry stream, NodeList survivors) {
+    private List<Copy<Holder>> read(StreamEntry stream, NodeList survivors) {
         List<Copy<Holder>> copies = new ArrayList<>();
         survivors.stream()
                 .forEach(id -> copies.add(LiveCopy.examine(
@@ -121,6 +152,10 @@ final class CopyFinder {
         for (OldDirectory directory : directories) {
             copies.addAll(directory.copiesOf(stream.stream(), new InDirectory(directory)));
         }
+        return copies;
+    }
+
+    private RecoveryPlan<Holder> plan(StreamEntry stream, List<Copy<Holder>> copies) {
         RecoveryPlan<Holder> plan = RecoveryPlan.of(stream.record(), copies);
         for (Copy<Holder> copy : copies) {
             String about =

@@ -40,6 +40,11 @@ record RecoveryPolicy(
             return new Refuse("no copy survives but one that may not have caught up, with " + keptBy(plan)
                     + "; see --from-dir, or accept that with --empty-on or --allow-empty");
         }
+        if (plan.mayLackAllKeptEvents(found.hasLatestCopy()) && !allowsEmpty) {
+            return new Refuse(
+                    "no copy survives of any event from position " + plan.knownEnd()
+                            + " on, and those before it are deleted; see --from-dir, or accept an empty stream with --allow-empty");
+        }
         if (plan.isDamaged() && onDamage == null) {
             return new Refuse(damageOf(plan) + "; see --on-damage");
         }
@@ -60,7 +65,7 @@ record RecoveryPolicy(
     }
 
     /** Where the plan's events come from, and what it gives up. */
-    static List<String> describe(RecoveryPlan<Holder> plan) {
+    static List<String> describe(RecoveryPlan<Holder> plan, Found found) {
         List<String> notes = new ArrayList<>();
         Copy<Holder> best = plan.best();
         if (plan.survivor() == null && best != null) {
@@ -71,6 +76,13 @@ record RecoveryPolicy(
         }
         if (plan.isUnfinished()) {
             notes.add("from a copy that a move had not finished, which may lack many events");
+        }
+        if (best != null && !plan.isUnfinished() && !found.hasLatestCopy()) {
+            notes.add("the copy " + best.holder().where()
+                    + (found.oldHolders().contains(best.holder())
+                            ? " is older than the disks that were lost"
+                            : " may have lagged")
+                    + ", so any acknowledged events from position " + plan.end() + " on are given up");
         }
         if (plan.firstPosition() > 0) {
             notes.add("those before position " + plan.firstPosition() + " are gone");

@@ -40,6 +40,7 @@ final class StreamRecoverer {
     private final Session session;
     private final ClusterStatus status;
     private final CopyFinder finder;
+    private final EndedProcesses ended;
     private final RecoveryPolicy policy;
     private final @Nullable String emptyOn;
     private final boolean accepted;
@@ -59,6 +60,7 @@ final class StreamRecoverer {
         this.policy = policy;
         this.emptyOn = emptyOn;
         this.accepted = accepted;
+        ended = new EndedProcesses(session);
     }
 
     Attempt recover(StreamEntry stream) {
@@ -68,11 +70,39 @@ final class StreamRecoverer {
         if (obstacle != null) {
             return staysLost(stream, obstacle, replicas);
         }
+        long waitMillis;
+        try {
+            waitMillis = waitOnceFenced(stream);
+        } catch (StreamliftException e) {
+            if (!mayStillServe(e)) {
+                throw e;
+            }
+            return staysLost(stream, String.valueOf(e.getMessage()), replicas);
+        }
         Found found = finder.find(stream);
         return switch (policy.decide(stream.record(), found)) {
             case RecoveryPolicy.Refuse(String reason) -> staysLost(stream, reason, replicas);
-            case RecoveryPolicy.Proceed(var plan) -> carryOut(stream, plan, found.survivors(), replicas);
+            case RecoveryPolicy.Proceed(var plan) ->
+                carryOut(stream, plan, found, plan.losesIds() ? waitMillis : 0, replicas);
         };
+    }
+
+    /** How long a recovery that loses ids must wait. The registry refuses to say while the stream's old nodes may still serve it. */
+    private long waitOnceFenced(StreamEntry stream) {
+        AdminRequest question = new AdminRequest.GetRecoveryWait(stream.stream());
+        try {
+            return session.ask(question, RegistryReply.RecoveryWait.class).millis();
+        } catch (StreamliftException e) {
+            if (!mayStillServe(e)
+                    || stream.record().quorum().count(id -> ended.confirm(ReplicaReport.infoOf(status, id))) == 0) {
+                throw e;
+            }
+            return session.ask(question, RegistryReply.RecoveryWait.class).millis();
+        }
+    }
+
+    private static boolean mayStillServe(StreamliftException refusal) {
+        return String.valueOf(refusal.getMessage()).contains(RegistryReply.RecoveryWait.MAY_STILL_SERVE);
     }
 
     private @Nullable String obstacleToReading(StreamEntry stream, List<ReplicaReport> replicas) {
@@ -94,12 +124,13 @@ final class StreamRecoverer {
     }
 
     private Attempt carryOut(
-            StreamEntry stream, RecoveryPlan<Holder> plan, NodeList survivors, List<ReplicaReport> replicas) {
+            StreamEntry stream, RecoveryPlan<Holder> plan, Found found, long waitMillis, List<ReplicaReport> replicas) {
         Copy<Holder> best = plan.best();
         Copy<Holder> survivor = plan.survivor();
         boolean named = best == null && emptyOn != null;
-        NodeInfo heir =
-                survivor != null ? null : named ? Heirs.named(status, emptyOn) : Heirs.of(status, stream, survivors);
+        NodeInfo heir = survivor != null
+                ? null
+                : named ? Heirs.named(status, emptyOn) : Heirs.of(status, stream, found.survivors());
         String owner = survivor != null ? survivor.holder().name() : heir != null ? heir.name() : null;
         if (owner == null) {
             String copy = best == null ? "it" : "the copy " + best.holder().where();
@@ -109,11 +140,7 @@ final class StreamRecoverer {
                     replicas);
         }
 
-        List<String> notes = new ArrayList<>(RecoveryPolicy.describe(plan));
-        long waitMillis = plan.losesIds()
-                ? session.ask(new AdminRequest.GetRecoveryWait(stream.stream()), RegistryReply.RecoveryWait.class)
-                        .millis()
-                : 0;
+        List<String> notes = new ArrayList<>(RecoveryPolicy.describe(plan, found));
         boolean serves = false;
         if (waitMillis > 0) {
             notes.add("the ids of deleted events are lost, so it must wait " + Math.ceilDiv(waitMillis, 1000)

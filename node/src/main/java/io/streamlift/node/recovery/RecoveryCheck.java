@@ -41,14 +41,22 @@ public final class RecoveryCheck {
 
     /** What to send to the registry. Any request but a recovery is passed on as it is. */
     public RegistryRequest complete(AdminRequest request) {
-        return request instanceof AdminRequest.Recover recovery ? complete(recovery, agedVersion) : request;
+        return request instanceof AdminRequest.Recover recovery
+                ? complete(recovery, agedVersion, shard.membership.hasThirdVersion())
+                : request;
     }
 
-    public static NodeRequest.CheckedRecovery complete(AdminRequest.Recover recovery, long agedViewVersion) {
+    /** Before the third version the registry cannot be told which boot wrote an uncommitted end, so none is claimed. */
+    public static NodeRequest.CheckedRecovery complete(
+            AdminRequest.Recover recovery, long agedViewVersion, boolean hasThirdVersion) {
         Point end = Lineage.endIn(recovery.end());
         long committedEnd = Lineage.committedIn(recovery.end()).position();
-        boolean isOwn = end.ballot().epoch() == recovery.epoch();
+        boolean isOwn = hasThirdVersion && end.ballot().epoch() == recovery.epoch();
         return new NodeRequest.CheckedRecovery(
-                recovery, agedViewVersion, committedEnd, isOwn ? end.position() : committedEnd);
+                recovery,
+                agedViewVersion,
+                committedEnd,
+                isOwn ? end.position() : committedEnd,
+                isOwn ? end.ballot().boot() : 0);
     }
 }

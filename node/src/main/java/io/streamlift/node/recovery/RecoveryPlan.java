@@ -239,6 +239,16 @@ public final class RecoveryPlan<T> {
                 && copies.stream().allMatch(copy -> copy.last.position() == 0 || isUnfinished(copy, isSyncNode));
     }
 
+    /**
+     * Whether the stream would come back empty, though it may have had events that no copy reaches: all that the copies have are gone.
+     *
+     * @param hasLatestCopy whether some copy is known to have all that was acknowledged
+     */
+    public boolean mayLackAllKeptEvents(boolean hasLatestCopy) {
+        long end = last().position();
+        return !record.retention().deleted() && end > 0 && (end < firstKept || (end == firstKept && !hasLatestCopy));
+    }
+
     /** Whether no copy has, hides or has had an event. */
     public boolean showsNoEvent() {
         return firstKept == 0 && !endHidden && copies.stream().allMatch(copy -> copy.last.position() == 0);
@@ -431,15 +441,17 @@ public final class RecoveryPlan<T> {
         return Stream.concat(copy.readable.stream().map(Stretch::end), Stream.of(copy.committed))
                 .filter(point -> point.position() > 0 && record.recovery().continues(copy.epoch, point.rank()))
                 .findFirst()
-                .map(chosen -> new Copy<>(
-                        copy.holder,
-                        copy.epoch,
-                        copy.floor,
-                        copy.last,
-                        copy.committed.min(chosen),
-                        copy.readableUpTo(chosen),
-                        copy.hidden,
-                        copy.source))
+                .map(chosen -> copy.intact().equals(copy.last)
+                        ? cutAt(copy, chosen)
+                        : new Copy<>(
+                                copy.holder,
+                                copy.epoch,
+                                copy.floor,
+                                copy.last,
+                                copy.committed.min(chosen),
+                                copy.readableUpTo(chosen),
+                                copy.hidden,
+                                copy.source))
                 .orElseGet(() -> shared.position() == 0 ? null : cutAt(copy, shared));
     }
 

@@ -207,6 +207,17 @@ class RecoveryPlanTest {
     }
 
     @Test
+    void aSoundCopyThatWasCommittedJustAsFarAsAnEarlierRecoveryWentIsNotDamaged() {
+        Point chosen = new Point(LATEST, 60);
+        Copy<String> sound = copy("sound", 3, 0, END, chosen, new Stretch(0, END));
+
+        RecoveryPlan<String> plan = RecoveryPlan.of(recoveredAt(chosen), List.of(sound));
+
+        assertThat(plan.isDamaged()).isFalse();
+        assertThat(shares(plan.keepingPositions())).containsExactly("sound 0-60");
+    }
+
+    @Test
     void ofAnEarlierBallotThanARecoveryChoseOnlyWhatWasCommittedIsUsed() {
         Copy<String> stale =
                 copy("stale", 3, 0, new Point(DEPOSED, 60), new Point(DEPOSED, 40), stretch(0, DEPOSED, 60));

@@ -6,6 +6,7 @@ import io.streamlift.protocol.registry.AdminRequest.GetWitnessedPosition;
 import io.streamlift.protocol.registry.AdminRequest.ListAwaitingReset;
 import io.streamlift.protocol.registry.NodeRequest.CheckedRecovery;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.WireWriter;
 
 /** The requests around a forced recovery, from 160. */
 final class RecoveryCodec {
@@ -16,11 +17,16 @@ final class RecoveryCodec {
                 160,
                 CheckedRecovery.class,
                 in -> new CheckedRecovery(AdminRequestCodec.readRecover(in), in.varlong(), in.varlong(), in.varlong()),
+                RecoveryCodec::writeChecked);
+        codec.addLater(
+                169,
+                CheckedRecovery.class,
+                checked -> checked.endBoot() != 0,
+                in -> new CheckedRecovery(
+                        AdminRequestCodec.readRecover(in), in.varlong(), in.varlong(), in.varlong(), in.fixed32()),
                 (checked, out) -> {
-                    AdminRequestCodec.writeRecover(checked.recovery(), out);
-                    out.varint(checked.agedViewVersion());
-                    out.varint(checked.committedEnd());
-                    out.varint(checked.ownedEnd());
+                    writeChecked(checked, out);
+                    out.fixed32(checked.endBoot());
                 });
         codec.add(
                 161,
@@ -45,5 +51,12 @@ final class RecoveryCodec {
                 GetWitnessedPosition.class,
                 in -> new GetWitnessedPosition(in.fixed32()),
                 (get, out) -> out.fixed32(get.node()));
+    }
+
+    private static void writeChecked(CheckedRecovery checked, WireWriter out) {
+        AdminRequestCodec.writeRecover(checked.recovery(), out);
+        out.varint(checked.agedViewVersion());
+        out.varint(checked.committedEnd());
+        out.varint(checked.ownedEnd());
     }
 }

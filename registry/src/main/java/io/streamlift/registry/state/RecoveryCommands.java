@@ -1,6 +1,7 @@
 package io.streamlift.registry.state;
 
 import static io.streamlift.registry.command.Rejection.require;
+import static java.util.stream.Collectors.joining;
 
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.ForcedRecovery;
@@ -17,6 +18,7 @@ import io.streamlift.protocol.registry.RegistryReply.RecoveryWait;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.command.Rejection;
+import io.streamlift.registry.nodes.UnfencedQuorum;
 import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
@@ -76,6 +78,10 @@ final class RecoveryCommands {
             return new RegistryReply.Unavailable("a majority of the nodes of stream '" + stream
                     + "' has yet to report that it has stopped serving it");
         }
+        RegistryReply obstacle = tables.globals.hasThirdVersion() ? obstacleFromOldNodes(stream, quorum) : null;
+        if (obstacle != null) {
+            return obstacle;
+        }
         // In another boot it may have lost the copy, or been given another.
         require(
                 request.boot() == 0 || (node.isUp() && node.id() == request.nodeId() && node.boot == request.boot()),
@@ -91,6 +97,31 @@ final class RecoveryCommands {
         StreamRecord recovered = recovered(record, request, node, next);
         changes.install(stream, row, recovered, 0, owedFactor);
         return new Records(List.of(recovered));
+    }
+
+    /** Null if the stream's old nodes can acknowledge nothing any more. Those that are in touch are about to report as much. */
+    private @Nullable RegistryReply obstacleFromOldNodes(StreamName stream, NodeList quorum) {
+        UnfencedQuorum unfenced = new UnfencedQuorum(nodes, quorum, lossViewVersion(quorum));
+        if (unfenced.among(_ -> true).isEmpty()) {
+            return null;
+        }
+        NodeList silent = unfenced.among(id -> !nodes.get(id).mayBeRunning(tables.globals.nowMillis)
+                || nodes.get(id).isUnanswered());
+        if (silent.isEmpty()) {
+            return new RegistryReply.Unavailable("the nodes and witnesses of stream '" + stream
+                    + "' have yet to report that they have heard of its loss");
+        }
+        String names = silent.stream().mapToObj(id -> nodes.get(id).name()).collect(joining(", "));
+        String retired = silent.stream()
+                .filter(id -> nodes.get(id).isRetired())
+                .mapToObj(Integer::toString)
+                .collect(joining(" "));
+        return new RegistryReply.Rejected(names + " " + RecoveryWait.MAY_STILL_SERVE + " stream '" + stream
+                + "', since they may only be cut off. "
+                + (retired.isEmpty()
+                        ? "Let them reach the registry, or retire them"
+                        : "Make sure that the processes of the retired ones have ended, and run `streamlift node confirm-stopped "
+                                + retired + "`"));
     }
 
     private static StreamRecord recovered(
@@ -120,9 +151,12 @@ final class RecoveryCommands {
                                 : "once the node that you ask has known of the loss for four minutes"));
     }
 
-    /** A later leader may have replaced the uncommitted end of a copy, unless that is the sole member's own. */
-    private static long cutOf(CheckedRecovery checked, StreamRecord lost) {
-        long certainEnd = lost.nodes().size() == 1 ? checked.ownedEnd() : checked.committedEnd();
+    /** A later leader may have replaced the uncommitted end of a copy, unless the sole member wrote that in its last boot. */
+    private long cutOf(CheckedRecovery checked, StreamRecord lost) {
+        boolean isLastWord = lost.nodes().size() == 1
+                && (checked.endBoot() == 0
+                        || checked.endBoot() == nodes.get(lost.quorum().get(0)).boot);
+        long certainEnd = isLastWord ? checked.ownedEnd() : checked.committedEnd();
         return Math.min(Math.max(certainEnd, checked.recovery().firstPosition()), Limits.MAX_POSITION);
     }
 
@@ -131,9 +165,10 @@ final class RecoveryCommands {
         return new RegistryReply.WitnessedPosition(nodes.get(node).witnessedPosition);
     }
 
-    RecoveryWait waitOf(StreamName stream) {
-        return new RecoveryWait(
-                waitMillis(tables.records.stored(stream).record().quorum()));
+    RegistryReply waitOf(StreamName stream) {
+        NodeList quorum = tables.records.stored(stream).record().quorum();
+        RegistryReply obstacle = nodes.needsRecovery(quorum) ? obstacleFromOldNodes(stream, quorum) : null;
+        return obstacle != null ? obstacle : new RecoveryWait(waitMillis(quorum));
     }
 
     /** A lost stream stores nothing, so every append that can be retried is older than the last retirement in its quorum. */

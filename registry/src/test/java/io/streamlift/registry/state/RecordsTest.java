@@ -51,7 +51,7 @@ class RecordsTest {
         scene.create(1, "s");
         scene.change(1, new Retain(STREAM, 1, limited), new Plan(STREAM, 2, NodeList.of(2)), new Abort(STREAM, 3));
         int epoch = scene.move(STREAM, 2).epoch();
-        scene.retire(2);
+        scene.retireStopped(2);
 
         assertThat(scene.ask(new Recover(STREAM, epoch, "n3", 7, 0)))
                 .isEqualTo(new Records(List.of(new StreamRecord(
@@ -190,7 +190,7 @@ class RecordsTest {
         scene.kill(2);
         assertThat(scene.rejection(new Recover(STREAM, epoch, "n3", 7, 0))).contains("not lost");
         assertThat(scene.rejection(new Retire("n2", false))).contains("1 streams would be lost");
-        scene.retire(2);
+        scene.retireStopped(2);
         assertThat(scene.rejection(new Recover(STREAM, epoch - 1, "n3", 7, 0))).contains("is at epoch");
 
         Records recovered = new Records(List.of(new StreamRecord(

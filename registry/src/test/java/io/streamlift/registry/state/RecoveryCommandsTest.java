@@ -12,6 +12,7 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.ConfirmReset;
 import io.streamlift.protocol.registry.AdminRequest.Recover;
 import io.streamlift.protocol.registry.NodeRequest.CheckedRecovery;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Records;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireReader;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryCommandsTest {
@@ -33,7 +35,7 @@ class RecoveryCommandsTest {
     @Test
     void aRecoveryThatLosesIdsNeedsTheRegistrysTimeAndANodes() {
         scene.create(1, "s");
-        scene.retire(1);
+        scene.retireStopped(1);
         var timedByANode = new CheckedRecovery(LOSING_IDS, scene.view().version(), 0, 0);
 
         scene.pass(239_000);
@@ -47,7 +49,7 @@ class RecoveryCommandsTest {
     @Test
     void oneInALogOfTheFirstReleaseIsStillMadeAtOnce() {
         scene.create(1, "s");
-        scene.retire(1);
+        scene.retireStopped(1);
         scene.ask(LOSING_IDS);
 
         Registry replayed = new Registry(new MemoryStore());
@@ -90,8 +92,8 @@ class RecoveryCommandsTest {
     void streamsThatOneNodeSurvivedWithGetTheirFactorBackAndOtherLeaders() {
         List<StreamName> streams = scene.createAtHome("s", 90);
         streams.forEach(stream -> scene.move(stream, 1, 2, 3));
-        scene.retire(1);
-        scene.retire(2);
+        scene.retireStopped(1);
+        scene.retireStopped(2);
         streams.forEach(
                 stream -> scene.ask(new Recover(stream, scene.record(stream).epoch(), "n3", 7, 0)));
         assertThat(scene.status().degraded()).isEqualTo(90);
@@ -109,11 +111,68 @@ class RecoveryCommandsTest {
     }
 
     @Test
+    void aMajorityThatWasRetiredOutOfReachMustBeKnownToHaveStopped() {
+        scene.create(1, "s");
+        Recover recover = new Recover(STREAM, scene.move(STREAM, 1, 2, 3).epoch(), "n3", 7, 0);
+        scene.retire(1);
+        scene.retire(2);
+        scene.pass(10_000);
+
+        assertThat(scene.rejection(new AdminRequest.GetRecoveryWait(STREAM))).contains("confirm-stopped 1 2");
+        assertThat(scene.rejection(recover)).contains("confirm-stopped 1 2");
+
+        scene.ask(new AdminRequest.ConfirmStopped(1));
+        assertThat(scene.ask(recover)).isInstanceOf(Records.class);
+    }
+
+    @Test
+    void aMemberThatHadHeardOfTheOthersRetirementCannotServeWithIt() {
+        scene.create(1, "s");
+        Recover recover = new Recover(STREAM, scene.move(STREAM, 1, 2, 3).epoch(), "n3", 7, 0);
+        scene.retire(1);
+        scene.pass(1_000);
+        scene.retire(2);
+
+        assertThat(scene.ask(recover)).as("while n3 may go on with n2").isInstanceOf(RegistryReply.Unavailable.class);
+        assertThat(scene.askUntilAnswered(recover)).isInstanceOf(Records.class);
+    }
+
+    @Test
+    void aSoleMemberIsFencedByItsWitnessesUnlessTheyAreOutOfReachToo() {
+        scene.create(1, "s");
+        scene.pass(2_000);
+        NodeList witnesses = scene.node(1).panel.members();
+        scene.node(witnesses.get(0)).running = false;
+        scene.node(witnesses.get(1)).running = false;
+        scene.retire(1);
+        scene.pass(10_000);
+        Recover recover = new Recover(STREAM, 1, scene.node(witnesses.get(2)).name, 7, 0);
+
+        assertThat(scene.rejection(recover)).contains("confirm-stopped 1`");
+
+        scene.node(witnesses.get(0)).running = true;
+        scene.pass(1_000);
+        assertThat(scene.ask(recover)).isInstanceOf(Records.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 3", "2, 4"})
+    void anUncommittedEndIsBelowTheCutOnlyIfTheLastBootWroteIt(int endBoot, long cut) {
+        scene.start(scene.node(1));
+        scene.create(1, "s");
+        scene.retireStopped(1);
+
+        scene.ask(new CheckedRecovery(new Recover(STREAM, 1, "n2", 7, 0), 0, 3, 4, endBoot));
+
+        assertThat(scene.record(STREAM).recovery().cut()).isEqualTo(cut);
+    }
+
+    @Test
     void aLateConfirmationDoesNotCoverALaterRecovery() {
         scene.create(1, "s");
-        scene.retire(1);
+        scene.retireStopped(1);
         scene.ask(new CheckedRecovery(new Recover(STREAM, 1, "n2", 7, 0), 0, 3, 4));
-        scene.retire(2);
+        scene.retireStopped(2);
         scene.ask(new CheckedRecovery(new Recover(STREAM, 2, "n3", 8, 0), 0, 9, 9));
 
         assertThat(scene.rejection(new ConfirmReset(STREAM, 2))).contains("epoch 3");

@@ -6,6 +6,7 @@ import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest.CheckRestart;
+import io.streamlift.protocol.registry.AdminRequest.ConfirmStopped;
 import io.streamlift.protocol.registry.AdminRequest.Ordered;
 import io.streamlift.protocol.registry.AdminRequest.ProbePeers;
 import io.streamlift.protocol.registry.AdminRequest.Recover;
@@ -209,6 +210,7 @@ class RetirementTest {
         assertThat(scene.rejection(recover)).contains("may still serve");
 
         scene.start(scene.node(1));
+        scene.ask(new ConfirmStopped(3));
 
         assertThat(scene.askUntilAnswered(recover)).isInstanceOf(Records.class);
     }
@@ -219,6 +221,7 @@ class RetirementTest {
         scene.kill(3);
         assertThat(scene.askUntilAnswered(new Retire("n3", true))).isInstanceOf(Done.class);
         Recover recover = new Recover(STREAM, scene.record(STREAM).epoch(), "n4", 0, 0);
+        scene.ask(new ConfirmStopped(3));
 
         scene.ask(scene.heartbeatOf(scene.node(2), NodeList.EMPTY, false, true));
 
@@ -241,6 +244,7 @@ class RetirementTest {
         assertThat(scene.askUntilAnswered(new Retire("n3", true))).isInstanceOf(Done.class);
 
         assertThat(scene.rejection(new Retire("n3", true, true))).contains("1 streams wait", "stream recover");
+        scene.ask(new ConfirmStopped(3));
 
         assertThat(scene.askUntilAnswered(
                         new Recover(STREAM, scene.record(STREAM).epoch(), "n2", 0, 0)))
@@ -333,6 +337,7 @@ class RetirementTest {
         assertThat(scene.rejection(new Retire("n3", false))).contains("the last copy of 2 lost streams");
 
         StreamName second = StreamName.of("second");
+        scene.record(second).quorum().stream().forEach(id -> scene.ask(new ConfirmStopped(id)));
         assertThat(scene.ask(new Recover(second, scene.record(second).epoch(), "n1", 0, 0)))
                 .isInstanceOf(Records.class);
         assertThat(scene.rejection(new Retire("n3", false))).contains("the last copy of 1 lost streams");

@@ -311,6 +311,12 @@ final class Scene {
         assertThat(ask(new Retire(node(id).name, true, true))).isInstanceOf(Done.class);
     }
 
+    /** Retires the node, and gives the word that a recovery of its streams may need. */
+    void retireStopped(int id) {
+        retire(id);
+        assertThat(ask(new AdminRequest.ConfirmStopped(id))).isInstanceOf(Done.class);
+    }
+
     List<StreamRecord> change(int sender, RecordChange... changes) {
         return ((Records) ask(new Change(node(sender).disk(), List.of(changes)))).records();
     }

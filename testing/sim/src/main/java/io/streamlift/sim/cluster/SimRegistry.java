@@ -186,8 +186,8 @@ public final class SimRegistry {
                     .filter(node -> node.name().equals(retire.node()) && node.state() != NodeInfo.State.RETIRED)
                     .forEach(node -> cluster.excuses().diskKept(node.id()));
         }
-        RegistryReply reply =
-                ask(request instanceof AdminRequest.Recover recovery ? RecoveryCheck.complete(recovery, 0) : request);
+        RegistryReply reply = ask(
+                request instanceof AdminRequest.Recover recovery ? RecoveryCheck.complete(recovery, 0, true) : request);
         world.note("operator", request + ": " + Narrator.describe(reply));
         return reply;
     }

@@ -224,12 +224,22 @@ public final class SimStream {
             cluster.excuses().recovering(this, target, certainEnd, skipsDamage);
             cluster.count("forced_recoveries");
         };
+        confirmStoppedMembers();
         RegistryReply reply = request.losesIds()
                 ? orderOnceRetriesAreOver(request, target)
                 : cluster.registry().administer(request);
         if (record.recovery().epoch() != request.epoch() + 1 || !record.quorum().equals(NodeList.of(target.id()))) {
             throw new Violation("progress", name + ": a forced recovery was answered " + reply);
         }
+    }
+
+    /** The operator's word, which is given only where it is true. */
+    private void confirmStoppedMembers() {
+        record.quorum().stream()
+                .filter(cluster.registry().view()::isRetired)
+                .filter(id -> !cluster.machineOf(id).isServing()
+                        || cluster.machineOf(id).id() != id)
+                .forEach(id -> cluster.registry().administer(new AdminRequest.ConfirmStopped(id)));
     }
 
     /** Asks through that machine, as the command does, for no longer than a recovery may have to wait. */
