@@ -183,7 +183,9 @@ public final class Leaders {
     public void nudged(Replica replica, int asker) {
         attend(replica, true);
         Leader leader = of(replica);
-        if (leader != null && replica.record().isMoving() && replica.record().quorum().contains(asker)) {
+        if (leader != null
+                && replica.record().isMoving()
+                && replica.record().quorum().contains(asker)) {
             leader.planner = asker;
         }
     }

@@ -87,8 +87,8 @@ final class HistoryRoute {
     }
 
     /** For how long the member has been storing, beyond what a disk that works and has room may need. */
-    long overdueMillis() {
-        return phase == Phase.STORING
+    long overdueMillis(boolean hasUnackedPieces) {
+        return phase == Phase.STORING || (phase == Phase.COPYING && hasUnackedPieces)
                 ? shard.nowMillis() - sentMillis - (shard.peers.health.isFull(member) ? 0 : MAX_STORING_MILLIS)
                 : 0;
     }

@@ -30,12 +30,16 @@ public final class Availability {
             if (node.isConnected()) {
                 node.health.unreachable().filter(nodes::exists).stream().forEach(unreachable::set);
                 node.health.lagging().filter(nodes::exists).stream().forEach(lagging::set);
-            } else if (!node.isUp() && !node.isRetired() && !node.health.lagging().isEmpty()) {
+            } else if (!node.isUp()
+                    && !node.isRetired()
+                    && !node.health.lagging().isEmpty()) {
                 lastReports.set(node.id());
             }
         }
         if (!lastReports.isEmpty()) {
-            census.forEach((shape, _) -> shape.quorum().stream().filter(lastReports::get).forEach(id -> heedLastReport(nodes.get(id), shape.quorum())));
+            census.forEach((shape, _) -> shape.quorum().stream()
+                    .filter(lastReports::get)
+                    .forEach(id -> heedLastReport(nodes.get(id), shape.quorum())));
         }
     }
 

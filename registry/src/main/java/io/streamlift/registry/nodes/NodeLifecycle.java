@@ -1,6 +1,5 @@
 package io.streamlift.registry.nodes;
 
-import io.streamlift.registry.table.Restarts;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.registry.placement.DiskWeights;
@@ -10,6 +9,7 @@ import io.streamlift.registry.placement.Placement;
 import io.streamlift.registry.placement.SlotTables;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
+import io.streamlift.registry.table.Restarts;
 import io.streamlift.registry.table.Tables;
 import io.streamlift.registry.work.Waves;
 import java.util.Arrays;

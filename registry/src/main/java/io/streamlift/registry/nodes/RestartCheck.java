@@ -1,6 +1,5 @@
 package io.streamlift.registry.nodes;
 
-import io.streamlift.registry.table.RecordCounts;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.protocol.registry.RegistryReply.Probe;
@@ -8,6 +7,7 @@ import io.streamlift.protocol.registry.RegistryReply.RestartSafety;
 import io.streamlift.registry.command.Rejection;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
+import io.streamlift.registry.table.RecordCounts;
 import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
 import io.streamlift.registry.work.Wave;
@@ -96,7 +96,10 @@ public final class RestartCheck {
     public static RestartSafety verdict(Tables tables, Waves waves, String name, long probe) {
         Rejection.require(probe > 0, "a restart can be judged only after a probe");
         RestartCheck check = new RestartCheck(
-                tables.nodes, tables.census, Rejection.requireNode(tables.nodes, name).id(), probe);
+                tables.nodes,
+                tables.census,
+                Rejection.requireNode(tables.nodes, name).id(),
+                probe);
         tables.census.forEach(check::add);
         check.countLastCopies(tables);
         String inflow = check.inflow(tables, waves);

@@ -85,7 +85,9 @@ public final class NodeTable {
 
     /** The nodes that it cannot reach, though the registry hears from them. */
     public NodeList cutFrom(int id) {
-        return get(id).health.unreachable().filter(peer -> exists(peer) && isUsable(peer) && get(peer).mayBeRunning(globals.nowMillis));
+        return get(id).health
+                .unreachable()
+                .filter(peer -> exists(peer) && isUsable(peer) && get(peer).mayBeRunning(globals.nowMillis));
     }
 
     /** Whether the node is up, and not cut off from the cluster or from a majority of that quorum. */
@@ -114,7 +116,9 @@ public final class NodeTable {
 
     /** Whether the node is up, and can be used in any quorum. */
     public boolean isUsable(int id) {
-        return isUp(id) && get(id).health.cut() == PeerCut.NONE && !get(id).restarts.isLoop();
+        return isUp(id)
+                && get(id).health.cut() == PeerCut.NONE
+                && !get(id).restarts.isLoop();
     }
 
     /** Whether the quorum is one node, which {@link NodeEntry#awaitsTestimony}. */

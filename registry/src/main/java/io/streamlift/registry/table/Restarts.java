@@ -19,7 +19,8 @@ public record Restarts(int crashes, long sinceMillis, boolean isLoop) {
 
     /** Whether the node's last process has run for long enough to end the run. */
     public static boolean isSteady(NodeEntry node, Globals globals) {
-        return node.heardMillis - node.bootedMillis >= Math.clamp(globals.graceMillis, LEAST_STEADY_MILLIS, MOST_STEADY_MILLIS);
+        return node.heardMillis - node.bootedMillis
+                >= Math.clamp(globals.graceMillis, LEAST_STEADY_MILLIS, MOST_STEADY_MILLIS);
     }
 
     /** With the crash of a process that booted then. */

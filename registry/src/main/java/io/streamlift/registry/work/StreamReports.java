@@ -120,7 +120,8 @@ public final class StreamReports {
             int worker = targets.worker(quorum);
             return target.count(nodes.cutFrom(worker)::contains) > 0
                     ? job + " would move it to " + names(target) + ", but " + WaveReports.cutLinks(nodes, worker)
-                    : job + " will move it to " + names(target) + " when its turn comes on " + nodes.get(worker).name();
+                    : job + " will move it to " + names(target) + " when its turn comes on "
+                            + nodes.get(worker).name();
         }
         String unable = WaveReports.names(nodes, node -> !nodes.placement().accepts(node.id()));
         return job + " has too few nodes for it"

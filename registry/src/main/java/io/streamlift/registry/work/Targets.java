@@ -154,7 +154,8 @@ final class Targets {
         NodeList kept = quorum.filter(id ->
                 nodes.isUsableIn(quorum, id) && mayStayIn(quorum, id) && !nodes.get(id).draining && wave.allows(id));
         NodeList withRoom = kept.filter(nodes::takesAppends);
-        boolean wouldFreeze = quorum.majority(nodes::takesAppends) && 2 * (kept.size() - withRoom.size()) >= wave.spec.factor();
+        boolean wouldFreeze =
+                quorum.majority(nodes::takesAppends) && 2 * (kept.size() - withRoom.size()) >= wave.spec.factor();
         return wouldFreeze || withRoom.size() >= wave.spec.factor() ? withRoom : kept;
     }
 

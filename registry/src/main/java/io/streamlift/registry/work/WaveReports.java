@@ -1,6 +1,5 @@
 package io.streamlift.registry.work;
 
-import java.util.stream.Stream;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.RegistryReply.Estimate;
 import io.streamlift.protocol.registry.WaveEstimate;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What an operator is told of a wave, real or imagined. Changes nothing. */
@@ -145,7 +145,9 @@ public final class WaveReports {
                 .filter(node -> node.isUp() && !nodes.cutFrom(node.id()).isEmpty())
                 .flatMap(node -> {
                     long held = waves.backlog.remaining(wave, shape -> targets.worker(shape.quorum()) == node.id());
-                    return held == 0 ? Stream.empty() : Stream.of(held + " streams may wait, since " + cutLinks(nodes, node.id()));
+                    return held == 0
+                            ? Stream.empty()
+                            : Stream.of(held + " streams may wait, since " + cutLinks(nodes, node.id()));
                 })
                 .limit(NAMES_SHOWN)
                 .forEach(obstacles::add);

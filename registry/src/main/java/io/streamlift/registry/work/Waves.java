@@ -284,13 +284,13 @@ public final class Waves {
         }
         Wave ruler = all.get(ruler(stream, row));
         NodeList quorum = row.record().quorum();
-        if (ruler != null && ruler.isActive()) {
-            long choice = choiceFor(ruler.chosen, quorum);
-            if (choice != 0 || !tables.globals.hasThirdVersion() || !ruler.isShort(stream, row.record())) {
-                return row.withChosen(choice);
-            }
+        long last = choiceFor(row.chosen(), quorum);
+        if (ruler != null
+                && ruler.isActive()
+                && (last == 0 || !tables.globals.hasThirdVersion() || !ruler.isShort(stream, row.record()))) {
+            return row.withChosen(choiceFor(ruler.chosen, quorum));
         }
-        return row.withChosen(choiceFor(row.chosen(), quorum));
+        return row.withChosen(last);
     }
 
     /** That {@link Wave#chosen} if it is why two of the quorum share a zone, and otherwise 0. */

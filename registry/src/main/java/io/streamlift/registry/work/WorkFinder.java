@@ -99,7 +99,10 @@ public final class WorkFinder {
 
     /** Reads on until the page is half full, each time as far as should fill it. Returns the last name visited, or null at the end. */
     private @Nullable StreamName fill(NameRange range, List<WorkItem> page, int limit, RecordTable.Visitor visitor) {
-        int[] firsts = tables.records.firstsBeside(request.node(), first -> !tables.nodes.isUsable(first) || !tables.nodes.cutFrom(first).isEmpty());
+        int[] firsts = tables.records.firstsBeside(
+                request.node(),
+                first -> !tables.nodes.isUsable(first)
+                        || !tables.nodes.cutFrom(first).isEmpty());
         StreamName last = request.after();
         int read = 0;
         while (read < RecordTable.SCAN_ROWS && 2 * page.size() < limit) {

@@ -127,6 +127,19 @@ class ZonesTest {
     }
 
     @Test
+    void soItDoesIfTheLaterWaveChoosesThoseNodesAndMore() {
+        scene.create(1, "s");
+        scene.startWave(WaveSpec.of(Selection.EVERYTHING, 2).withOnto(List.of("n1", "n4")));
+        scene.settle();
+
+        scene.startWave(WaveSpec.of(Selection.EVERYTHING, 3).withOnto(List.of("n1", "n2", "n4")));
+        scene.pass(1_000);
+
+        assertThat(scene.status().degraded()).isZero();
+        assertThat(scene.jobKinds(1)).containsExactly(Job.Kind.WAVE);
+    }
+
+    @Test
     void streamsStayOnTheNodesThatAnOperatorChose() {
         scene.create(1, "s");
         long wave = scene.startWave(WaveSpec.of(Selection.EVERYTHING, 3).withOnto(List.of("n1", "n2", "n4")));

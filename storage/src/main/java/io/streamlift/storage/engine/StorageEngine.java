@@ -1,6 +1,5 @@
 package io.streamlift.storage.engine;
 
-import io.streamlift.storage.NoRoomException;
 import static io.streamlift.protocol.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +7,7 @@ import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.Identity;
+import io.streamlift.storage.NoRoomException;
 import io.streamlift.storage.NodeStorage;
 import io.streamlift.storage.Seal;
 import io.streamlift.storage.ShardStorage;
@@ -275,7 +275,8 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
 
     /** That takes room, and so will the first spill. On a full disk it is made by deleting what nothing needs. */
     private void makeDurable(Recovery recovery, Progress progress) {
-        boolean full = foundNoRoom || !new DiskSpaceGuard(volume, store(), recovery::end, settings).isEnoughForAppends(0);
+        boolean full =
+                foundNoRoom || !new DiskSpaceGuard(volume, store(), recovery::end, settings).isEnoughForAppends(0);
         if (full) {
             recovery.deleteSpareSegments();
             store().deleteDrafts();

@@ -1,15 +1,15 @@
 package io.streamlift.storage.sealed;
 
-import io.streamlift.storage.table.RangeTombstone;
-import java.util.Objects;
-import java.util.stream.Stream;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.table.Entry;
 import io.streamlift.storage.table.Kind;
 import io.streamlift.storage.table.NameFilter;
 import io.streamlift.storage.table.NotCachedException;
+import io.streamlift.storage.table.RangeTombstone;
 import io.streamlift.storage.table.SortedRun;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The store at one moment. Each list has the newest first, and buffers are newer than any run. */
@@ -27,8 +27,13 @@ record Layers(List<Memtable> buffers, List<SortedRun> states, List<SortedRun> hi
     long truncatedBelow(StreamName stream) {
         long hash = NameFilter.hash(stream.utf8());
         return Stream.concat(
-                        buffers.stream().map(buffer -> buffer.added(stream)).filter(Objects::nonNull).map(Memtable.Added::cut),
-                        history.stream().filter(run -> run.mayHold(stream.utf8(), hash)).map(run -> run.cutOf(stream.utf8())))
+                        buffers.stream()
+                                .map(buffer -> buffer.added(stream))
+                                .filter(Objects::nonNull)
+                                .map(Memtable.Added::cut),
+                        history.stream()
+                                .filter(run -> run.mayHold(stream.utf8(), hash))
+                                .map(run -> run.cutOf(stream.utf8())))
                 .takeWhile(cut -> cut.above() == RangeTombstone.NONE.above())
                 .mapToLong(RangeTombstone::upTo)
                 .max()

@@ -1,6 +1,5 @@
 package io.streamlift.sim.cluster;
 
-import io.streamlift.storage.task.WritePacer;
 import io.streamlift.node.log.JournalReplay;
 import io.streamlift.sim.world.Clock;
 import io.streamlift.sim.world.Dice;
@@ -11,6 +10,7 @@ import io.streamlift.storage.engine.StorageEngine;
 import io.streamlift.storage.engine.Workers;
 import io.streamlift.storage.memory.MemoryDisk;
 import io.streamlift.storage.memory.MemoryFolder;
+import io.streamlift.storage.task.WritePacer;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -125,7 +125,8 @@ public final class SimDisk {
                 world.afterNanos(spillNanos, () -> any.execute(task));
             }
         };
-        Workers workers = new Workers(any, any, any, any, flusher, any, any, any, any, any, loop::schedule, WritePacer.NONE);
+        Workers workers =
+                new Workers(any, any, any, any, flusher, any, any, any, any, any, loop::schedule, WritePacer.NONE);
         InstantSource time = () -> Instant.ofEpochMilli(clock.wallMillis());
         return contents.open(hardware.engine(), workers, time, dice::anyLong, fatal);
     }

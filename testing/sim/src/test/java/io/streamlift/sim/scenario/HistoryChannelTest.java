@@ -31,15 +31,19 @@ class HistoryChannelTest {
     private final List<String> appended = new ArrayList<>();
     private final List<StreamMessage.History> pieces = new ArrayList<>();
 
-    @Test
-    void aCopyIsNotThrownAwayWhileItsTargetStoresIt() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCopyIsNotThrownAwayWhileItsTargetStoresIt(boolean slowFromTheStart) {
         SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b");
         SimStream stream = longStreamOnA(cluster);
         stream.moveTo("b");
-        cluster.runUntil(() -> pieces.stream().anyMatch(StreamMessage.History::last));
+        cluster.runUntil(() -> slowFromTheStart || pieces.stream().anyMatch(StreamMessage.History::last));
 
-        cluster.node("b").disk().slowSpillsTo(ofSeconds(12));
-        cluster.runFor(ofSeconds(100));
+        cluster.node("b").disk().slowSpillsTo(ofSeconds(3));
+        cluster.runFor(ofSeconds(30));
+        assertThat(stream.isMoving()).isTrue();
+        cluster.node("b").disk().recover();
+        cluster.runFor(ofSeconds(20));
 
         assertThat(stream.isSettledOn("b")).isTrue();
         assertThat(cluster.node("a").stats()).containsEntry("moves_aborted_total", 0L);

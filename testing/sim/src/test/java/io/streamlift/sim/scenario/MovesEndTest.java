@@ -1,7 +1,5 @@
 package io.streamlift.sim.scenario;
 
-import java.util.Objects;
-import io.streamlift.sim.cluster.Hardware;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,10 +8,12 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +90,8 @@ class MovesEndTest {
     }
 
     private long start(AdminRequest request) {
-        return ((RegistryReply.Wave) cluster.registry().administer(request)).status().id();
+        return ((RegistryReply.Wave) cluster.registry().administer(request))
+                .status()
+                .id();
     }
 }
