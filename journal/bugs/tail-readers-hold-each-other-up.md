@@ -13,7 +13,7 @@
 
 **Fix.** A quarter of the memory is kept for readers that keep up. A call on a busy connection has 60 s before it counts as stalled. A pause ends a tail's turn, and a shared batch ends a reservation. A new reader that has waited 15 s behind stalled readers of its own caller is evicted with them, since a crowd of 5,000 would otherwise take minutes to clear.
 
-A first version made "new" and "keeps up" two values of one state. On a slow machine new readers then passed for ones that keep up, and were never cleared.
+A first version made "new" and "keeps up" two values of one state. On a slow machine new readers then passed for ones that keep up, and were never cleared. Another took a connection for busy once any call had finished a slice. But a thousand calls advance together, so none finishes one for seconds, and 221 were still evicted.
 
 **Tests.** Four cases of `TailMemoryTest`. The third fault is shown only by the outside script.
 

@@ -167,7 +167,8 @@ public final class Call {
 
     /** When its connection was last busy with any call's events. Any thread may ask. */
     public long connectionBusyNanos() {
-        return outbox.lastSliceNanos();
+        OutputWatch output = stream.parent().pipeline().get(OutputWatch.class);
+        return output == null ? begunNanos : output.busyNanos();
     }
 
     private void progressed() {

@@ -90,6 +90,7 @@ public final class GrpcServer {
         AtomicInteger turnedAway = new AtomicInteger();
         connection.addLast(
                 new LateFlush(),
+                new OutputWatch(),
                 new IdleStateHandler(SILENCE_SECONDS, 0, 0),
                 codec,
                 new Http2MultiplexHandler(new ChannelInitializer<Http2StreamChannel>() {

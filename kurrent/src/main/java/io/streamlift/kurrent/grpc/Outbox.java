@@ -6,15 +6,12 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
-import io.netty.util.AttributeKey;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
 /** A call's unsent messages, in order. A large one leaves a slice at a time, which tells a slow caller from one that has stalled. */
 final class Outbox {
     private static final int SLICE_BYTES = 32 << 10;
-
-    private static final AttributeKey<Long> LAST_SLICE_NANOS = AttributeKey.valueOf(Outbox.class, "last slice");
 
     private record Unsent(ByteBuf bytes, ChannelFutureListener written) {}
 
@@ -32,12 +29,6 @@ final class Outbox {
     void send(byte[] framed, ChannelFutureListener written) {
         queue.add(new Unsent(Unpooled.wrappedBuffer(framed), written));
         write(SLICE_BYTES);
-    }
-
-    /** When a slice of any call's large message last left on the connection. Small ones cannot keep it busy. */
-    long lastSliceNanos() {
-        Long nanos = stream.parent().attr(LAST_SLICE_NANOS).get();
-        return nanos != null ? nanos : System.nanoTime() - Long.MAX_VALUE / 2;
     }
 
     /** Hands all that is left to the stream, so that trailers can follow. */
@@ -62,7 +53,6 @@ final class Outbox {
 
     private void sliceWritten(ChannelFuture slice) throws Exception {
         if (slice.isSuccess()) {
-            stream.parent().attr(LAST_SLICE_NANOS).set(System.nanoTime());
             // Later, because this runs inside a flush.
             stream.eventLoop().execute(() -> {
                 awaitsSlice = false;
