@@ -9,3 +9,5 @@
 **Rejected.** Having repair skip such streams would have left the cluster unhealthy, and let a capped wave hold up the repair of streams whose zones nobody chose.
 
 **Test.** `ZonesTest.repairLeavesAStreamOnItsChosenNodesUntilALaterWaveHasMovedIt`.
+
+**The first fix missed the case that was reported.** If the later wave's nodes include all of the quorum, its choice still replaced the old one at once, and the outside script copied 9 MiB where the cap allowed 0.7. The old choice now goes first. The next test in `ZonesTest` shows it.
