@@ -8,6 +8,6 @@
 
 **Fix.** If making the journal durable or saving the identity finds no room, the reserve is deleted and the step is repeated. If that fails too, the last log line says that there is no room to start.
 
-**Tests.** `StartOnAFilledDiskTest.storageStartsThoughTheLackOfRoomDoesNotShowInTheFreeBytes`.
+**Tests.** `StartOnAFilledDiskTest.storageStartsAgainAndAgain`, with a limit that the free bytes do not show.
 
 **Cost.** None.

@@ -86,9 +86,14 @@ final class HistoryRoute {
         return true;
     }
 
+    /** Whether the copy waits for the member's disk to take history. */
+    boolean isStoring(boolean hasUnackedPieces) {
+        return phase == Phase.STORING || (phase == Phase.COPYING && hasUnackedPieces);
+    }
+
     /** For how long the member has been storing, beyond what a disk that works and has room may need. */
     long overdueMillis(boolean hasUnackedPieces) {
-        return phase == Phase.STORING || (phase == Phase.COPYING && hasUnackedPieces)
+        return isStoring(hasUnackedPieces)
                 ? shard.nowMillis() - sentMillis - (shard.peers.health.isFull(member) ? 0 : MAX_STORING_MILLIS)
                 : 0;
     }

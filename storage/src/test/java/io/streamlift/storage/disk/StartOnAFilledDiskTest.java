@@ -28,6 +28,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Something else has taken every free byte, and the node has no garbage to delete. */
 class StartOnAFilledDiskTest {
@@ -60,14 +62,10 @@ class StartOnAFilledDiskTest {
         assertThat(failure).isNotDone();
     }
 
-    @Test
-    void storageStartsThoughTheLackOfRoomDoesNotShowInTheFreeBytes() throws Exception {
-        limitIsHidden = true;
-        storageStartsAgainAndAgain();
-    }
-
-    @Test
-    void storageStartsAgainAndAgain() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storageStartsAgainAndAgain(boolean hidden) throws Exception {
+        limitIsHidden = hidden;
         List<byte[]> replayed = new ArrayList<>();
         for (int boot = 2; boot < 6; boot++) {
             try (DiskStorage disk = open()) {

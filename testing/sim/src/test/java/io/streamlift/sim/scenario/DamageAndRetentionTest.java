@@ -24,7 +24,8 @@ class DamageAndRetentionTest {
     @Test
     void aFollowerMendsAChunkThatBeginsWithADeletedEvent() {
         stream.moveAndAwaitSettled("a", "b");
-        stream.appendAndAwaitAck("x".repeat(5_000), "y".repeat(5_000));
+        stream.appendAndAwaitAck("deleted");
+        stream.appendAndAwaitAck("x".repeat(5_000));
         cluster.runFor(ofMinutes(4));
         stream.retainAndAwait(new RetentionChange(1, null, false));
         cluster.runFor(ofMinutes(4));
