@@ -40,8 +40,9 @@ class HistoryChannelTest {
         cluster.runUntil(() -> slowFromTheStart || pieces.stream().anyMatch(StreamMessage.History::last));
 
         cluster.node("b").disk().slowSpillsTo(ofSeconds(3));
-        cluster.runFor(ofSeconds(30));
+        cluster.runFor(ofSeconds(15));
         assertThat(stream.isMoving()).isTrue();
+        cluster.runFor(ofSeconds(15));
         cluster.node("b").disk().recover();
         cluster.runFor(ofSeconds(20));
 
