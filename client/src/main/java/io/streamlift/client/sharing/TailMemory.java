@@ -68,16 +68,31 @@ public final class TailMemory {
     private boolean checkIsDue;
 
     public TailMemory(long capacity) {
-        this(
-                capacity,
-                System::nanoTime,
-                CompletableFuture.delayedExecutor(CHECK_MILLIS, TimeUnit.MILLISECONDS, Runnable::run));
+        this(capacity, System::nanoTime, afterStandstill(System::nanoTime, CompletableFuture.delayedExecutor(CHECK_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)));
     }
 
     TailMemory(long capacity, LongSupplier clock, Executor later) {
         this.capacity = capacity;
         this.clock = clock;
         this.later = later;
+    }
+
+    /** A timer that fires late shows that this process stood still. No reader could read then, so the task waits until they have had time. */
+    static Executor afterStandstill(LongSupplier clock, Executor timer) {
+        return task -> runNoSoonerThan(clock.getAsLong(), task, clock, timer);
+    }
+
+    private static void runNoSoonerThan(long dueNanos, Runnable task, LongSupplier clock, Executor timer) {
+        long setNanos = clock.getAsLong();
+        timer.execute(() -> {
+            long now = clock.getAsLong();
+            long due = now - setNanos > STALL_NANOS / 3 ? now + STALL_NANOS : dueNanos;
+            if (now - due >= 0) {
+                task.run();
+            } else {
+                runNoSoonerThan(due, task, clock, timer);
+            }
+        });
     }
 
     /** Corrects the estimate of a batch's size. The bytes exist already, so they count even if there is no room. */

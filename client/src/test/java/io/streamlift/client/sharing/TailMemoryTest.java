@@ -134,6 +134,21 @@ class TailMemoryTest {
         assertThat(held.sum()).isEqualTo(MIB + 2 * TailMemory.REFERENCE_BYTES);
     }
 
+    @Test
+    void nobodyIsJudgedJustAfterThisProcessStoodStill() {
+        LongAdder checks = new LongAdder();
+        TailMemory.afterStandstill(() -> nowNanos, timers::add).execute(checks::increment);
+        nowNanos += 2 * TailMemory.STALL_NANOS;
+        check();
+
+        for (int i = 0; i < 10; i++) {
+            assertThat(checks.sum()).isZero();
+            nowNanos += TailMemory.STALL_NANOS / 10;
+            check();
+        }
+        assertThat(checks.sum()).isOne();
+    }
+
     private List<Reader> crowd(String caller, int count) {
         return Stream.generate(() -> new Reader(caller, new Charge(MIB)))
                 .limit(count)
