@@ -25,7 +25,8 @@ export class Channels {
     await Promise.race([channel.opened, closed]);
     if (response.destroyed) return;
     watcher.next ??= channel.next;
-    response.writeHead(200, { "content-type": "text/event-stream" }).write(`id: ${watcher.next - 1}\n\n`);
+    // Firefox keeps only the id of a message that has a data field.
+    response.writeHead(200, { "content-type": "text/event-stream" }).write(`id: ${watcher.next - 1}\nevent: start\ndata\n\n`);
     // Nothing is awaited between the last comparison and going live, so no message falls between the two.
     while (watcher.next < channel.next && !response.destroyed) {
       const end = channel.next;

@@ -6,10 +6,11 @@ const PATIENCE_MILLIS = 60_000;
 const ATTEMPT_MILLIS = 12_000;
 
 export class StreamliftError extends Error {
-  constructor(status, { error, message }) {
+  constructor(status, { error, message, ids }) {
     super(message);
     this.status = status;
     this.code = error;
+    this.ids = ids;
   }
 }
 
@@ -41,14 +42,15 @@ export class Cluster {
     return answer;
   }
 
-  /** Repeats the request until it has a final answer. That is safe for an append whose events have ids. */
-  async request(method, path, body) {
+  /** Repeats the request until it has a final answer. `onFailure` hears the error of each attempt. */
+  async request(method, path, body, onFailure) {
     const deadline = Date.now() + PATIENCE_MILLIS;
     for (let pause = 20; ; pause = Math.min(2 * pause, 1_000)) {
       const node = this.node;
       try {
         return await (await this.send(node, method, path, body)).json();
       } catch (error) {
+        onFailure?.(error);
         if (error.status < 503 || Date.now() > deadline) throw error;
         this.leave(node);
       }
@@ -56,8 +58,18 @@ export class Cluster {
     }
   }
 
-  append(stream, events) {
-    return this.request("POST", `/v1/streams/${encodeURIComponent(stream)}/events`, { events });
+  /** Stores the events once, since every attempt has the same ids. Any error but "unknown" means that none was stored. */
+  async append(stream, given) {
+    const events = given.map((event) => ({ ...event, id: event.id ?? crypto.randomUUID() }));
+    const path = `/v1/streams/${encodeURIComponent(stream)}/events`;
+    let inDoubt = false;
+    try {
+      return await this.request("POST", path, { events }, (error) => (inDoubt ||= !hadNoEffect(error)));
+    } catch (error) {
+      if (!inDoubt) throw error;
+      const message = `it may have been stored; the last attempt ended with: ${error.message}`;
+      throw new StreamliftError(504, { error: "unknown", message, ids: events.map(({ id }) => id) });
+    }
   }
 
   async read(stream, query) {
@@ -78,3 +90,5 @@ export class Cluster {
     return this.request("GET", `/v1/streams?${new URLSearchParams(query)}`);
   }
 }
+
+const hadNoEffect = (error) => error.status < 500 || error.code === "refused" || error.cause?.code === "ECONNREFUSED";

@@ -18,9 +18,9 @@ const routes = {
     return { channels: page.streams.map(({ stream }) => channelOf(stream)), after: page.after && channelOf(page.after) };
   },
 
-  // The id makes a repeat harmless, both here and for a sender that gives its own.
+  // A sender may repeat a post under its own id, or under the one that an answer of "unknown" names.
   async "POST /channels/NAME/messages"({ stream, request }) {
-    const { id = crypto.randomUUID(), user, text } = await bodyOf(request);
+    const { id, user, text } = await bodyOf(request);
     const stored = await cluster.append(stream, [{ id, type: "posted", data: { user, text } }]);
     return { position: stored.first_position };
   },
@@ -58,7 +58,7 @@ const server = createServer(async (request, response) => {
     if (answer) reply(200, answer);
   } catch (error) {
     if (response.headersSent) response.destroy();
-    else reply(error.status ?? 502, { error: error.code, message: error.message });
+    else reply(error.status ?? 502, { error: error.code, message: error.message, id: error.ids?.[0] });
   }
 });
 // It checks no user, so it listens only on this machine.

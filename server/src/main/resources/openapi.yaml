@@ -72,7 +72,7 @@ paths:
           schema: { type: string, format: date-time }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, default: 1000 } }
         - { name: direction, in: query, schema: { enum: [forward, backward], default: forward } }
-        - { name: Last-Event-ID, in: header, description: Resumes a tail after the message with this id., schema: { type: string, pattern: "^-?[0-9]+(@[0-9]+)?$" } }
+        - { name: Last-Event-ID, in: header, description: Resumes a tail after the message with this id., schema: { type: string, pattern: "^[-+]?[0-9]+(@[0-9]+)?$" } }
       responses:
         "200":
           description: The events. Going backward, the newest is first.
@@ -85,7 +85,7 @@ paths:
                   events: { type: array, items: { $ref: "#/components/schemas/Event" } }
                   more: { type: boolean, description: Present if it stopped short of the limit though more may follow. }
             text/event-stream:
-              schema: { type: string, description: "Each message's data is an Event. Its id is the position, or position@epoch once the stream has been recovered by force." }
+              schema: { type: string, description: "Each unnamed message's data is an Event. Its id is the position, or position@epoch once the stream has been recovered by force. A tail from the end or from a time begins with a message named start, which has an id and empty data." }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/streams/{name}:
@@ -619,7 +619,7 @@ components:
         properties:
           stream: { type: string }
           from: { anyOf: [{ $ref: "#/components/schemas/Count" }, { const: end }] }
-          after: { type: string, pattern: "^-?[0-9]+(@[0-9]+)?$", description: The last id that the stream's earlier tail was sent. }
+          after: { type: string, pattern: "^[-+]?[0-9]+(@[0-9]+)?$", description: The last id that the stream's earlier tail was sent. }
 
     NewEvent:
       type: object

@@ -2,16 +2,43 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
+import { createServer } from "node:http";
+import { json } from "node:stream/consumers";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { eventually, gauge, http, nodes, range } from "../kurrent/cluster.js";
 
 const script = new URL("../../../../../../examples/chat-gateway/gateway.js", import.meta.url).pathname;
-const child = spawn("node", [script, "0", ...nodes.map((node) => node.http)], { stdio: ["ignore", "pipe", "inherit"] });
-const gateway = { http: String((await once(child.stdout, "data"))[0]).trim() };
-after(() => child.kill());
+const gateway = await startGateway(nodes.map((node) => node.http));
+after(gateway.stop);
+
+async function startGateway(addresses) {
+  const child = spawn("node", [script, "0", ...addresses], { stdio: ["ignore", "pipe", "inherit"] });
+  return { http: String((await once(child.stdout, "data"))[0]).trim(), stop: () => child.kill() };
+}
+
+/** Posts through a gateway whose only node gives these answers in turn. For a status of 0 it breaks the connection. */
+async function postAgainst(answers, message) {
+  const ids = [];
+  const node = createServer(async (request, response) => {
+    const [status, error] = answers[ids.push((await json(request)).events[0].id) - 1];
+    if (status === 0) response.destroy();
+    else response.writeHead(status).end(JSON.stringify({ error }));
+  });
+  await once(node.listen(0, "127.0.0.1"), "listening");
+  const own = await startGateway([`http://127.0.0.1:${node.address().port}`]);
+  try {
+    const answer = await fetch(`${own.http}/channels/c/messages`, { method: "POST", body: JSON.stringify(message) });
+    return { status: answer.status, ...(await answer.json()), ids };
+  } finally {
+    own.stop();
+    node.close();
+  }
+}
 
 const post = (channel, id) => http(gateway, `/channels/${channel}/messages`, { id, user: "ada", text: "h\u00e9\n\nllo" });
+
+const fieldsOf = (message) => Object.fromEntries(message.split("\n").map((line) => line.match(/^([^:]*):? ?(.*)/).slice(1)));
 
 /** Keeps all that it hears. Resolves once the gateway has said where it starts. */
 async function watch(channel, lastId) {
@@ -24,9 +51,10 @@ async function watch(channel, lastId) {
     for await (const text of answer.body.pipeThrough(new TextDecoderStream())) {
       const parts = (rest + text).split("\n\n");
       rest = parts.pop();
-      for (const [id, data] of parts.map((part) => part.split("\n"))) {
-        if (data) watcher.messages.push(JSON.parse(data.slice("data: ".length)));
-        else watcher.first = Number(id.slice("id: ".length)) + 1;
+      for (const { id, event, data } of parts.map(fieldsOf)) {
+        if (data === undefined) continue; // As Firefox does.
+        if (event === "start") watcher.first = Number(id) + 1;
+        else watcher.messages.push(JSON.parse(data));
       }
     }
   };
@@ -34,6 +62,20 @@ async function watch(channel, lastId) {
   await eventually("it has opened", () => watcher.first !== undefined);
   return watcher;
 }
+
+test("every attempt of a post has the same id, even if the sender wrote null", async () => {
+  const { ids } = await postAgainst([[0], [200]], { id: null });
+  assert.equal(typeof ids[0], "string");
+  assert.equal(ids[1], ids[0]);
+});
+
+test("a post that may be stored is answered unknown, whatever its last attempt meets", async () => {
+  for (const first of [[0], [504, "unknown"]]) {
+    const { status, error, id, ids } = await postAgainst([first, [503, "refused"], [410, "deleted"]], {});
+    assert.deepEqual([status, error, id], [504, "unknown", ids[0]]);
+  }
+  assert.equal((await postAgainst([[503, "refused"], [410, "deleted"]], {})).error, "deleted");
+});
 
 test("channels are listed, counted and read from a time", async () => {
   await post("quiet");

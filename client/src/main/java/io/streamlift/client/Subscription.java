@@ -79,7 +79,7 @@ public final class Subscription implements AutoCloseable {
                     listener.onSkip(subscribed.from());
                 } else {
                     opened = true;
-                    listener.onOpen(subscribed.from());
+                    listener.onOpen(subscribed.from(), subscribed.end());
                 }
             } else {
                 end(StreamliftException.of((Response.Failure) response));

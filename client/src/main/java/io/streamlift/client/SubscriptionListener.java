@@ -8,6 +8,11 @@ public interface SubscriptionListener {
     /** The subscription is open, and every event from this position on will come. Called once, before any events. */
     default void onOpen(long from) {}
 
+    /** The same, with where the stream ended then. A position beyond that end cannot be {@linkplain StreamliftClient#resume resumed}. */
+    default void onOpen(long from, long end) {
+        onOpen(from);
+    }
+
     /**
      * The stream was recovered by force in this epoch. Store it with each position from now on, for {@link StreamliftClient#resume(String,
      * long, int, boolean, SubscriptionListener)}. It comes before {@link #onOpen}, and again if the subscription outlasts another recovery.

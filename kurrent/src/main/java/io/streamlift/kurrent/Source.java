@@ -40,6 +40,7 @@ record Source(String stream, Name name, boolean idsAsText) {
                 .build();
     }
 
+    /** With 0 it names no revision. */
     static ReadAnswer caughtUp(long nextPosition) {
         ReadAnswer.CaughtUp.Builder news = ReadAnswer.CaughtUp.newBuilder().setTime(Wire.time(Instant.now()));
         if (nextPosition > 0) {

@@ -32,6 +32,7 @@ final class SubscribeCall implements TailListener {
     private final Streams streams;
     private final Source source;
     private boolean fromEnd;
+    private boolean beyondEnd;
     private long nextPosition;
 
     /** Where the stream ended when the subscription opened, until the caller has been told that it got there. */
@@ -59,12 +60,13 @@ final class SubscribeCall implements TailListener {
     }
 
     @Override
-    public void onOpen(long from, int recoveryEpoch) {
+    public void onOpen(TailStart start) {
         call.thread().execute(() -> {
-            nextPosition = from;
+            nextPosition = start.from();
+            beyondEnd = !start.resumes();
             call.send(Source.subscribed());
             if (fromEnd) {
-                expectEnd(from);
+                expectEnd(start.from());
             } else {
                 Problem.orElse(call, streams.kept(source.stream()), kept -> expectEnd(kept.nextPosition()));
             }
@@ -81,6 +83,7 @@ final class SubscribeCall implements TailListener {
             byte[] framed = batch.encoded(format, first -> source.frames(first.events()));
             call.sendShared(framed, () -> reader.taken(batch));
             nextPosition = batch.nextPosition();
+            beyondEnd = false;
             tellIfCaughtUp();
         });
     }
@@ -108,6 +111,6 @@ final class SubscribeCall implements TailListener {
             return;
         }
         caughtUpAt = NEVER;
-        call.send(Source.caughtUp(nextPosition));
+        call.send(Source.caughtUp(beyondEnd ? 0 : nextPosition));
     }
 }

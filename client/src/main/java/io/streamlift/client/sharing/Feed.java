@@ -80,7 +80,7 @@ final class Feed implements SubscriptionListener {
     }
 
     @Override
-    public void onOpen(long from) {
+    public void onOpen(long from, long end) {
         synchronized (all) {
             if (tails.isEmpty()) {
                 return;
@@ -88,7 +88,7 @@ final class Feed implements SubscriptionListener {
             SharedTail tail = tails.get(0);
             if (!tail.opened) {
                 tail.opened = true;
-                tail.listener.onOpen(from, recoveryEpoch);
+                tail.listener.onOpen(from > end ? TailStart.at(from) : TailStart.resuming(from, recoveryEpoch));
                 tail.reader.arrived(tail);
             } else if (from > tail.start.from()) {
                 tail.listener.onSkip(from);

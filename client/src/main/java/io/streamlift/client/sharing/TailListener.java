@@ -5,7 +5,8 @@ import io.streamlift.client.SubscriptionListener;
 
 /** Hears one tail, as a {@link SubscriptionListener} does. It is called under a lock that all tails share, so it should only queue work. */
 public interface TailListener {
-    void onOpen(long from, int recoveryEpoch);
+    /** {@code start} is how another tail would take this one's place. It resumes unless it lies beyond the stream's end. */
+    void onOpen(TailStart start);
 
     default void onSkip(long to) {}
 

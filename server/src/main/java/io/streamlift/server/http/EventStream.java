@@ -1,5 +1,6 @@
 package io.streamlift.server.http;
 
+import io.streamlift.client.sharing.TailStart;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -65,12 +66,13 @@ final class EventStream implements TailListener {
     }
 
     @Override
-    public void onOpen(long from, int recoveryEpoch) {
+    public void onOpen(TailStart start) {
         open = true;
         traffic.tails.incrementAndGet();
         // Without an id, a reader cut off before its first event would come back at a later end, and miss some.
+        // Firefox keeps only the id of a message that has data. The bare field is empty data to it, and no event to a script.
         response.send(SseText.ascii(
-                asked.tellsStart() ? "id: " + new EventId(from - 1, recoveryEpoch) + "\n\n" : ": open\n\n"));
+                asked.tellsStart() ? "id: " + EventId.before(start) + "\nevent: start\ndata\n\n" : ": open\n\n"));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.streamlift.server.http;
 
+import io.streamlift.client.sharing.TailStart;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.client.sharing.SharedBatch;
 import io.streamlift.client.sharing.SharedTail;
@@ -142,8 +143,8 @@ final class TailSet {
         }
 
         @Override
-        public void onOpen(long from, int recoveryEpoch) {
-            tell("event: open\nid: " + new EventId(from - 1, recoveryEpoch), stream, _ -> {});
+        public void onOpen(TailStart start) {
+            tell("event: open\nid: " + EventId.before(start), stream, _ -> {});
         }
 
         @Override

@@ -128,6 +128,15 @@ class HttpTest {
         assertThat(answer.expect(410).required("error").asString()).isEqualTo("lost");
     }
 
+    /** Firefox forgets the id of a message without data, and would come back at a later end. */
+    @Test
+    void aTailFromTheEndGivesItsFirstIdInAMessageThatHasDataAndIsNoEvent() throws Exception {
+        post(node(0), "/v1/streams/quiet/events", appendAt(0)).expect(200);
+        try (Stream<String> lines = tail(node(0), "/v1/streams/quiet/events?from=end")) {
+            assertThat(lines.takeWhile(line -> !line.isEmpty())).containsExactly("id: 0", "event: start", "data");
+        }
+    }
+
     /** That is what nginx speaks to a node, unless it is told otherwise. */
     @Test
     void aTailForHttp10HasNoChunksAndTellsProxiesNotToBufferIt() throws Exception {

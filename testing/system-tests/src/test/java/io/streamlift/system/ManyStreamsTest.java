@@ -68,6 +68,22 @@ class ManyStreamsTest {
     }
 
     @Test
+    void aTailThatStartsBeyondTheEndIsResumedFromTheIdOfItsOpening() {
+        Token token = reader("ahead/");
+        cluster.appendToEach(List.of("ahead/a"));
+        String id;
+        try (SseReader set = open(token, "{'add': [{'stream': 'ahead/a', 'from': 3}]}")) {
+            next(set, 1);
+            id = set.next().id();
+        }
+        try (SseReader set = open(token, "{'add': [{'stream': 'ahead/a', 'after': '" + id + "'}]}")) {
+            assertThat(next(set, 2)).containsExactly("tails", "open ahead/a +2");
+            cluster.appendToEach(List.of("ahead/a", "ahead/a", "ahead/a"));
+            assertThat(next(set, 1)).containsExactly("message ahead/a 3");
+        }
+    }
+
+    @Test
     void eachTailFailsAloneAndARevocationEndsThemAll() {
         Token token = reader("alone/");
         cluster.appendToEach(List.of("alone/gone", "alone/short", "alone/well", "secret"));

@@ -102,7 +102,8 @@ class SharedTailsTest {
         }
 
         @Override
-        public void onOpen(long from, int recoveryEpoch) {
+        public void onOpen(TailStart opening) {
+            long from = opening.from();
             require(
                     next == -1 && (from == start || (from > start && (mayStartLater || from == 20))),
                     "opened at " + from);
