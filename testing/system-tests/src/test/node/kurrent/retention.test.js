@@ -157,6 +157,34 @@ test("a subscriber hears the present metadata, and then what replaces it", async
   await heard.stop();
 });
 
+test("a subscriber hears every revision, however soon it is replaced, and so does one that resumes", async () => {
+  await client.setStreamMetadata("busy", { n: 0 });
+  const heard = await follow(other, "$$busy");
+  for (const n of range(1, 20)) await client.setStreamMetadata("busy", { n });
+  const resumed = await follow(other, "$$busy", { fromRevision: 9n });
+
+  for (const [each, first] of [[heard, 0], [resumed, 10]]) {
+    await eventually("it hears the last", () => each.events.at(-1)?.revision === 19n);
+    assert.deepEqual(revisions(each.events), range(first, 20));
+    await each.stop();
+  }
+});
+
+test("a get gives the revision and the limits that the next set must name", async () => {
+  const limits = "/v1/streams/edited/retention";
+  const body = JSON.stringify({ max_count: 5, expected_epoch: 1 });
+  assert.equal((await fetch(nodes[2].http + limits, { method: "PUT", body })).status, 200);
+  assert.deepEqual((await read(client, "$$edited")).map(({ data }) => data), [{ $maxCount: 5 }]);
+
+  for (const n of range(0, 4)) {
+    const { metadata, metastreamRevision: streamState } = await client.getStreamMetadata("edited");
+    await client.setStreamMetadata("edited", { ...metadata, n }, { streamState });
+    await assert.rejects(other.setStreamMetadata("edited", {}, { streamState }), CONFLICT);
+  }
+
+  assert.equal((await http(nodes[2], limits)).max_count, 5);
+});
+
 test("metadata comes back as it was set, and its limits are in force when the call returns", async () => {
   assert.equal((await client.getStreamMetadata("limited")).metadata, undefined);
   const metadata = { maxCount: 3, cacheControl: 60, room: { topic: "tea" } };

@@ -164,6 +164,16 @@ test("keep-alive pings are allowed, at fifty times the usual rate", async () => 
   await pinging.dispose();
 });
 
+test("a subscription from beyond the end catches up at no revision", async () => {
+  await client.appendToStream("ahead", numbered(0, 1));
+  for (const stream of ["ahead", "$$ahead"]) {
+    const heard = await follow(client, stream, { fromRevision: 7n });
+    await eventually("it has caught up", () => heard.caughtUp.length);
+    assert.ok(!heard.caughtUp[0], stream);
+    await heard.stop();
+  }
+});
+
 test("a client finds a node by gossip, whatever it prefers", async () => {
   for (const preference of ["leader", "follower", "random"]) {
     const gossiping = connect([{ grpc: "127.0.0.1:1" }, nodes[1]], `&nodePreference=${preference}`);

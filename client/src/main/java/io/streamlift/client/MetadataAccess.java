@@ -59,6 +59,13 @@ public final class MetadataAccess {
         return ask(null).thenCompose(known -> revisionsIn(known, from, limit, backward));
     }
 
+    /** The first revision from that one on that can still be had. The registry keeps the last few that were replaced. */
+    public CompletableFuture<Optional<StoredEvent>> firstFrom(long revision) {
+        return ask(null, revision)
+                .thenCompose(known -> revisionsIn(known, revision, 1, false))
+                .thenApply(found -> found.stream().findFirst());
+    }
+
     /**
      * Replaces the metadata and, in the same step, does what {@link Keeper#truncateAndLimit} does. A repeat with the same event
      * id changes nothing, and gets the first answer.
@@ -123,9 +130,14 @@ public final class MetadataAccess {
     }
 
     CompletableFuture<RegistryReply.Metadata> ask(@Nullable UUID id) {
+        return ask(id, AdminRequest.GetMetadata.LATEST);
+    }
+
+    private CompletableFuture<RegistryReply.Metadata> ask(@Nullable UUID id, long fromRevision) {
         return StreamliftClient.withName(
                 stream,
-                name -> client.admin().send(new AdminRequest.GetMetadata(name, id), RegistryReply.Metadata.class));
+                name -> client.admin()
+                        .send(new AdminRequest.GetMetadata(name, id, fromRevision), RegistryReply.Metadata.class));
     }
 
     CompletableFuture<Optional<StoredEvent>> latestOf(RegistryReply.Metadata known) {
@@ -155,9 +167,10 @@ public final class MetadataAccess {
             return completedFuture(List.of());
         }
         return (backward ? client.readBackward(oldStream(), from, limit) : client.read(oldStream(), from, limit))
-                .exceptionallyCompose(failure -> Steps.codeOf(failure) == ErrorCode.NO_SUCH_STREAM
-                        ? completedFuture(List.of())
-                        : CompletableFuture.failedFuture(failure));
+                .exceptionallyCompose(failure ->
+                        Steps.codeOf(failure) == ErrorCode.NO_SUCH_STREAM || Steps.codeOf(failure) == ErrorCode.DELETED
+                                ? completedFuture(List.of())
+                                : CompletableFuture.failedFuture(failure));
     }
 
     private String oldStream() {

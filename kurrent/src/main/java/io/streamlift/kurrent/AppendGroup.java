@@ -20,8 +20,13 @@ final class AppendGroup {
     /** All end at the earliest of their deadlines, so each is within this fraction of the first one's time from that one's. */
     private static final int DEADLINE_FRACTION = 40;
 
-    /** An append whose parts have all arrived. */
-    record Member(Id id, Draft draft, long deadlineNanos) {}
+    /** An append, from its first part on. */
+    record Member(Id id, Draft draft, long deadlineNanos) {
+        /** 0 until its parts have all arrived. */
+        long wholeBytes() {
+            return draft.isWhole() ? draft.heldBytes() : 0;
+        }
+    }
 
     private final List<Member> members = new ArrayList<>();
     private final List<Event> events = new ArrayList<>();
@@ -83,7 +88,7 @@ final class AppendGroup {
 
     private boolean mayEndWith(Draft next, Expectation ofFirst) {
         Expectation its = next.plainExpectation();
-        if (its == null || bytes + next.heldBytes() > MAX_BYTES) {
+        if (its == null || !next.isWhole() || bytes + next.heldBytes() > MAX_BYTES) {
             return false;
         }
         boolean isMet = !its.isPosition()

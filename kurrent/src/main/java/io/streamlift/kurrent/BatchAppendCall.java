@@ -26,6 +26,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All of one client's appends, for as long as it stays connected. KurrentDB stores those to one stream in the order they were sent,
@@ -43,6 +44,12 @@ final class BatchAppendCall implements Receiver {
         /** So many of the first were turned down as a group, and go one at a time to find out which was at fault. */
         int alone;
 
+        /** Whether a group is under way. If not, the first that waits still lacks a part. */
+        boolean busy;
+
+        /** Of those that wait and are whole. */
+        long waitingBytes;
+
         Line(Name stream) {
             this.stream = stream;
         }
@@ -50,9 +57,9 @@ final class BatchAppendCall implements Receiver {
 
     private final Call call;
     private final Streams streams;
-    private final Map<UUID, Draft> arriving = new HashMap<>();
+    private final Map<UUID, Member> arriving = new HashMap<>();
 
-    /** For each stream that has a group under way. */
+    /** For each stream that has an append under way or waiting. */
     private final Map<Name, Line> lines = byStream();
 
     /** For each append that waits behind another, the timer that answers it at its deadline. */
@@ -62,6 +69,10 @@ final class BatchAppendCall implements Receiver {
     private final Optional<Long> callDeadlineNanos;
 
     private long owedBytes;
+
+    /** What is owed and waits for another append's parts. Holding the caller back for it would hold those back too. */
+    private long blockedBytes;
+
     private boolean sentAll;
 
     BatchAppendCall(Call call, Streams streams) {
@@ -81,35 +92,89 @@ final class BatchAppendCall implements Receiver {
         EventsMessage message = new EventsMessage(encoded, BatchPart.EVENTS_FIELD_NUMBER);
         BatchPart part = message.rest(BatchPart.parser());
         UUID id = Wire.id(part.getAppend());
-        Draft draft = arriving.computeIfAbsent(id, _ -> new Draft(call, part.getTarget()));
-        message.addEventsTo(draft);
+        Member begun = arriving.remove(id);
+        Member append = begun == null ? begin(part) : begun;
+        message.addEventsTo(append.draft());
         if (part.getLast()) {
-            arriving.remove(id);
-            long arrived = draft.begunNanos();
-            long patienceNanos = Math.min(
-                    TimeUnit.MILLISECONDS.toNanos(patienceMillis(draft.target(), arrived)),
-                    callDeadlineNanos.map(deadline -> deadline - arrived).orElse(Long.MAX_VALUE));
-            enqueue(new Member(Wire.valuesOf(part.getAppend()), draft, arrived + patienceNanos));
+            append.draft().markWhole();
+        } else {
+            arriving.put(id, append);
         }
+        owedBytes += append.wholeBytes();
+        if (begun == null) {
+            enqueue(append);
+        } else if (part.getLast()) {
+            completed(append);
+        }
+        owe(0);
     }
 
     @Override
     public void sentAll() {
         sentAll = true;
+        for (Member unfinished : arriving.values()) {
+            Line line = lineOf(unfinished);
+            if (line != null) {
+                expire(line, unfinished);
+            }
+        }
         owe(0);
     }
 
+    private Member begin(BatchPart first) {
+        Draft draft = new Draft(call, first.getTarget());
+        long arrived = draft.begunNanos();
+        long patienceNanos = Math.min(
+                TimeUnit.MILLISECONDS.toNanos(patienceMillis(draft.target(), arrived)),
+                callDeadlineNanos.map(deadline -> deadline - arrived).orElse(Long.MAX_VALUE));
+        return new Member(Wire.valuesOf(first.getAppend()), draft, arrived + patienceNanos);
+    }
+
+    /** An append takes its place with its first part, since clients send the parts of later ones in between. */
     private void enqueue(Member append) {
-        owe(append.draft().heldBytes());
-        Name stream = append.draft().target().getStream();
-        Line line = lines.get(stream);
-        if (line == null) {
-            line = new Line(stream);
-            lines.put(stream, line);
+        Line line = lines.computeIfAbsent(append.draft().target().getStream(), Line::new);
+        if (!line.busy && line.waiting.isEmpty() && append.draft().isWhole()) {
             submit(line, AppendGroup.ofOne(append));
         } else {
             line.waiting.add(append);
+            countWaiting(line, append.wholeBytes());
             startTimer(line, append);
+        }
+    }
+
+    /** The last of its several parts has come. */
+    private void completed(Member append) {
+        Line line = lineOf(append);
+        if (line == null) {
+            fail(List.of(append), tooLate());
+        } else {
+            countWaiting(line, append.wholeBytes());
+            submitNext(line);
+        }
+    }
+
+    /** The line in which it waits, if it still does. */
+    private @Nullable Line lineOf(Member append) {
+        return timers.containsKey(append.draft())
+                ? lines.get(append.draft().target().getStream())
+                : null;
+    }
+
+    private void countWaiting(Line line, long moreBytes) {
+        line.waitingBytes += moreBytes;
+        blockedBytes += line.busy ? 0 : moreBytes;
+    }
+
+    private void setBusy(Line line, boolean busy) {
+        line.busy = busy;
+        blockedBytes += busy ? -line.waitingBytes : line.waitingBytes;
+    }
+
+    private void stopWaiting(Line line, Member append) {
+        countWaiting(line, -append.wholeBytes());
+        Future<?> timer = timers.remove(append.draft());
+        if (timer != null) {
+            timer.cancel(false);
         }
     }
 
@@ -123,29 +188,35 @@ final class BatchAppendCall implements Receiver {
     }
 
     private void expire(Line line, Member append) {
-        timers.remove(append.draft());
         line.waiting.remove(append);
-        fail(List.of(append), tooLate());
+        stopWaiting(line, append);
+        if (append.draft().isWhole()) {
+            fail(List.of(append), tooLate());
+        }
+        submitNext(line);
     }
 
     private void submitNext(Line line) {
+        if (line.busy) {
+            return;
+        }
         if (line.waiting.isEmpty() || call.hasEnded()) {
             lines.remove(line.stream);
+            return;
+        }
+        if (!line.waiting.element().draft().isWhole()) {
+            owe(0);
             return;
         }
         AppendGroup group =
                 line.alone > 0 ? AppendGroup.ofOne(line.waiting.remove()) : AppendGroup.takeFrom(line.waiting);
         line.alone = Math.max(0, line.alone - 1);
-        for (Member append : group.members()) {
-            Future<?> timer = timers.remove(append.draft());
-            if (timer != null) {
-                timer.cancel(false);
-            }
-        }
+        group.members().forEach(append -> stopWaiting(line, append));
         submit(line, group);
     }
 
     private void submit(Line line, AppendGroup group) {
+        setBusy(line, true);
         Draft first = group.members().getFirst().draft();
         Duration left = Duration.ofNanos(group.deadlineNanos() - System.nanoTime());
         CompletableFuture<Streams.Outcome> outcome = left.isPositive()
@@ -162,6 +233,7 @@ final class BatchAppendCall implements Receiver {
                 turnedDown(
                         line, group, Problem.conflict(stream, Expectation.of(first.target()), result.nextPosition()));
             }
+            setBusy(line, false);
             submitNext(line);
         });
         Problem.afterChange(call, ending, Runnable::run);
@@ -181,12 +253,15 @@ final class BatchAppendCall implements Receiver {
 
     private void turnedDown(Line line, AppendGroup group, Problem problem) {
         List<Member> members = group.members();
-        // Both say that nothing was stored. The cause may lie with one append, such as a retry among new ones.
-        boolean mayConcernOne =
-                problem.status() == Status.INVALID_ARGUMENT || problem.status() == Status.FAILED_PRECONDITION;
+        // Each says that this attempt stored nothing. The cause may lie with one append, such as a retry among new
+        // ones.
+        boolean mayConcernOne = problem.status() == Status.INVALID_ARGUMENT
+                || problem.status() == Status.FAILED_PRECONDITION
+                || problem.isPlaceGone();
         if (members.size() > 1 && mayConcernOne) {
             members.reversed().forEach(line.waiting::addFirst);
             members.forEach(append -> startTimer(line, append));
+            members.forEach(append -> countWaiting(line, append.wholeBytes()));
             line.alone = members.size();
         } else {
             fail(members, problem);
@@ -228,7 +303,7 @@ final class BatchAppendCall implements Receiver {
         if (sentAll && owedBytes == 0) {
             call.finish();
         } else {
-            call.setReading(owedBytes < MAX_OWED_BYTES);
+            call.setReading(owedBytes - blockedBytes < MAX_OWED_BYTES);
         }
     }
 

@@ -21,6 +21,7 @@ final class Draft {
     private final List<Event> events = new ArrayList<>();
     private long contentBytes;
     private long heldBytes;
+    private boolean whole;
     private @Nullable Problem fault;
 
     Draft(Call call, Target target) {
@@ -41,6 +42,14 @@ final class Draft {
 
     long heldBytes() {
         return heldBytes;
+    }
+
+    boolean isWhole() {
+        return whole;
+    }
+
+    void markWhole() {
+        whole = true;
     }
 
     boolean takesMore() {

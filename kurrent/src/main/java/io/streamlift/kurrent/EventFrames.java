@@ -37,12 +37,13 @@ final class EventFrames {
     private final byte[] type;
     private final byte[] contentType;
     private final byte[] created;
+    private final long globalPosition;
     private final int halvesBytes;
     private final int idBytes;
     private final int storedBytes;
     private final int foundBytes;
 
-    private EventFrames(StoredEvent stored, byte[] name, boolean idAsText) {
+    private EventFrames(StoredEvent stored, byte[] name, boolean idAsText, boolean isMetadata) {
         Event event = stored.event();
         this.stored = stored;
         this.name = name;
@@ -61,14 +62,17 @@ final class EventFrames {
                 + field(property(CREATED, created))
                 + content(event.metadata())
                 + content(event.data());
-        foundBytes = field(storedBytes) + computeInt64Size(Found.GLOBAL_POSITION_FIELD_NUMBER, 0);
+        // The Node.js client takes the revision of metadata from there.
+        globalPosition = isMetadata ? stored.position() : 0;
+        foundBytes = field(storedBytes) + computeInt64Size(Found.GLOBAL_POSITION_FIELD_NUMBER, globalPosition);
     }
 
     /** Each with its prefix, as {@link io.streamlift.kurrent.grpc.Call#sendFramed} takes them. */
     static byte[] of(Source source, List<StoredEvent> events) {
         byte[] name = source.name().toByteArray();
+        boolean isMetadata = Metadata.isKeptIn(source.stream());
         List<EventFrames> frames = events.stream()
-                .map(event -> new EventFrames(event, name, source.idsAsText()))
+                .map(event -> new EventFrames(event, name, source.idsAsText(), isMetadata))
                 .toList();
         byte[] bytes = new byte
                 [frames.stream()
@@ -99,7 +103,7 @@ final class EventFrames {
         writeProperty(out, CREATED, created);
         writeContent(out, Stored.METADATA_FIELD_NUMBER, stored.event().metadata());
         writeContent(out, Stored.DATA_FIELD_NUMBER, stored.event().data());
-        out.writeInt64(Found.GLOBAL_POSITION_FIELD_NUMBER, 0);
+        out.writeInt64(Found.GLOBAL_POSITION_FIELD_NUMBER, globalPosition);
     }
 
     private void writeId(CodedOutputStream out, UUID id) throws IOException {

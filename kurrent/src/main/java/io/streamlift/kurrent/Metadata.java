@@ -7,11 +7,14 @@ import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StreamMetadata;
+import java.io.ByteArrayOutputStream;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadFeature;
@@ -24,6 +27,10 @@ import tools.jackson.databind.json.JsonMapper;
  */
 record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
     static final String MARK = "$$";
+
+    private static final String MAX_AGE = "$maxAge";
+    private static final String MAX_COUNT = "$maxCount";
+    private static final long MAX_NUMBER = Long.MAX_VALUE / 1_000;
 
     private static final JsonMapper JSON = JsonMapper.builder(JsonFactory.builder()
                     // The table of names would keep thousands of long keys, from requests that have long ended.
@@ -86,6 +93,45 @@ record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
         });
     }
 
+    /** The same JSON with those limits in place of its own. Null if it has them already, or is nothing that a set would take. */
+    static byte @Nullable [] withLimits(byte[] data, Retention limits) {
+        // Rounded up, so that setting it back deletes nothing early.
+        long maxAgeSeconds = Math.min(Math.ceilDiv(limits.maxAgeMillis(), 1_000), MAX_NUMBER);
+        long maxCount = Math.min(limits.maxCount(), MAX_NUMBER);
+        try {
+            Metadata own = parse(data);
+            if (own.maxAgeMillis == 1_000 * maxAgeSeconds && own.maxCount == maxCount) {
+                return null;
+            }
+        } catch (Problem malformed) {
+            return null;
+        }
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        try (JsonParser in = JSON.createParser(data);
+                JsonGenerator out = JSON.createGenerator(text)) {
+            for (JsonToken token = in.nextToken(); !in.streamReadContext().inRoot(); token = in.nextToken()) {
+                boolean isOwnField = token == JsonToken.PROPERTY_NAME
+                        && in.streamReadContext().getParent().inRoot();
+                if (isOwnField
+                        && (in.currentName().equals(MAX_AGE) || in.currentName().equals(MAX_COUNT))) {
+                    in.nextToken();
+                } else if (token.isNumeric()) {
+                    out.writeNumber(in.getString());
+                } else {
+                    out.copyCurrentEvent(in);
+                }
+            }
+            if (maxAgeSeconds != Retention.UNLIMITED) {
+                out.writeNumberProperty(MAX_AGE, maxAgeSeconds);
+            }
+            if (maxCount != Retention.UNLIMITED) {
+                out.writeNumberProperty(MAX_COUNT, maxCount);
+            }
+            out.writeEndObject();
+        }
+        return text.toByteArray();
+    }
+
     /** Token by token, since a tree of small values would take forty times their text. */
     private static Metadata parse(byte[] data) {
         long truncateBefore = 0;
@@ -99,8 +145,8 @@ record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
                 in.nextToken();
                 switch (name) {
                     case "$tb" -> truncateBefore = number(in, 0);
-                    case "$maxAge" -> maxAgeSeconds = number(in, 1);
-                    case "$maxCount" -> maxCount = number(in, 1);
+                    case MAX_AGE -> maxAgeSeconds = number(in, 1);
+                    case MAX_COUNT -> maxCount = number(in, 1);
                     // Stored and not enforced, it would leave a stream open that its owner believes closed.
                     case "$acl" -> throw Problem.unsupported("$acl; tokens say who may do what");
                     default -> in.skipChildren();
@@ -117,15 +163,14 @@ record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
 
     /** 0 if it is null. */
     private static long number(JsonParser in, long least) {
-        long most = Long.MAX_VALUE / 1_000;
         if (in.currentToken() == JsonToken.VALUE_NULL) {
             return 0;
         }
         if (in.currentToken() != JsonToken.VALUE_NUMBER_INT
                 || in.getNumberType() == JsonParser.NumberType.BIG_INTEGER
                 || in.getLongValue() < least
-                || in.getLongValue() > most) {
-            throw Problem.malformed(in.currentName() + " must be a whole number from " + least + " to " + most);
+                || in.getLongValue() > MAX_NUMBER) {
+            throw Problem.malformed(in.currentName() + " must be a whole number from " + least + " to " + MAX_NUMBER);
         }
         return in.getLongValue();
     }

@@ -3,9 +3,11 @@ package io.streamlift.kurrent;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.kurrent.grpc.Call;
 import io.streamlift.kurrent.schema.ReadRequest;
+import io.streamlift.protocol.stream.StoredEvent;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** A subscription to a stream's metadata. It polls the registry, so it skips a revision that is replaced between two polls. */
+/** A subscription to a stream's metadata. It polls the registry, and ends with an error rather than skip a revision. */
 final class MetadataSubscription {
     private static final long POLL_MILLIS = 1_000;
 
@@ -13,7 +15,11 @@ final class MetadataSubscription {
     private final Streams streams;
     private final Source source;
     private long nextRevision;
+    private boolean beyondEnd;
     private boolean caughtUp;
+
+    /** The latest revision when it opened. Earlier ones that are no longer kept count as deleted. */
+    private long firstOwed;
 
     MetadataSubscription(Call call, Streams streams, Source source) {
         this.call = call;
@@ -22,29 +28,41 @@ final class MetadataSubscription {
     }
 
     void start(ReadRequest.Start start) {
-        long from = Source.subscribedFrom(start);
+        long from = start.getPosition() == MetadataRead.NEVER_SET ? 0 : Source.subscribedFrom(start);
         Problem.orElse(call, streams.kept(source.stream()), kept -> {
-            nextRevision = from == StreamliftClient.END ? kept.nextPosition() : from;
+            // As for a read, the stream begins at its latest revision. Those before it are only for a subscriber that
+            // resumes.
+            nextRevision = from == StreamliftClient.END ? kept.nextPosition() : from == 0 ? kept.firstPosition() : from;
+            firstOwed = kept.firstPosition();
+            beyondEnd = nextRevision > kept.nextPosition();
             call.send(Source.subscribed());
             poll();
         });
     }
 
     private void poll() {
-        if (call.hasEnded()) {
-            return;
+        if (!call.hasEnded()) {
+            var next =
+                    streams.client().metadata(Metadata.ownerOf(source.stream())).firstFrom(nextRevision);
+            Problem.orElse(call, next, found -> found.ifPresentOrElse(this::deliver, this::pause));
         }
-        Problem.orElse(call, streams.read(source.stream(), nextRevision, 1, false), events -> {
-            if (!events.isEmpty()) {
-                nextRevision = events.getLast().position() + 1;
-                call.sendFramed(source.frames(events), this::poll);
-                return;
-            }
-            if (!caughtUp) {
-                caughtUp = true;
-                call.send(Source.caughtUp(nextRevision));
-            }
-            var _ = call.thread().schedule(this::poll, POLL_MILLIS, TimeUnit.MILLISECONDS);
-        });
+    }
+
+    private void deliver(StoredEvent revision) {
+        if (revision.position() > Math.max(nextRevision, firstOwed)) {
+            throw Problem.refused("revisions " + nextRevision + " to " + (revision.position() - 1)
+                    + " of the metadata are no longer kept, and a new subscription goes on without them");
+        }
+        nextRevision = revision.position() + 1;
+        beyondEnd = false;
+        call.sendFramed(source.frames(List.of(revision)), this::poll);
+    }
+
+    private void pause() {
+        if (!caughtUp) {
+            caughtUp = true;
+            call.send(Source.caughtUp(beyondEnd ? 0 : nextRevision));
+        }
+        var _ = call.thread().schedule(this::poll, POLL_MILLIS, TimeUnit.MILLISECONDS);
     }
 }

@@ -7,6 +7,7 @@ import io.streamlift.kurrent.grpc.CallException;
 import io.streamlift.kurrent.grpc.Status;
 import io.streamlift.kurrent.schema.BatchAnswer;
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.client.Response;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -149,6 +150,11 @@ final class Problem extends CallException {
                     }
                 },
                 call.thread());
+    }
+
+    /** Whether it is unknown only because the event at the expected position has been freed. */
+    boolean isPlaceGone() {
+        return String.valueOf(getMessage()).endsWith(Response.Failure.PLACE_IS_GONE);
     }
 
     BatchAnswer.Problem asBatchAnswer() {

@@ -127,7 +127,7 @@ final class ReadCall {
         if (from == StreamliftClient.END) {
             lastPosition = events.getFirst().position();
         }
-        wanted -= events.size();
+        wanted = events.getLast().position() == MetadataRead.NEVER_SET ? 0 : wanted - events.size();
         from = events.getLast().position() + (backward ? -1 : 1);
         call.sendFramed(source.frames(events), wanted == 0 || from < 0 ? this::finish : this::fetch);
     }

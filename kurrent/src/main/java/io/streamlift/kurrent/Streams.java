@@ -110,7 +110,7 @@ record Streams(StreamliftClient client, Pass pass) {
     /** No events also if there is no such stream. */
     CompletableFuture<List<StoredEvent>> read(String stream, long from, int limit, boolean backward) {
         var page = Metadata.isKeptIn(stream)
-                ? client.metadata(Metadata.ownerOf(stream)).read(from, limit, backward)
+                ? new MetadataRead(client, Metadata.ownerOf(stream), from, limit, backward).run()
                 : backward ? client.readBackward(stream, from, limit) : client.read(stream, from, limit);
         return page.exceptionally(failure -> {
             if (Problem.cause(failure) instanceof StreamliftException e && e.code() == ErrorCode.NO_SUCH_STREAM) {

@@ -7,6 +7,7 @@ import io.streamlift.client.Events;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.kurrent.Streams.Outcome;
+import io.streamlift.kurrent.schema.ReadRequest;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -59,6 +61,7 @@ class MetadataTest {
     private volatile List<Event> older = List.of();
 
     private volatile boolean oldIsLost;
+    private volatile boolean oldIsDeleted;
 
     MetadataTest() throws IOException {}
 
@@ -271,6 +274,48 @@ class MetadataTest {
         assertThat(record.retention()).isEqualTo(Retention.EVERYTHING);
     }
 
+    @Test
+    void anOldStreamThatWasDeletedForGoodCountsAsAbsent() {
+        old = counting(1);
+        oldIsDeleted = true;
+
+        assertThat(get()).isEmpty();
+        assertThat(set(ANY, counting(2))).isEqualTo(new Outcome(true, 1));
+        assertThat(set(ANY, counting(3))).isEqualTo(new Outcome(true, 2));
+    }
+
+    @Test
+    void aGetShowsTheLimitsInForceAndEveryOtherFieldAsItWasSet() {
+        set(0, Events.json("$metadata", "{\"a\":{\"$maxCount\":1.50},\"$maxCount\":4,\"b\":[1e400,null]}"));
+
+        client.retention("s").limit(1_500, 0).join();
+
+        assertThat(get().orElseThrow().event().data())
+                .asString()
+                .isEqualTo("{\"a\":{\"$maxCount\":1.50},\"b\":[1e400,null],\"$maxAge\":2}");
+    }
+
+    @Test
+    void aSubscriptionEndsRatherThanSkipARevisionThatIsNoLongerKept() throws IOException {
+        AtomicLong revision = new AtomicLong();
+        var query = ReadRequest.Query.newBuilder()
+                .setStream(ReadRequest.Start.newBuilder()
+                        .setStream(GrpcFuzzTest.name("$$s"))
+                        .setEnd(Wire.NOTHING))
+                .setSubscribe(Wire.NOTHING);
+        try (ScriptedNode hasty = new ScriptedNode(request -> new Response.Administered(
+                        request.id(),
+                        new RegistryReply.Metadata(
+                                new StreamMetadata(revision.getAndAdd(3), 0, counting(1)), null, false, false)));
+                RawCaller caller = new RawCaller(hasty)) {
+            caller.send(GrpcFuzzTest.call(
+                    "Read",
+                    GrpcFuzzTest.body(ReadRequest.newBuilder().setQuery(query).build())));
+
+            assertThat(caller.awaitEnd()).contains("revisions 1 to 2");
+        }
+    }
+
     private void overtakeBy(long count) {
         mishaps.add(proposal -> {
             record = record.retaining(new Retention(0, Retention.UNLIMITED, count, false));
@@ -309,6 +354,9 @@ class MetadataTest {
                                 receipts.get(get.id()),
                                 last != null,
                                 record.retention().deleted()));
+            case Request.Administer(long id, AdminRequest.Describe _) ->
+                new Response.Administered(id, new RegistryReply.Records(List.of(record)));
+            case Request.Read read when oldIsDeleted -> new Response.Failure(read.id(), ErrorCode.DELETED, "deleted");
             case Request.Read read when oldIsLost -> new Response.Failure(read.id(), ErrorCode.LOST, "it is lost");
             case Request.Read read when last != null -> endOfOldStream(read, last);
             case Request.Retain retain when retain.stream().holdsMetadata() -> answerForOldStream(retain);

@@ -50,7 +50,7 @@ final class RetainCall extends StreamCall {
                 ? Request.Retain.ONLY_ASK
                 : creating ? ONLY_CREATE : Request.Retain.ASK_BEFORE_CHANGING;
         return basis == null
-                ? new Request.Retain(id, stream, route.epoch(), insist, ask, expected, Retention.EVERYTHING)
+                ? new Request.Retain(id, stream, latestEpochHeardOf(), insist, ask, expected, Retention.EVERYTHING)
                 : new Request.Retain(
                         id,
                         stream,
@@ -62,6 +62,11 @@ final class RetainCall extends StreamCall {
                         change.isExclusive(),
                         change.metadata(),
                         change.limits() == null ? Intent.KEEPS_LIMITS : Intent.SETS_LIMITS);
+    }
+
+    /** The caller may have had its epoch from the registry, before the leader did. A stream that does not exist has epoch 1 too. */
+    private int latestEpochHeardOf() {
+        return change.onlyInEpoch() > 1 ? Math.max(route.epoch(), change.onlyInEpoch()) : route.epoch();
     }
 
     @Override

@@ -94,10 +94,9 @@ public final class IdSearch {
         return refusal;
     }
 
-    /** As {@link RecentIds#find}. */
+    /** As {@link RecentIds#find}, or {@link RecentIds#PARTLY_FREED}. */
     public long result() {
-        // Events that were freed in the meantime have not been compared.
-        return !found ? RecentIds.ABSENT : first < replica.log().floor() ? RecentIds.OVERLAPPING : first;
+        return !found ? RecentIds.ABSENT : first >= 0 && first < replica.log().floor() ? RecentIds.PARTLY_FREED : first;
     }
 
     public boolean isAbandoned() {
@@ -173,7 +172,7 @@ public final class IdSearch {
         found = true;
         suspects.clear();
         reached = Long.MAX_VALUE;
-        if (position < replica.log().floor() || position + append.count() > logEnd) {
+        if (position < 0 || position + append.count() > logEnd) {
             first = RecentIds.OVERLAPPING;
         } else {
             first = position;

@@ -26,6 +26,9 @@ public final class RecentIds implements RowRole {
     /** Some of the append's ids are known, but it is not a retry. */
     public static final long OVERLAPPING = -2;
 
+    /** The log begins with the append's last ids. Nobody can tell whether the freed events before them had its first. */
+    public static final long PARTLY_FREED = -3;
+
     /** Every id of an append of up to this many events is always remembered. */
     static final int SMALL_APPEND_EVENTS = 8;
 

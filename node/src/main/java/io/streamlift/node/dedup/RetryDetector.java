@@ -84,7 +84,7 @@ public final class RetryDetector {
                 && known.suspects(events).isEmpty();
     }
 
-    /** As {@link RecentIds#find}, or {@link #PENDING} or {@link #REFUSED}. The ids must have been gathered. */
+    /** As {@link IdSearch#result}, or {@link #PENDING} or {@link #REFUSED}. The ids must have been gathered. */
     public long find(Call call, EventBlock events) {
         if (shard.upgrade.mayHoldAppends(replica.record().recovery())) {
             call.fail(
@@ -98,7 +98,8 @@ public final class RetryDetector {
             RecentIds known = requireNonNull(ids);
             long first = known.find(events);
             List<BulkIds.Suspect> suspects = first < 0 ? known.suspects(events) : List.of();
-            if (suspects.isEmpty()) {
+            // What is remembered may begin in the middle of an append, so only the log can confirm an overlap.
+            if (suspects.isEmpty() && first != RecentIds.OVERLAPPING) {
                 return first;
             }
             current = new IdSearch(shard, replica, call, events, suspects, progressed);

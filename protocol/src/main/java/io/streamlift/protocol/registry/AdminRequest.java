@@ -33,8 +33,18 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Answered {@code Records} with the stream's current record. */
     record Describe(StreamName stream) implements AdminRequest {}
 
-    /** Answered {@code Metadata}, which also says whether metadata with this event id has been set. */
-    record GetMetadata(StreamName stream, @Nullable UUID id) implements AdminRequest {}
+    /**
+     * Answered {@code Metadata}, which also says whether metadata with this event id has been set.
+     *
+     * @param fromRevision the first replaced revision that is still kept, from this one on, is given in place of the latest
+     */
+    record GetMetadata(StreamName stream, @Nullable UUID id, long fromRevision) implements AdminRequest {
+        public static final long LATEST = Long.MAX_VALUE;
+
+        public GetMetadata(StreamName stream, @Nullable UUID id) {
+            this(stream, id, LATEST);
+        }
+    }
 
     /** Answered {@code Cluster}. */
     record Status() implements AdminRequest {}

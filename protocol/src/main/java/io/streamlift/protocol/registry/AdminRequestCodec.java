@@ -192,6 +192,16 @@ final class AdminRequestCodec {
                     get.stream().write(out);
                     Optionals.write(get.id(), out, (id, to) -> to.uuid(id));
                 });
+        codec.addLater(
+                247,
+                GetMetadata.class,
+                get -> get.fromRevision() != GetMetadata.LATEST,
+                in -> new GetMetadata(StreamName.read(in), in.bool() ? in.uuid() : null, in.fixed64()),
+                (get, out) -> {
+                    get.stream().write(out);
+                    Optionals.write(get.id(), out, (id, to) -> to.uuid(id));
+                    out.fixed64(get.fromRevision());
+                });
         codec.add(
                 65,
                 ListStreams.class,

@@ -27,6 +27,9 @@ public final class SecondVersion {
     }
 
     public static AdminRequest translate(AdminRequest request) {
+        if (request instanceof AdminRequest.GetMetadata get) {
+            return new AdminRequest.GetMetadata(get.stream(), get.id());
+        }
         return request instanceof AdminRequest.ListRetentionDefaults
                 ? new AdminRequest.ListRetentionDefaults(false)
                 : request;

@@ -131,6 +131,15 @@ public final class StreamName implements Comparable<StreamName> {
         return utf8.length + 2 > Limits.MAX_NAME_BYTES ? null : of(this + "$$");
     }
 
+    /** The stream whose {@link #oldMetadataStream} this is, or null. */
+    public @Nullable StreamName ownerOfMetadata() {
+        if (!holdsMetadata() || utf8.length == 2) {
+            return null;
+        }
+        String name = toString();
+        return of(name.substring(0, name.length() - 2));
+    }
+
     /** Whether it is the {@link #oldMetadataStream} of another. */
     public boolean holdsMetadata() {
         byte[] name = utf8();

@@ -81,10 +81,15 @@ final class Sequencer {
         RegistryReply reply;
         try {
             require(
-                    subject.isEmpty() || !tickets.isOverruled(subject, ticket.first()),
+                    subject.isEmpty() || isOrderedByVersion(change) || !tickets.isOverruled(subject, ticket.first()),
                     "a later change to " + subject + " was made while this request was on its way");
             requireSameNodes(change, ticket);
             reply = execute.apply(change);
+            if (isOrderedByVersion(change)
+                    && reply instanceof RegistryReply.RetentionDefaults outcome
+                    && outcome.conflict()) {
+                subject = "";
+            }
         } catch (Rejection rejection) {
             // Remembered too, or a copy could succeed after the caller has been told that nothing changed.
             reply = rejection.reply();
@@ -94,6 +99,13 @@ final class Sequencer {
             tickets.add(new TicketTable.Used(ticket.number(), ticket.first(), digest, subject, reply));
         }
         return reply;
+    }
+
+    /** If another change has passed such a one, it meets a conflict, which tells its caller more. */
+    private boolean isOrderedByVersion(Sequenced change) {
+        return tables.globals.hasThirdVersion()
+                && change instanceof SetRetentionDefault set
+                && set.expectedVersion() != SetRetentionDefault.ANY_VERSION;
     }
 
     private void requireSameNodes(Sequenced change, Ticket ticket) {

@@ -19,11 +19,15 @@ public final class MetadataTable {
     /** Sets of one stream need a command each, and commands are 15 ms apart. So this many cover four minutes of retries. */
     public static final int RECEIPTS_KEPT = 1 << 14;
 
+    /** Replaced revisions are kept for subscribers, who look once a second. This many take almost four seconds to set. */
+    public static final int REVISIONS_KEPT = 256;
+
     /** No name holds this byte, so no stream's keys begin with another's. */
     private static final int END_OF_NAME = 0;
 
     private static final int RECEIPT_BY_ID = 1;
     private static final int ID_BY_REVISION = 2;
+    private static final int REPLACED = 3;
 
     private final Meta meta;
 
@@ -33,6 +37,27 @@ public final class MetadataTable {
 
     public @Nullable StreamMetadata latest(StreamName stream) {
         return meta.get(latestKey(stream), StreamMetadata::read);
+    }
+
+    /** The first revision that is kept from that one on, or else the latest. */
+    public @Nullable StreamMetadata firstFrom(StreamName stream, long revision) {
+        StreamMetadata latest = latest(stream);
+        long end = latest == null ? 0 : latest.revision();
+        for (long each = Math.max(revision, Math.max(0, end - REVISIONS_KEPT)); each < end; each++) {
+            StreamMetadata replaced = meta.get(replacedKey(stream, each), StreamMetadata::read);
+            if (replaced != null && replaced.revision() == each) {
+                return replaced;
+            }
+        }
+        return latest;
+    }
+
+    /** Keeps the latest revision, which is about to be replaced. */
+    public void keepLatest(StreamName stream) {
+        StreamMetadata latest = latest(stream);
+        if (latest != null) {
+            meta.put(replacedKey(stream, latest.revision()), latest::write);
+        }
     }
 
     public @Nullable MetadataReceipt receipt(StreamName stream, UUID id) {
@@ -66,6 +91,13 @@ public final class MetadataTable {
     /** The stream's other keys begin with this one. */
     private static byte[] latestKey(StreamName stream) {
         return key(stream, _ -> {});
+    }
+
+    private static byte[] replacedKey(StreamName stream, long revision) {
+        return key(stream, out -> {
+            out.u8(REPLACED);
+            out.varint(revision % REVISIONS_KEPT);
+        });
     }
 
     private static byte[] receiptKey(StreamName stream, UUID id) {

@@ -7,9 +7,11 @@ import io.streamlift.protocol.registry.AdminRequest.Retire;
 import io.streamlift.protocol.registry.AdminRequest.Sequenced;
 import io.streamlift.protocol.registry.AdminRequest.SetDefaultFactor;
 import io.streamlift.protocol.registry.AdminRequest.SetGracePeriod;
+import io.streamlift.protocol.registry.AdminRequest.SetRetentionDefault;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Done;
 import io.streamlift.protocol.registry.RegistryReply.Ticketed;
+import io.streamlift.protocol.registry.RetentionDefault;
 import io.streamlift.protocol.registry.Ticket;
 import io.streamlift.registry.table.TicketTable;
 import org.junit.jupiter.api.Test;
@@ -76,6 +78,30 @@ class SequencerTest {
         }
 
         assertThat(scene.ask(three)).isInstanceOf(RegistryReply.Unavailable.class);
+    }
+
+    @Test
+    void aChangeOfDefaultsThatMetAConflictOverrulesNoOther() {
+        Ordered valid = ticketed(limitAtVersion(SetRetentionDefault.ANY_VERSION));
+        assertThat(isConflict(ticketed(limitAtVersion(7)))).isTrue();
+
+        assertThat(isConflict(renewed(valid))).isFalse();
+    }
+
+    @Test
+    void theLoserOfARaceForOneVersionMeetsAConflict() {
+        Ordered loser = ticketed(limitAtVersion(0));
+        assertThat(isConflict(ticketed(limitAtVersion(0)))).isFalse();
+
+        assertThat(isConflict(renewed(loser))).isTrue();
+    }
+
+    private static Sequenced limitAtVersion(long version) {
+        return new SetRetentionDefault(new RetentionDefault("chat/", 0, 5, 0), SetRetentionDefault.Action.SET, version);
+    }
+
+    private boolean isConflict(Ordered request) {
+        return ((RegistryReply.RetentionDefaults) scene.ask(request)).conflict();
     }
 
     private Ordered ticketed(Sequenced change) {

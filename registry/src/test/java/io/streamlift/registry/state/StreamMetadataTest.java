@@ -71,6 +71,25 @@ class StreamMetadataTest {
     }
 
     @Test
+    void theLastReplacedRevisionsAreKept() {
+        int latest = MetadataTable.REVISIONS_KEPT + 2;
+        for (int revision = 0; revision <= latest; revision++) {
+            scene.change(1, set(STREAM, revision + 1, metadata(revision)));
+        }
+
+        assertThat(List.of(0, 2, 3, latest - 1, latest, latest + 1))
+                .map(from ->
+                        ((RegistryReply.Metadata) scene.ask(new AdminRequest.GetMetadata(STREAM, null, from))).latest())
+                .containsExactly(
+                        metadata(2),
+                        metadata(2),
+                        metadata(3),
+                        metadata(latest - 1),
+                        metadata(latest),
+                        metadata(latest));
+    }
+
+    @Test
     void theStreamInWhichTheFirstReleaseKeptItIsReported() {
         scene.create(1, "s$$");
 

@@ -1,6 +1,5 @@
 package io.streamlift.server.http;
 
-import io.streamlift.client.sharing.TailStart;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -8,6 +7,7 @@ import io.streamlift.client.StreamliftException;
 import io.streamlift.client.sharing.SharedBatch;
 import io.streamlift.client.sharing.SharedTail;
 import io.streamlift.client.sharing.TailListener;
+import io.streamlift.client.sharing.TailStart;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -70,7 +70,8 @@ final class EventStream implements TailListener {
         open = true;
         traffic.tails.incrementAndGet();
         // Without an id, a reader cut off before its first event would come back at a later end, and miss some.
-        // Firefox keeps only the id of a message that has data. The bare field is empty data to it, and no event to a script.
+        // Firefox keeps only the id of a message that has data. The bare field is empty data to it, and no event to a
+        // script.
         response.send(SseText.ascii(
                 asked.tellsStart() ? "id: " + EventId.before(start) + "\nevent: start\ndata\n\n" : ": open\n\n"));
     }

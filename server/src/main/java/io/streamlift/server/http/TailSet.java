@@ -1,10 +1,10 @@
 package io.streamlift.server.http;
 
-import io.streamlift.client.sharing.TailStart;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.client.sharing.SharedBatch;
 import io.streamlift.client.sharing.SharedTail;
 import io.streamlift.client.sharing.TailListener;
+import io.streamlift.client.sharing.TailStart;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.server.access.Caller;

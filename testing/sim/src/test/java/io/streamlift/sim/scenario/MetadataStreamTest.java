@@ -12,6 +12,7 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamMetadata;
+import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.time.Duration;
@@ -70,10 +71,30 @@ class MetadataStreamTest {
                 .hasSize(2);
     }
 
+    @Test
+    void whatTheFirstReleaseKeptCannotBeReadOnceItsStreamIsDeletedForGood() {
+        SimStream owner = cluster.stream("s");
+        owner.appendAndAwaitAck("first");
+        StreamName old = cluster.stream("s$$").name();
+        Request read = new Request.Read(1, old, 0, true, 0, 1, false);
+        Request follow = new Request.Subscribe(1, old, 0, true, 0, 0, true);
+        assertThat(answerTo(follow)).isInstanceOf(Response.Subscribed.class);
+
+        owner.retainAndAwait(new RetentionChange(Request.END, null, true));
+
+        assertThat(List.of(read, follow))
+                .map(request -> answerTo(request) instanceof Response.Failure failure ? failure.message() : "served")
+                .allMatch(message -> message.contains("has been deleted"));
+    }
+
     private Response append() {
         var stream = cluster.stream("s$$");
         EventBlock events = EventBlock.of(stream.prepare(0, "limits").events());
-        byte[] sent = ClientCodec.encodeRequests(List.of(new Request.Append(1, stream.name(), 0, true, 0, events)));
+        return answerTo(new Request.Append(1, stream.name(), 0, true, 0, events));
+    }
+
+    private Response answerTo(Request request) {
+        byte[] sent = ClientCodec.encodeRequests(List.of(request));
         List<Response> answers = new ArrayList<>();
         cluster.node("a").door().connect(answers::add).accept(ClientCodec.decodeRequests(sent, answers::add));
         cluster.runUntil(() -> answers.stream().anyMatch(MetadataStreamTest::isFinal));

@@ -15,6 +15,7 @@ import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -50,5 +51,30 @@ class StoredAppendIsToldConflictTest {
                                 : new Response.Failure(1, ErrorCode.UNKNOWN, Response.Failure.PLACE_IS_GONE));
         assertThat(cluster.await(stream.send(winner)))
                 .isEqualTo(maxCount == Retention.UNLIMITED ? SimClient.Outcome.STORED : SimClient.Outcome.UNKNOWN);
+    }
+
+    /** "Invalid" means "not stored" too. The new leader's copy begins inside the append, among events that are recent. */
+    @Test
+    void aRetryWhoseFirstEventsHaveBeenFreedEndsUnknown() {
+        var cluster = SimulatedCluster.of(1, "a", "b");
+        SimStream stream = cluster.createStreamOn("a");
+        stream.appendAndAwaitAck("x".repeat(20_000));
+        Append append = stream.prepare(1, "y".repeat(20_000), "two", "three");
+        cluster.await(stream.send(append));
+        stream.retainAndAwait(new RetentionChange(2, null, false));
+        for (int minute = 0; minute < 6; minute++) {
+            cluster.runFor(ofMinutes(1));
+            stream.appendAndAwaitAck("later");
+        }
+        stream.moveAndAwaitSettled("b");
+
+        List<Response> answers = new ArrayList<>();
+        cluster.node("b")
+                .door()
+                .connect(answers::add)
+                .accept(List.of(new Request.Append(1, stream.name(), 0, true, 1, EventBlock.of(append.events()))));
+        cluster.runFor(ofMinutes(1));
+
+        assertThat(answers).endsWith(new Response.Failure(1, ErrorCode.UNKNOWN, Response.Failure.PLACE_IS_GONE));
     }
 }
