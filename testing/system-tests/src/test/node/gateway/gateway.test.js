@@ -21,6 +21,7 @@ async function startGateway(addresses) {
 async function postAgainst(answers, message) {
   const ids = [];
   const node = createServer(async (request, response) => {
+    if (request.url === "/v1/tails") return;
     const [status, error] = answers[ids.push((await json(request)).events[0].id) - 1];
     if (status === 0) response.destroy();
     else response.writeHead(status).end(JSON.stringify({ error }));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
@@ -59,6 +60,7 @@ final class ScriptedCluster implements Transport {
         final int id = nodes.size() + 1;
         private final List<Wire> wires = new ArrayList<>();
         UUID cluster = ID;
+        int release = ClusterVersion.CURRENT;
         boolean dead;
         boolean paused;
         boolean cutFromClient;
@@ -228,7 +230,9 @@ final class ScriptedCluster implements Transport {
                 inbound.broke("connection refused");
             } else if (wire.passes() && !wire.closed) {
                 node.wires.add(wire);
-                inbound.greeted(hello.answer(node.cluster, node.id));
+                Hello.Reply reply = hello.answer(node.cluster, node.id);
+                inbound.greeted(
+                        new Hello.Reply(reply.version(), node.cluster, node.id, reply.refusal(), false, node.release));
                 inbound.received(List.of(node.window));
             }
         });

@@ -9,6 +9,7 @@ import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.server.access.Caller;
 import io.streamlift.server.access.Denial;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
@@ -26,6 +27,12 @@ import tools.jackson.core.JsonGenerator;
  */
 final class TailSet {
     private static final int MAX_BACKLOG_BYTES = 4 << 20;
+
+    /** What a tail counts as beside its name. It is more than it takes, since the budget is the whole heap. */
+    private static final int TAIL_BYTES = 2_320;
+
+    /** The set, the node's own client and the stream's leader each keep a name, some of them more than once. */
+    private static final int NAME_COPIES = 8;
 
     private final String id = UUID.randomUUID().toString();
     private final SseResponse response;
@@ -94,7 +101,7 @@ final class TailSet {
             tellFailure(stream, ApiException.of(denial));
             return;
         }
-        if (!places.pin(1)) {
+        if (!places.pin(charge(stream))) {
             tellFailure(stream, ApiException.refused("this node holds as many tails as it has room for"));
             return;
         }
@@ -104,11 +111,15 @@ final class TailSet {
         entry.tail = response.reader.follow(stream, add.start(), caller.may(Right.APPEND, stream), entry);
     }
 
+    static int charge(String stream) {
+        return TAIL_BYTES + NAME_COPIES * stream.getBytes(StandardCharsets.UTF_8).length;
+    }
+
     private boolean remove(String stream) {
         Entry entry = tails.remove(stream);
         if (entry != null) {
             entry.close();
-            places.release(1);
+            places.release(charge(stream));
             traffic.tails.decrementAndGet();
         }
         return entry != null;

@@ -13,15 +13,14 @@ import java.util.concurrent.atomic.LongAdder;
 /** What all HTTP connections share: their budgets and their counts. */
 final class Traffic {
     private static final int HEAP_BYTES_A_CONNECTION = 256 << 10;
-    private static final int HEAP_BYTES_A_TAIL = 2_400;
 
     final Budget connections = Budget.ofHeap(HEAP_BYTES_A_CONNECTION, 1, Descriptors.forHttpPort());
 
     /** Request bodies and unsent answers, other than the events of tails. The least leaves room to pin the largest body. */
     final Budget memory = Budget.ofHeap(8, 20 << 20, 128 << 20);
 
-    /** The tails of all {@link TailSet}s. One set can pin half of them. */
-    final Budget tailsInSets = Budget.ofHeap(HEAP_BYTES_A_TAIL, 2, Integer.MAX_VALUE);
+    /** The tails of all {@link TailSet}s, by {@link TailSet#charge}. One set can pin half of it. */
+    final Budget tailsInSets = Budget.ofHeap(1, 1, Long.MAX_VALUE);
 
     /** By id. Each has a connection, which bounds them. */
     final Map<String, TailSet> tailSets = new ConcurrentHashMap<>();
