@@ -30,6 +30,9 @@ public final class SecondVersion {
         if (request instanceof AdminRequest.GetMetadata get) {
             return new AdminRequest.GetMetadata(get.stream(), get.id());
         }
+        if (request instanceof AdminRequest.Ordered ordered) {
+            return new AdminRequest.Ordered(ordered.ticket(), ordered.change());
+        }
         return request instanceof AdminRequest.ListRetentionDefaults
                 ? new AdminRequest.ListRetentionDefaults(false)
                 : request;
