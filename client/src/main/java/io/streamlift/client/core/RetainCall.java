@@ -34,6 +34,9 @@ final class RetainCall extends StreamCall {
     /** Whether the stream was found not to exist, and is being created before anything is proposed. */
     private boolean creating;
 
+    /** Whether the node of the last attempt tells the registry of limits that are set to what they were. The second release's does not. */
+    private boolean nodeReportsRestatedLimits;
+
     /** What a leader has said that this call made, before it lost the stream. Its successor cannot tell whose change that was. */
     Response.@Nullable Retained made;
 
@@ -46,11 +49,12 @@ final class RetainCall extends StreamCall {
 
     @Override
     Request attempt(Link link, long id) {
+        nodeReportsRestatedLimits = link.knowsThirdVersion;
         int ask = change.onlyAsks()
                 ? Request.Retain.ONLY_ASK
                 : creating ? ONLY_CREATE : Request.Retain.ASK_BEFORE_CHANGING;
         return basis == null
-                ? new Request.Retain(id, stream, route.epoch(), insist, ask, expected, Retention.EVERYTHING)
+                ? new Request.Retain(id, stream, latestEpochHeardOf(), insist, ask, expected, Retention.EVERYTHING)
                 : new Request.Retain(
                         id,
                         stream,
@@ -62,6 +66,11 @@ final class RetainCall extends StreamCall {
                         change.isExclusive(),
                         change.metadata(),
                         change.limits() == null ? Intent.KEEPS_LIMITS : Intent.SETS_LIMITS);
+    }
+
+    /** The caller may have had its epoch from the registry, before the leader did. A stream that does not exist has epoch 1 too. */
+    private int latestEpochHeardOf() {
+        return change.onlyInEpoch() > 1 ? Math.max(route.epoch(), change.onlyInEpoch()) : route.epoch();
     }
 
     @Override
@@ -180,7 +189,8 @@ final class RetainCall extends StreamCall {
 
     /** The registry must hear of such a change, or a rollout of the prefix's limits would undo it. */
     private boolean restatesLimits() {
-        return change.limits() != null
+        return nodeReportsRestatedLimits
+                && change.limits() != null
                 && basis != null
                 && wanted(basis).hasLimitsOf(basis.record().retention());
     }

@@ -27,6 +27,9 @@ public final class SecondVersion {
     }
 
     public static AdminRequest translate(AdminRequest request) {
+        if (request instanceof AdminRequest.GetMetadata get) {
+            return new AdminRequest.GetMetadata(get.stream(), get.id());
+        }
         if (request instanceof AdminRequest.Ordered ordered) {
             return new AdminRequest.Ordered(ordered.ticket(), ordered.change());
         }
