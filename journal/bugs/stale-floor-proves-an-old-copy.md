@@ -11,8 +11,8 @@ A and B elected a leader, and the five streams did not exist. One run of B that 
 Members keep each other's claims in shared memory, and exchange them again at every start. The files also name the kernel's boot, and are not used unless `/dev/shm` is a tmpfs.
 The model has one machine for each member, so it does not cover this.
 
-**Tests.** In `ProvenDiskTest`, `aMemberThatHasRunElsewhereIsNotProvenByTheFloorThatItLeftBehind`, and `twoThatRestartTogetherGoOnThoughOneOfThemHadRebootedEarlier` for the case that must not wait.
+**Tests.** In `ProvenDiskTest`, `aMemberThatHasRunElsewhereIsNotProvenByTheFloorThatItLeftBehind`, and `twoThatRestartInTurnGoOnThoughOneOfThemHadRebootedEarlier` for the case that must not wait.
 
 **Cost.** A member's start takes up to two more round trips, there is one more kind of call between members, and each member keeps a page of `/dev/shm` for each other.
 
-**What is left.** A virtual machine that is put back with its memory is not a restart, and is not noticed. Nor are two members that both return to old machines and old copies, while the third is dead.
+**What is left.** A virtual machine that is put back with its memory is not a restart, and is not noticed. Two members that both return to old machines [were dealt with later](two-old-members-prove-each-other.md).

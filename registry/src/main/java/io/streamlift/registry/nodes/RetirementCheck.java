@@ -95,6 +95,16 @@ public final class RetirementCheck {
         nodes.edit(peer.id()).parting = NodeList.EMPTY;
     }
 
+    /** The operator's word for those peers' disks is as good as that of the retired nodes which they were waiting for. */
+    void vouchedFor(List<NodeEntry> peers) {
+        for (NodeEntry retired : nodes.all()) {
+            NodeList left = retired.unvouched.filter(id -> !peers.contains(nodes.get(id)));
+            if (retired.disk.vouchCanStandIn && left.size() < retired.unvouched.size()) {
+                nodes.setUnvouched(retired.id(), left);
+            }
+        }
+    }
+
     private List<Departure> pendingOf(NodeEntry node) {
         return node.isLeaving(tables.globals.nowMillis) ? node.departures : List.of();
     }

@@ -86,7 +86,7 @@ public final class SoleCopies {
     }
 
     private boolean isUnasked(NodeList quorum) {
-        return quorum.size() == 1 && needsWordOf(node.id(), nodes.get(quorum.get(0)));
+        return quorum.size() == 1 && isNeededBy(nodes.get(quorum.get(0)));
     }
 
     public long total() {
@@ -173,7 +173,7 @@ public final class SoleCopies {
         } else if (quorum.contains(node.id())) {
             NodeList others =
                     quorum.filter(id -> id != node.id() && !nodes.get(id).isRetired());
-            NodeList independent = others.filter(id -> !needsWordOf(node.id(), nodes.get(id)));
+            NodeList independent = others.filter(id -> !isNeededBy(nodes.get(id)));
             if (quorum.majority(independent::contains)) {
                 pending |= !quorum.majority(id -> independent.contains(id) && hasReported(nodes.get(id)));
                 unfenced += quorum.majority(id -> independent.contains(id) && !isPartner(nodes.get(id))) ? 0 : streams;
@@ -215,6 +215,12 @@ public final class SoleCopies {
             witnessed += replacesIt ? 0 : streams;
             witnessPending |= replacesIt;
         }
+    }
+
+    /** The last report of a peer that has just been vouched for may be from before that. */
+    private boolean isNeededBy(NodeEntry peer) {
+        boolean isVouchedFor = nodes.hasThirdVersion() && peer.isUp() && peer.disk.vouchedBoot == peer.boot;
+        return !isVouchedFor && needsWordOf(node.id(), peer);
     }
 
     /** A peer that went down without a farewell may have crashed, and would then need it as soon as it is back. */

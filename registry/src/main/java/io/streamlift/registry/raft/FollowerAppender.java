@@ -120,7 +120,9 @@ final class FollowerAppender extends LogAppenderBase {
         }
         long next = getFollower().getNextIndex();
         TermIndex previous = getPrevious(next);
-        if (next < getRaftLog().getStartIndex() || (next > 0 && previous == null)) {
+        // A blank member takes this one's state. Its own replay of another release's log might end in another.
+        boolean isBlank = next == 0 && machine.getLatestSnapshot() != null;
+        if (isBlank || next < getRaftLog().getStartIndex() || (next > 0 && previous == null)) {
             sendSnapshot();
         } else if (aligned && batch == null && next < getRaftLog().getNextIndex()) {
             batch = send(previous, Logs.batchFrom(getRaftLog(), next));

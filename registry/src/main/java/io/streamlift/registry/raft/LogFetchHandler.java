@@ -56,10 +56,11 @@ final class LogFetchHandler {
         TermIndex previous = snapshot != null && snapshot.getIndex() == next - 1
                 ? snapshot.getTermIndex()
                 : termIndex(log, next - 1);
-        boolean purged = snapshot != null
+        // A blank member gets it too, as from a leader: see FollowerAppender.
+        boolean needsSnapshot = snapshot != null
                 && next <= snapshot.getIndex()
-                && (termIndex(log, next) == null || (next > 0 && previous == null));
-        if (purged) {
+                && (termIndex(log, next) == null || previous == null);
+        if (needsSnapshot) {
             return new LogFetch.Piece(
                     term,
                     Logs.end(division),

@@ -77,6 +77,10 @@ public final class RaftDivision implements AutoCloseable {
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
     private volatile boolean caughtUp;
+
+    /** Ratis closes a leader that has committed its own removal, and deadlocks if it is handed a command just then. */
+    private volatile boolean removesItself;
+
     private volatile RegistryMark committedBefore = RegistryMark.NONE;
 
     RaftDivision(RaftSetup setup, RaftSender carrier, VoteWatermarkFile kept, RatisStateMachine machine)
@@ -296,11 +300,20 @@ public final class RaftDivision implements AutoCloseable {
                 .setServersInCurrentConf(toRatis(expected))
                 .setServersInNewConf(toRatis(voters))
                 .build();
+        removesItself = voters.stream().noneMatch(voter -> voter.id().equals(server.getId().toString()));
         return call(() -> server.setConfigurationAsync(
-                new SetConfigurationRequest(client, server.getId(), group, calls.incrementAndGet(), change)));
+                new SetConfigurationRequest(client, server.getId(), group, calls.incrementAndGet(), change)))
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        removesItself = false;
+                    }
+                });
     }
 
     CompletableFuture<List<RegistryReply>> commit(Command command) {
+        if (removesItself) {
+            return CompletableFuture.failedFuture(new IOException("this member is leaving the registry"));
+        }
         WireWriter out = new WireWriter();
         command.write(out);
         Message message = Message.valueOf(UnsafeByteOperations.unsafeWrap(out.array(), 0, out.size()));

@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * otherwise                                          wait for every voter, which gives it a floor; see Survey
  * below its floor, and there is no leader            copy the best log first; see Copier
  * the other of two voters has moved                  give it a new id at its new address; see Survey
- * its disk is proven, and a majority confirms that    take the floor from those and the machine; see FloorFile
+ * proven, by a majority of which one has run on      take the floor from those and the machine; see FloorFile
  * vouched for or trusted, and a majority answers     take the floor from those
  * trusted, and those left can elect nobody            the one with the best log makes itself the only voter
  * it leads, and a voter has long been silent         suspend that voter, so that no restart has to wait for it
@@ -147,7 +147,10 @@ final class MemberRejoin implements Runnable {
                 .or(() -> standIn.flatMap(floor -> survey.floorOfAMajority().map(floor::highest)));
     }
 
-    /** A floor is out of date if the member has since run without it, as on another machine. The voters were told of that. */
+    /**
+     * A floor is out of date if the member has since run without it, as on another machine. The voters were told of that. But those that
+     * have restarted may be back on earlier machines too, so one of the majority must have taken part in its present process.
+     */
     private VoteWatermarkFile.@Nullable Kept prove(MemberState own, List<MemberState> answers) throws IOException {
         VoteWatermarkFile.Kept kept = member.keptFloor(own).orElse(null);
         if (kept == null) {
@@ -161,7 +164,8 @@ final class MemberRejoin implements Runnable {
                         confirming.add(other);
                     }
                 });
-        return new RejoinSurvey(confirming).floorOfAMajority().isPresent() ? kept : null;
+        boolean hasUnbrokenWitness = member.claim() != 0 || confirming.stream().anyMatch(MemberState::isRunning);
+        return hasUnbrokenWitness && new RejoinSurvey(confirming).floorOfAMajority().isPresent() ? kept : null;
     }
 
     /** Tells the others its claim and learns theirs, which a reboot has made it forget. Says whether all have answered. */

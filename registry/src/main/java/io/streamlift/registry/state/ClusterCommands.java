@@ -71,6 +71,7 @@ final class ClusterCommands {
         }
         if (!request.acceptDataLoss()) {
             nodes.setUnvouched(node.id(), dependents.unvouched());
+            node.disk.vouchCanStandIn = tables.globals.hasThirdVersion();
             departures.part(node, dependents.partners());
         }
         lifecycle.retire(node.id());
@@ -78,7 +79,7 @@ final class ClusterCommands {
     }
 
     /**
-     * The wait for a retired disk cannot be lifted. It is all that stops the old members of a stream which has since been recovered
+     * Only a vouch lifts the wait for a retired disk, and only before any recovery. It is all that stops the old members of a stream which has since been recovered
      * elsewhere, and which they could otherwise fork.
      */
     private void requireNothingWaitsFor(NodeEntry node) {

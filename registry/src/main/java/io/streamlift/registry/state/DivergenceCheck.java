@@ -1,5 +1,10 @@
 package io.streamlift.registry.state;
 
+import io.streamlift.protocol.cluster.ClusterVersion;
+import io.streamlift.protocol.registry.NodeRequest.Heartbeat;
+import io.streamlift.protocol.registry.DiskWatermark;
+import java.util.HashMap;
+import java.util.Map;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.command.StateDigest;
@@ -14,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * Stops a member whose state differs from that of the leader, from which clients were answered. Ticks extend a chain of digests on
  * every member, and the leader logs its latest with each command.
  *
+ * <p>The second release logs no digest, and is the one that let members diverge. Until the cluster is finalized, the heartbeats in the
+ * log show instead how the leader answered.
+ *
  * <p>A digest covers decoded values and not rows, since members that took over the first release's rows at different positions hold the
  * same state in different bytes. See journal/registry-digest.md.
  */
@@ -23,7 +31,13 @@ final class DivergenceCheck {
     /** A pass over 38 million records takes about four hours. Their number is in every digest. */
     static final int RECORDS_PER_DIGEST = 1024;
 
+    private record Refusal(int boot, long position) {}
+
     private final Tables tables;
+
+    /** By node, the first heartbeat of a boot that is not the current one here. It is not stored, since the next two show the same. */
+    private final Map<Integer, Refusal> refusals = new HashMap<>();
+
     private volatile StateDigest latest = StateDigest.NONE;
     private long dueMillis;
     private @Nullable StreamName sweptTo;
@@ -47,10 +61,27 @@ final class DivergenceCheck {
      */
     void compare(StateDigest leaders) {
         if (leaders.position() >= latest.position() && !leaders.equals(latest)) {
-            throw new IllegalStateException(
-                    "this member's state differs from the one that the leader had at position " + leaders.position()
-                            + ", and answered from. Keep this directory, and start the member on an empty one");
+            throw differenceAt(leaders.position());
         }
+    }
+
+    /** Takes a heartbeat of a boot that is not current here. Its sender echoes the position of the last one that the leader accepted. */
+    void refused(Heartbeat beat) {
+        DiskWatermark disk = beat.disk();
+        if (tables.globals.clusterVersion != ClusterVersion.SECOND || !tables.nodes.exists(disk.node())) {
+            return;
+        }
+        Refusal first = refusals.get(disk.node());
+        if (first == null || first.boot() != disk.boot()) {
+            refusals.put(disk.node(), new Refusal(disk.boot(), tables.globals.position));
+        } else if (beat.registryPosition() > first.position()) {
+            throw differenceAt(beat.registryPosition());
+        }
+    }
+
+    private static IllegalStateException differenceAt(long position) {
+        return new IllegalStateException("this member's state differs from the one that the leader had at position " + position
+                + ", and answered from. Keep this directory, and start the member on an empty one");
     }
 
     void tick() {

@@ -95,6 +95,10 @@ final class RecoveryCommands {
             owedFactor = Math.max(record.factor(), row.owedFactor());
         }
         StreamRecord recovered = recovered(record, request, node, next);
+        if (nodes.needsRetiredDisk(quorum)) {
+            // From now on that wait is all that keeps the old members from forking the stream.
+            quorum.stream().forEach(id -> nodes.edit(id).disk.vouchCanStandIn = false);
+        }
         changes.install(stream, row, recovered, 0, owedFactor);
         return new Records(List.of(recovered));
     }

@@ -45,19 +45,23 @@ public final class DiskEvidence {
     /** A witness is in at most one of these, since it joins no later panel while it owes testimony. */
     public List<OwedTestimony> owed = List.of();
 
+    /** Whether it was retired under the third version, and no stream that waits for this disk has been recovered since. */
+    public boolean vouchCanStandIn;
+
     public boolean isOwedTestimonyBy(int witness) {
         return owed.stream().anyMatch(each -> each.witnesses().contains(witness));
     }
 
     /** Whether any of the fields that only the third version sets has a value. Otherwise the row keeps its earlier bytes. */
     boolean hasThirdVersionFields() {
-        return bootedProcess != null || restartPosition != 0 || !owed.isEmpty();
+        return bootedProcess != null || restartPosition != 0 || !owed.isEmpty() || vouchCanStandIn;
     }
 
     void readThirdVersionFields(WireReader in) {
         bootedProcess = in.bool() ? in.uuid() : null;
         restartPosition = in.varlong();
         owed = in.list(OwedTestimony::read);
+        vouchCanStandIn = in.bool();
     }
 
     void writeThirdVersionFields(WireWriter out) {
@@ -67,6 +71,7 @@ public final class DiskEvidence {
         }
         out.varint(restartPosition);
         out.list(owed, OwedTestimony::write);
+        out.bool(vouchCanStandIn);
     }
 
     void read(WireReader in) {

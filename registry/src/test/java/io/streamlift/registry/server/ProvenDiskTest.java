@@ -1,5 +1,6 @@
 package io.streamlift.registry.server;
 
+import io.streamlift.registry.wire.LogEnd;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.registry.AdminRequest;
@@ -150,16 +151,41 @@ class ProvenDiskTest {
     }
 
     @Test
-    void twoThatRestartTogetherGoOnThoughOneOfThemHadRebootedEarlier() throws IOException {
+    void twoThatRestartInTurnGoOnThoughOneOfThemHadRebootedEarlier() throws IOException {
         Path rebooted = Files.createDirectory(root.resolve("rebooted"));
         members.stop("a");
         members.startOn(rebooted, members.settings("a", false));
         members.awaitAllVoting();
         members.create("s", 5);
-        members.stop("c", "a", "b");
+        members.stop("c", "a");
         members.startOn(rebooted, members.settings("a", false));
+        members.awaitAllVoting();
+        members.stop("b");
         members.start("b");
 
+        members.assertExist("s", 5);
+    }
+
+    @Test
+    void twoThatReturnToEarlierMachinesDoNotProveEachOther() throws IOException {
+        Path elsewhere = Files.createDirectory(root.resolve("elsewhere"));
+        members.stop("a", "b");
+        for (String name : List.of("a", "b")) {
+            members.backUp(name);
+            members.startOn(elsewhere, members.settings(name, false));
+        }
+        members.awaitAllVoting();
+        members.create("s", 5);
+        LogEnd end = members.standing(members.leader()).log();
+        members.await("c to have the streams", () -> members.standing("c").log().reaches(end));
+        members.stop("a", "b", "c");
+        members.rollBack("a");
+        members.rollBack("b");
+
+        members.start("a", "b");
+
+        assertWaits("b");
+        members.start("c");
         members.assertExist("s", 5);
     }
 

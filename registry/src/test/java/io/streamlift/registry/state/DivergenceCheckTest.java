@@ -1,5 +1,6 @@
 package io.streamlift.registry.state;
 
+import io.streamlift.protocol.cluster.NodeList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -79,6 +80,33 @@ class DivergenceCheckTest {
         scene.pass(2_000);
 
         assertStops(scene);
+    }
+
+    @Test
+    void aFollowerThatMissedABootStopsBeforeTheClusterIsFinalized() {
+        Scene scene = new Scene(0);
+        scene.versions = VersionRange.ofBuild(ClusterVersion.SECOND);
+        scene.start(scene.add());
+        follow(scene);
+        tamper(tables -> tables.nodes.edit(1).boot--);
+
+        scene.pass(2_000);
+
+        assertStops(scene);
+    }
+
+    @Test
+    void theHeartbeatsOfADisplacedProcessStopNobody() {
+        Scene scene = new Scene(0);
+        scene.versions = VersionRange.ofBuild(ClusterVersion.SECOND);
+        Scene.Node node = scene.add();
+        var displaced = scene.heartbeatOf(node, NodeList.EMPTY, false, true);
+        scene.start(node);
+
+        for (int beat = 0; beat < 3; beat++) {
+            assertThat(scene.rejection(displaced)).contains("started again");
+            scene.pass(500);
+        }
     }
 
     private static void raisePanel(Tables tables) {

@@ -230,6 +230,54 @@ class RetirementTest {
     }
 
     @Test
+    void aRetirementJustAfterAVouchWaitsForReportsFromAfterThat() {
+        rebootBesideTheDeadThird();
+        scene.vouch();
+        assertThat(scene.askUntilAnswered(new Retire("n3", true))).isInstanceOf(Unavailable.class);
+
+        scene.running().forEach(node -> node.health = NodeHealth.FINE);
+
+        assertThat(scene.askUntilAnswered(new Retire("n3", true))).isInstanceOf(Done.class);
+        assertThat(scene.status().needsRecovery(scene.record(STREAM).quorum())).isFalse();
+    }
+
+    @Test
+    void aVouchAfterTheRetirementEndsTheWaitForItsDisk() {
+        NodeList quorum = retireTheThirdUnvouched();
+        scene.registry = new Registry(scene.store);
+
+        scene.vouch();
+
+        assertThat(scene.status().needsRecovery(quorum)).isFalse();
+    }
+
+    @Test
+    void butNotOnceTheStreamHasBeenRecoveredElsewhere() {
+        NodeList quorum = retireTheThirdUnvouched();
+        assertThat(scene.askUntilAnswered(new Recover(STREAM, scene.record(STREAM).epoch(), "n4", 0, 0))).isInstanceOf(Records.class);
+
+        scene.vouch();
+
+        assertThat(scene.status().needsRecovery(quorum)).isTrue();
+    }
+
+    private NodeList retireTheThirdUnvouched() {
+        rebootBesideTheDeadThird();
+        assertThat(scene.askUntilAnswered(new Retire("n3", true))).isInstanceOf(Done.class);
+        NodeList quorum = scene.record(STREAM).quorum();
+        assertThat(scene.status().needsRecovery(quorum)).isTrue();
+        return quorum;
+    }
+
+    private void rebootBesideTheDeadThird() {
+        NodeList none = NodeList.EMPTY;
+        NodeList third = NodeList.of(3);
+        scene.node(1).health = new NodeHealth(true, third, 1, third, none, none, Fitness.FIT, false, false, 0, none);
+        scene.node(2).health = scene.node(1).health;
+        scene.kill(3);
+    }
+
+    @Test
     void acceptingTheLossLetsItGoOn() {
         scene.kill(1);
         scene.kill(3);
