@@ -57,9 +57,8 @@ final class LogFetchHandler {
                 ? snapshot.getTermIndex()
                 : termIndex(log, next - 1);
         // A blank member gets it too, as from a leader: see FollowerAppender.
-        boolean needsSnapshot = snapshot != null
-                && next <= snapshot.getIndex()
-                && (termIndex(log, next) == null || previous == null);
+        boolean needsSnapshot =
+                snapshot != null && next <= snapshot.getIndex() && (termIndex(log, next) == null || previous == null);
         if (needsSnapshot) {
             return new LogFetch.Piece(
                     term,

@@ -300,9 +300,10 @@ public final class RaftDivision implements AutoCloseable {
                 .setServersInCurrentConf(toRatis(expected))
                 .setServersInNewConf(toRatis(voters))
                 .build();
-        removesItself = voters.stream().noneMatch(voter -> voter.id().equals(server.getId().toString()));
+        removesItself = voters.stream()
+                .noneMatch(voter -> voter.id().equals(server.getId().toString()));
         return call(() -> server.setConfigurationAsync(
-                new SetConfigurationRequest(client, server.getId(), group, calls.incrementAndGet(), change)))
+                        new SetConfigurationRequest(client, server.getId(), group, calls.incrementAndGet(), change)))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         removesItself = false;

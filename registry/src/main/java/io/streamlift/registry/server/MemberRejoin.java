@@ -165,7 +165,10 @@ final class MemberRejoin implements Runnable {
                     }
                 });
         boolean hasUnbrokenWitness = member.claim() != 0 || confirming.stream().anyMatch(MemberState::isRunning);
-        return hasUnbrokenWitness && new RejoinSurvey(confirming).floorOfAMajority().isPresent() ? kept : null;
+        return hasUnbrokenWitness
+                        && new RejoinSurvey(confirming).floorOfAMajority().isPresent()
+                ? kept
+                : null;
     }
 
     /** Tells the others its claim and learns theirs, which a reboot has made it forget. Says whether all have answered. */

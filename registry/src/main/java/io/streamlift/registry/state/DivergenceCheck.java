@@ -1,10 +1,8 @@
 package io.streamlift.registry.state;
 
 import io.streamlift.protocol.cluster.ClusterVersion;
-import io.streamlift.protocol.registry.NodeRequest.Heartbeat;
 import io.streamlift.protocol.registry.DiskWatermark;
-import java.util.HashMap;
-import java.util.Map;
+import io.streamlift.protocol.registry.NodeRequest.Heartbeat;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.command.StateDigest;
@@ -12,6 +10,8 @@ import io.streamlift.registry.table.Meta;
 import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.Tables;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -80,8 +80,8 @@ final class DivergenceCheck {
     }
 
     private static IllegalStateException differenceAt(long position) {
-        return new IllegalStateException("this member's state differs from the one that the leader had at position " + position
-                + ", and answered from. Keep this directory, and start the member on an empty one");
+        return new IllegalStateException("this member's state differs from the one that the leader had at position "
+                + position + ", and answered from. Keep this directory, and start the member on an empty one");
     }
 
     void tick() {

@@ -1,6 +1,5 @@
 package io.streamlift.registry.server;
 
-import io.streamlift.registry.wire.LogEnd;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.registry.AdminRequest;
@@ -9,6 +8,7 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.registry.raft.VoteWatermarkFile;
 import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
+import io.streamlift.registry.wire.LogEnd;
 import io.streamlift.registry.wire.MemberState;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,21 +1,16 @@
 package io.streamlift.registry.server;
 
-import static org.junit.jupiter.api.Assertions.assertTimeout;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
-import java.time.Duration;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeout;
 
 import io.streamlift.protocol.registry.AdminRequest;
-import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryReply;
-import io.streamlift.protocol.wire.Hello;
-import io.streamlift.registry.wire.Answer;
-import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.Peer;
-import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,7 +42,9 @@ class RemovedLeaderTest {
 
             assertThat(reply).isInstanceOf(RegistryReply.Done.class);
             assertTimeout(Duration.ofSeconds(15), () -> members.stop(leader));
-            assertThat(members.standing(members.leader()).voters()).map(Peer::name).doesNotContain(leader);
+            assertThat(members.standing(members.leader()).voters())
+                    .map(Peer::name)
+                    .doesNotContain(leader);
         }
     }
 }

@@ -1,10 +1,10 @@
 package io.streamlift.registry.state;
 
-import io.streamlift.protocol.cluster.NodeList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.streamlift.protocol.cluster.ClusterVersion;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.registry.AdminRequest;

@@ -254,7 +254,9 @@ class RetirementTest {
     @Test
     void butNotOnceTheStreamHasBeenRecoveredElsewhere() {
         NodeList quorum = retireTheThirdUnvouched();
-        assertThat(scene.askUntilAnswered(new Recover(STREAM, scene.record(STREAM).epoch(), "n4", 0, 0))).isInstanceOf(Records.class);
+        assertThat(scene.askUntilAnswered(
+                        new Recover(STREAM, scene.record(STREAM).epoch(), "n4", 0, 0)))
+                .isInstanceOf(Records.class);
 
         scene.vouch();
 

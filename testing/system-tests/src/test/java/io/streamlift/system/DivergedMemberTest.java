@@ -28,7 +28,10 @@ class DivergedMemberTest {
                 cluster.appendToEach(TestCluster.names(UUID.randomUUID() + "/", 20));
                 return members.stream().noneMatch(member -> snapshotsOf(member).isEmpty());
             });
-            LocalProcess diverged = members.stream().filter(member -> !member.isLeader()).findFirst().orElseThrow();
+            LocalProcess diverged = members.stream()
+                    .filter(member -> !member.isLeader())
+                    .findFirst()
+                    .orElseThrow();
             diverged.stop();
             snapshotsOf(diverged).forEach(DivergedMemberTest::changeASetting);
             cluster.expectHalt(diverged, "cannot apply entry");
@@ -43,7 +46,8 @@ class DivergedMemberTest {
             diverged.start();
 
             eventually("the cluster is healthy", () -> cluster.status().isHealthy());
-            assertThat(members).anySatisfy(member -> assertThat(member.log()).content().contains("sending " + diverged.name()));
+            assertThat(members)
+                    .anySatisfy(member -> assertThat(member.log()).content().contains("sending " + diverged.name()));
         }
     }
 
@@ -53,15 +57,20 @@ class DivergedMemberTest {
             tables.globals.graceMillis++;
             tables.commit();
             // Only a checkpoint flushes the store.
-            store.checkpoint(snapshot.resolve("../../../../flushed-" + snapshot.getFileName()).normalize());
+            store.checkpoint(snapshot.resolve("../../../../flushed-" + snapshot.getFileName())
+                    .normalize());
         }
     }
 
     private static List<Path> snapshotsOf(LocalProcess member) {
-        return entriesOf(member.dataDir().resolve("raft")).flatMap(group -> entriesOf(group.resolve("sm"))).toList();
+        return entriesOf(member.dataDir().resolve("raft"))
+                .flatMap(group -> entriesOf(group.resolve("sm")))
+                .toList();
     }
 
     private static Stream<Path> entriesOf(Path directory) {
-        return Stream.ofNullable(directory.toFile().listFiles()).flatMap(Arrays::stream).map(File::toPath);
+        return Stream.ofNullable(directory.toFile().listFiles())
+                .flatMap(Arrays::stream)
+                .map(File::toPath);
     }
 }
