@@ -28,7 +28,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -93,15 +95,21 @@ public final class Backup {
     }
 
     private Stream<StreamBackup> prepare(List<StreamEntry> listed, EarlierStreams earlier, boolean full) {
-        Set<StreamName> withMetadata = await(client.admin()
-                .findMetadata(listed.stream().map(StreamEntry::stream).toList()));
-        return listed.stream()
-                .map(each -> new StreamBackup(
-                        each,
-                        each.record().factor(),
-                        withMetadata.contains(each.stream()),
-                        earlier.find(each.stream()),
-                        full));
+        List<StreamName> names = listed.stream().map(StreamEntry::stream).toList();
+        Set<StreamName> withMetadata = await(client.admin().findMetadata(names));
+        var facts = await(client.admin().send(new AdminRequest.GetBackupFacts(names), RegistryReply.BackupFacts.class));
+        // This machine's clock may be the slow one that stamped the events, and would then find their times right.
+        long slowMillis = Math.max(0, facts.wallMillis() - System.currentTimeMillis());
+        LongSupplier timeOfDay = () -> System.currentTimeMillis() + slowMillis;
+        return IntStream.range(0, listed.size())
+                .mapToObj(i -> new StreamBackup(
+                        listed.get(i),
+                        Math.max(
+                                listed.get(i).record().factor(), facts.factors().get(i)),
+                        withMetadata.contains(names.get(i)),
+                        earlier.find(names.get(i)),
+                        full,
+                        timeOfDay));
     }
 
     private void save(List<StreamBackup> streams, SegmentWriter segment) {

@@ -160,7 +160,7 @@ public final class Import {
         PacedStream stream = new PacedStream(client, pending.stream, pacer);
         long from = pending.firstUnsent();
         if (!pending.existed) {
-            return new TargetStream(stream, from, from, progress);
+            return new TargetStream(stream, TargetStream.emptyAt(from), progress);
         }
         Response.Surveyed state = stream.survey();
         long deletedBelow = state.record().retention().firstPosition();
@@ -171,7 +171,7 @@ public final class Import {
                     "its positions below " + deletedBelow
                             + " have been deleted and are never used again, so those events are not given back; import them under another name");
         }
-        return new TargetStream(stream, state.firstPosition(), state.nextPosition(), progress);
+        return new TargetStream(stream, state, progress);
     }
 
     /** It depends on the content too, so that another file's events are not taken for a repeat. */

@@ -29,7 +29,21 @@ final class PacedStream implements StreamSource {
 
     @Override
     public Response.Surveyed survey() {
-        return pacer.ask(stream::survey);
+        return withLikelySize(pacer.ask(stream::survey), pacer);
+    }
+
+    /** A leader of the second release tells no size. Taking each of its streams for a whole page would let few be read at once. */
+    static Response.Surveyed withLikelySize(Response.Surveyed state, Pacer pacer) {
+        long events = state.nextPosition() - state.firstPosition();
+        return state.bytes() != Long.MAX_VALUE
+                ? state
+                : new Response.Surveyed(
+                        state.id(),
+                        state.record(),
+                        state.firstPosition(),
+                        state.nextPosition(),
+                        events * pacer.likelyEventBytes(),
+                        state.ages());
     }
 
     @Override
@@ -42,10 +56,14 @@ final class PacedStream implements StreamSource {
 
     @Override
     public Response.Page read(long from, int limit, int estimatedBytes) {
-        return pacer.transfer(
+        Response.Page page = pacer.transfer(
                 estimatedBytes,
                 () -> stream.read(from, from + limit),
-                page -> page.events().sizeBytes());
+                answer -> answer.events().sizeBytes());
+        if (page.events().count() > 0) {
+            pacer.noteEventBytes(page.events().sizeBytes() / page.events().count());
+        }
+        return page;
     }
 
     /** As {@link Transfer#importEvents(long, EventBlock, long)}. */

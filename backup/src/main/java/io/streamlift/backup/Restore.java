@@ -11,21 +11,31 @@ import io.streamlift.backup.run.Workers;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Gatherers;
 
 /**
  * Restores a generation of a backup. The registry creates each stream with its factor and retention, and the events are then imported.
  * A stream that exists already is only ever continued, and only if it holds the same history, so a restore can be repeated.
+ *
+ * <p>The positions beyond a backup's end will go to other events. So the record remembers the restore as a {@link ForcedRecovery}, and
+ * tails are checked against its cut.
  */
 public final class Restore {
     /** Most streams are short, and wait for an election and a few flushes. */
     private static final int STREAMS_AT_ONCE = 1_024;
+
+    private static final int STREAMS_READ_AHEAD = 16;
+    private static final int MIN_EPOCH_STEP = 1_000;
+    private static final int MAX_EPOCH_STEP = 1_000_000;
 
     /**
      * Which streams to restore, and how.
@@ -42,6 +52,11 @@ public final class Restore {
     private final Pacer pacer;
     private final Progress progress;
 
+    /** It is random, since a subscriber may name the epoch of a recovery after the backup, or that of another restore of it. */
+    private final int epochStep = ThreadLocalRandom.current().nextInt(MIN_EPOCH_STEP, MAX_EPOCH_STEP);
+
+    private final AtomicBoolean hasCut = new AtomicBoolean();
+
     public Restore(StreamliftClient client, Options options, Pacer pacer, Progress progress) {
         this.client = client.waitingForRoom();
         this.options = options;
@@ -51,18 +66,42 @@ public final class Restore {
 
     public void run(Generation generation) {
         SavedEvents events = new SavedEvents(generation);
+        boolean isFinal = generation
+                .soundManifest()
+                .filter(manifest -> manifest.salvaged() && manifest.gaps().isEmpty())
+                .isPresent();
         try (Workers workers = new Workers(STREAMS_AT_ONCE)) {
             generation.forEachSegment(
                     progress::failed,
                     segment -> segment.stream()
                             .filter(saved -> saved.name().toString().startsWith(options.prefix))
-                            .flatMap(saved -> targetOf(saved).stream())
+                            .gather(Gatherers.mapConcurrent(
+                                    STREAMS_READ_AHEAD, saved -> targetOf(saved, recoveryOf(saved, events, isFinal))))
+                            .flatMap(Optional::stream)
                             .gather(Gatherers.windowFixed(AdminRequest.CreateStreams.MAX_STREAMS))
                             .forEach(batch -> start(events, batch, workers)));
         }
     }
 
-    private Optional<Target> targetOf(SavedStream saved) {
+    /** Whether a subscriber of some stream may have been given events that are not restored. */
+    public boolean needsSubscribersReset() {
+        return hasCut.get();
+    }
+
+    /** A generation is final if it is a complete salvage, which no event came after. A stream with a new name has had no subscribers. */
+    private ForcedRecovery recoveryOf(SavedStream saved, SavedEvents events, boolean isFinal) {
+        if (!options.newPrefix.equals(options.prefix) || saved.retention().deleted()) {
+            return ForcedRecovery.NONE;
+        }
+        ForcedRecovery last = saved.recovery();
+        ForcedRecovery next = isFinal && saved.problem().isEmpty()
+                ? last
+                : last.thenRestored(last.epoch() + epochStep, events.readableEnd(saved));
+        hasCut.compareAndSet(false, next.awaitsReset());
+        return next;
+    }
+
+    private Optional<Target> targetOf(SavedStream saved, ForcedRecovery recovery) {
         String name = options.newPrefix + saved.name().toString().substring(options.prefix.length());
         try {
             if (saved.extents().isEmpty() && saved.retention().keepsEverything() && saved.metadata() == null) {
@@ -70,8 +109,8 @@ public final class Restore {
                 saved.requireUpToDate();
             }
             int factor = options.factor == 0 ? saved.factor() : options.factor;
-            return Optional.of(
-                    new Target(saved, new NewStream(StreamName.of(name), factor, StreamRestore.retentionFor(saved))));
+            return Optional.of(new Target(
+                    saved, new NewStream(StreamName.of(name), factor, StreamRestore.retentionFor(saved), recovery)));
         } catch (IllegalArgumentException | BackupException e) {
             progress.streamFailed(name, e.getMessage());
             return Optional.empty();

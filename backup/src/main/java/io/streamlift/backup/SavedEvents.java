@@ -9,6 +9,7 @@ import io.streamlift.protocol.stream.EventBlock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Reads saved events in the pieces that a restore sends: whole appends, and no more than one request may carry. An extent is a page of
@@ -46,6 +47,17 @@ final class SavedEvents {
                 next = read(span, position, taker);
             }
         }
+    }
+
+    /** The position up to which {@link #read} gives a stream's events. */
+    long readableEnd(SavedStream saved) {
+        AtomicLong end = new AtomicLong(saved.firstPosition());
+        try {
+            read(saved, (position, events) -> end.set(position + events.count()));
+        } catch (BackupException damaged) {
+            // The stream is named when its restore comes to the damage.
+        }
+        return end.get();
     }
 
     private long read(List<Extent> span, long from, Taker taker) {

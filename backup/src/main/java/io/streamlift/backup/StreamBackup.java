@@ -15,6 +15,7 @@ import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.StreamEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ final class StreamBackup {
     private final boolean hasMetadata;
     private final EarlierStreams.@Nullable Found earlier;
     private final boolean full;
+    private final LongSupplier timeOfDay;
 
     /** All of the entry but its extents. */
     private SavedStream head;
@@ -38,12 +40,18 @@ final class StreamBackup {
 
     /** With {@code full}, the entry comes to need no file of an earlier generation. */
     StreamBackup(
-            StreamEntry listed, int factor, boolean hasMetadata, EarlierStreams.@Nullable Found earlier, boolean full) {
+            StreamEntry listed,
+            int factor,
+            boolean hasMetadata,
+            EarlierStreams.@Nullable Found earlier,
+            boolean full,
+            LongSupplier timeOfDay) {
         this.listed = listed;
         this.factor = factor;
         this.hasMetadata = hasMetadata;
         this.earlier = earlier;
         this.full = full;
+        this.timeOfDay = timeOfDay;
         head = SavedStream.of(listed.stream(), factor, listed.record());
         if (earlier != null && earlier.latest() != null) {
             head = full && !earlier.interrupted()
@@ -96,9 +104,9 @@ final class StreamBackup {
     }
 
     private boolean tryToUpdate(StreamSource stream, SegmentWriter segment, Progress progress) {
-        long askedMillis = System.currentTimeMillis();
+        long askedMillis = timeOfDay.getAsLong();
         Response.Surveyed state = stream.survey();
-        List<Birth> births = Birth.of(state.ages(), askedMillis, System.currentTimeMillis());
+        List<Birth> births = Birth.of(state.ages(), askedMillis, timeOfDay.getAsLong());
         StreamRecord record = state.record();
         if (!record.exists()) {
             throw new BackupException("the registry lists it, but its node does not know it");

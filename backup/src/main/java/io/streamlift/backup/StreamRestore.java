@@ -4,12 +4,12 @@ import io.streamlift.backup.format.BackupException;
 import io.streamlift.backup.format.SavedStream;
 import io.streamlift.backup.run.Progress;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamMetadata;
-import java.util.List;
 import java.util.Objects;
 
 /**
@@ -32,10 +32,8 @@ final class StreamRestore {
         this.existed = existed;
         long first = wanted.retention().firstPosition();
         // Its nodes store the record only once they are asked for the stream, and must not depend on the registry.
-        state = existed || saved.extents().isEmpty()
-                ? stream.survey()
-                : new Response.Surveyed(0, StreamRecord.NONE, first, first, 0, List.of());
-        target = new TargetStream(stream, state.firstPosition(), state.nextPosition(), progress);
+        state = existed || saved.extents().isEmpty() ? stream.survey() : TargetStream.emptyAt(first);
+        target = new TargetStream(stream, state, progress);
     }
 
     /** The retention to create the stream with. It leaves room for an {@link EventBlock#expiredStandIn}. */
@@ -83,6 +81,11 @@ final class StreamRestore {
                 shownFrom >= Math.min(saved.firstPosition(), state.nextPosition()),
                 "and shows events below position " + saved.firstPosition() + ", which the backup has as gone");
         require(state.nextPosition() >= first, "and ends before the saved events begin");
+        // Its cut would let a tail pass over positions that this backup does not fill.
+        require(
+                !record.recovery().isRestore()
+                        || record.recovery().cut() <= Math.max(state.nextPosition(), saved.nextPosition()),
+                "from an unfinished restore of a later backup");
         require(record.factor() >= wanted.factor(), "at factor " + record.factor() + " instead of " + wanted.factor());
     }
 
@@ -94,7 +97,10 @@ final class StreamRestore {
         metadataSettled = true;
         StreamMetadata own = saved.metadata();
         // Every set makes an epoch.
-        StreamMetadata theirs = state.record().epoch() > 1 ? stream.metadata().metadata() : null;
+        ForcedRecovery recovery = state.record().recovery();
+        int firstEpoch = recovery.isRestore() ? recovery.epoch() : 1;
+        StreamMetadata theirs =
+                state.record().epoch() > firstEpoch ? stream.metadata().metadata() : null;
         if (Objects.equals(own, theirs)) {
             return;
         }

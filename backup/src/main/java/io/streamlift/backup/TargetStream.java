@@ -5,7 +5,10 @@ import io.streamlift.backup.run.Progress;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
+import java.util.List;
 
 /**
  * A stream that a restore or an import brings events to, in order. Those at positions that it has already are compared, and only the
@@ -14,16 +17,27 @@ import io.streamlift.protocol.stream.EventBlock;
 final class TargetStream {
     private final PacedStream stream;
     private final Progress progress;
+    private final Retention retention;
+
+    /** Where the stream began when it was surveyed. */
+    private final long hiddenBelow;
+
     private long first;
     private long end;
     private boolean sharesEvents;
 
-    /** The stream shows the events from {@code first} up to {@code end}. */
-    TargetStream(PacedStream stream, long first, long end, Progress progress) {
+    TargetStream(PacedStream stream, Response.Surveyed state, Progress progress) {
         this.stream = stream;
-        this.first = first;
-        this.end = end;
         this.progress = progress;
+        retention = state.record().retention();
+        hiddenBelow = state.firstPosition();
+        first = hiddenBelow;
+        end = state.nextPosition();
+    }
+
+    /** Stands for the survey of a stream that has just been created to begin at that position. */
+    static Response.Surveyed emptyAt(long position) {
+        return new Response.Surveyed(0, StreamRecord.NONE, position, position, 0, List.of());
     }
 
     /** Whether some event has been found in the stream. */
@@ -35,6 +49,7 @@ final class TargetStream {
     int compare(long position, EventBlock events) {
         int present = Math.clamp(end - position, 0, events.count());
         long to = position + present;
+        requireOldIfExpired(position, events.slice(0, Math.clamp(hiddenBelow - position, 0, present)));
         for (long at = Math.max(position, first); at < to; ) {
             EventBlock own = events.slice((int) (at - position), present);
             Response.Page page = stream.read(at, own.count(), Math.min(Limits.PAGE_BYTES, own.sizeBytes()));
@@ -81,6 +96,19 @@ final class TargetStream {
             // Another run may be storing the same events, in other pieces.
             end = e.nextPosition();
             put(from, rest, lagMillis);
+        }
+    }
+
+    /** These cannot be compared. But if the stream's age limit has taken a position, and would keep our event, that was another. */
+    private void requireOldIfExpired(long position, EventBlock hidden) {
+        if (retention.maxAgeMillis() == Retention.UNLIMITED) {
+            return;
+        }
+        long horizonMillis = System.currentTimeMillis() + Limits.MAX_CLOCK_SKEW_MILLIS - retention.maxAgeMillis();
+        int otherwiseGone = Math.clamp(retention.firstKept(end) - position, 0, hidden.count());
+        if (otherwiseGone < hidden.count()
+                && hidden.slice(otherwiseGone, hidden.count()).latestTimeMillis() > horizonMillis) {
+            throw otherEventsFrom(position + otherwiseGone);
         }
     }
 

@@ -170,7 +170,8 @@ class ChangingStreamTest {
                     1,
                     true,
                     writer.earlierStreams().find(NAME),
-                    full);
+                    full,
+                    System::currentTimeMillis);
             writer.writeSegment(0, segment -> {
                 segment.add(NAME, backup::saved);
                 try {

@@ -196,8 +196,14 @@ public final class BackupCommand {
                     new Restore.Options(prefix, Objects.requireNonNullElse(newPrefix, prefix), factor);
             try (ProgressReport report = new ProgressReport(output)) {
                 List<Generation> generations = choice.generations(output, report.progress());
-                bulk.run((client, pacer) ->
-                        generations.forEach(new Restore(client, options, pacer, report.progress())::run));
+                bulk.run((client, pacer) -> {
+                    Restore restore = new Restore(client, options, pacer, report.progress());
+                    generations.forEach(restore::run);
+                    if (restore.needsSubscribersReset()) {
+                        output.warn(
+                                "Positions beyond the backup's end will be used again. Move each subscriber back to that end, and then run `streamlift stream confirm-reset --all`.");
+                    }
+                });
                 Progress.Counts counts = report.progress().counts();
                 if (!prefix.isEmpty() && choice.part == null && counts.streams() + counts.failed() == 0) {
                     throw new IllegalArgumentException("the backup has no stream that begins with '" + prefix + "'");

@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "confirm-reset",
-        header = "Say that no subscriber keeps a position from before a stream's recovery.",
+        header = "Say that no subscriber keeps a position from before a stream's recovery or restore.",
         description =
                 "A recovery may give positions to other events. Until this is run, a tail that starts at a bare position or"
                         + " revision beyond what the recovery kept is told \"lost\", since it might otherwise miss them."
@@ -36,7 +36,9 @@ final class ConfirmResetCommand implements Callable<Integer> {
 
     // Saves naming each stream. Off, because it speaks for every subscriber of the cluster. See
     // journal/recovering-streams.md.
-    @Option(names = "--all", description = "Every stream that has been recovered since it was last confirmed.")
+    @Option(
+            names = "--all",
+            description = "Every stream that has been recovered or restored since it was last confirmed.")
     boolean all;
 
     @Mixin

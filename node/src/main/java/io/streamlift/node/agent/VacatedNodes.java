@@ -11,6 +11,7 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.storage.NodeStorage;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,8 +19,8 @@ import org.slf4j.LoggerFactory;
  * Notes which nodes were retired with no stream lost. A salvage with no registry asks for the
  * directory of every node that has had a witness, since it may hold streams alone, unless one of the others has this note.
  *
- * <p>A retired node is never given a stream, so a note stays true. Only a few nodes ask: its witnesses, and the one that
- * answers the operator.
+ * <p>A retired node is never given a stream, so a note stays true. Only a few nodes ask: its witnesses, the first few that are up,
+ * and the one that answers the operator.
  */
 final class VacatedNodes {
     private static final Logger LOG = LoggerFactory.getLogger(VacatedNodes.class);
@@ -28,6 +29,7 @@ final class VacatedNodes {
     private static final long FIRST_PAUSE_MILLIS = 1_000;
 
     private static final long LONGEST_PAUSE_MILLIS = 60_000;
+    private static final int WATCHERS_OF_ALL = 3;
 
     private final ShardContext home;
     private final NodeStorage storage;
@@ -53,8 +55,7 @@ final class VacatedNodes {
             return;
         }
         ClusterView view = home.membership.view();
-        NodeList retired = NodeList.of(storage.witnessed().stream()
-                .mapToInt(DiskWatermark::node)
+        NodeList retired = NodeList.of(watchedIn(view)
                 .filter(node -> view.isRetired(node) && !vacated.contains(node))
                 .toArray());
         if (retired.isEmpty()) {
@@ -84,6 +85,17 @@ final class VacatedNodes {
             }
             done.run();
         });
+    }
+
+    /** A node that led no stream at factor 1 has no witness, and one that came back on an empty disk was retired by no operator. */
+    private IntStream watchedIn(ClusterView view) {
+        boolean watchesAll = view.nodes().stream()
+                .filter(node -> node.state() == NodeInfo.State.UP)
+                .limit(WATCHERS_OF_ALL)
+                .anyMatch(node -> node.id() == home.self());
+        return watchesAll
+                ? view.nodes().stream().mapToInt(NodeInfo::id)
+                : storage.witnessed().stream().mapToInt(DiskWatermark::node);
     }
 
     private void note(NodeList nodes) {

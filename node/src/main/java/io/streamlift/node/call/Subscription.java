@@ -119,8 +119,8 @@ public final class Subscription extends Call {
     }
 
     private String changedFrom(long cut) {
-        return "the stream " + request().stream() + " was recovered by force, and its events from position " + cut
-                + " on may not be those that this tail was given; subscribe again from there";
+        return "the stream " + request().stream() + " was restored or recovered by force, and its events from position "
+                + cut + " on may not be those that this tail was given; subscribe again from there";
     }
 
     private int seenInEpoch() {

@@ -80,17 +80,21 @@ public final class RecentIds implements RowRole {
 
     /**
      * Remembers those of an import's events that are young enough for their writers to retry them. They count as one append,
-     * since an import may bring millions of small ones at once.
+     * since an import may bring millions of small ones at once. The last few are remembered whatever their times, which a slow
+     * clock may have given them.
      *
      * @param ages their births on a clock that reads 0 now
      */
     public void addImport(long position, EventBlock events, Births ages, long expiryMillis) {
         noteTime(events.latestTimeMillis());
+        int appendStart = 0;
         for (int i = 0, offset = 0; i < events.count(); i++, offset = events.after(offset)) {
-            if (ages.of(position + i, events.timeMillis(offset)) >= -Limits.ID_MEMORY_MILLIS) {
-                addAppend(SealedIds.of(position, events), i, events.count(), expiryMillis, false);
+            if (i >= events.count() - LAST_IMPORTED_EVENTS
+                    || ages.of(position + i, events.timeMillis(offset)) >= -Limits.ID_MEMORY_MILLIS) {
+                addAppend(SealedIds.of(position, events), appendStart, events.count(), expiryMillis, false);
                 return;
             }
+            appendStart = EventBlock.isContinued(events.bytes(), offset) ? appendStart : i + 1;
         }
     }
 

@@ -68,13 +68,20 @@ public final class Lineage {
     public static long unchangedSince(ForcedRecovery last, int epoch) {
         long cut = ForcedRecovery.NO_CUT;
         for (ForcedRecovery each = last; each != null && each.epoch() > epoch; each = each.earlier()) {
-            cut = Math.min(
-                    cut,
-                    each.cut() != ForcedRecovery.NO_CUT && each.end().isKnown()
-                            ? each.cut()
-                            : committedIn(each.end()).position());
+            cut = Math.min(cut, cutOf(each, epoch));
         }
         return cut;
+    }
+
+    private static long cutOf(ForcedRecovery recovery, int seenInEpoch) {
+        if (recovery.isRestore()) {
+            // A recovery that came after the backup may have changed any of its events.
+            ForcedRecovery saved = recovery.earlier();
+            return seenInEpoch > (saved == null ? 1 : saved.epoch()) ? 0 : recovery.source();
+        }
+        return recovery.cut() != ForcedRecovery.NO_CUT && recovery.end().isKnown()
+                ? recovery.cut()
+                : committedIn(recovery.end()).position();
     }
 
     public static Point endIn(Rank described) {

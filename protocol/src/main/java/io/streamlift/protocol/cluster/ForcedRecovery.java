@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The last forced recovery of a stream, as its record remembers it. A recovery forks the stream: every older copy but
- * the one that it chose may hold events whose positions have since gone to others.
+ * the one that it chose may hold events whose positions have since gone to others. A restore from a backup counts as one too.
  *
  * @param epoch that of the record which the recovery made
  * @param source a fingerprint of the chosen copy's rank
@@ -37,6 +37,9 @@ public record ForcedRecovery(
     /** Stands where the only such number would, if there are two. */
     private static final long HAS_TWO_NUMBERS = 0;
 
+    /** The {@link #end} of a restore, which chose no copy. Its {@link #source} is its cut, which so outlasts later recoveries. */
+    private static final Rank RESTORED = Rank.of(new byte[1]);
+
     /** A recovery whose cut is not known. */
     public ForcedRecovery(int epoch, long source, Rank end, @Nullable ForcedRecovery earlier) {
         this(epoch, source, end, earlier, NO_CUT, NO_CUT);
@@ -56,6 +59,15 @@ public record ForcedRecovery(
     public ForcedRecovery then(int newEpoch, long newSource, Rank newEnd) {
         ForcedRecovery before = newEpoch == epoch ? earlier : this;
         return new ForcedRecovery(newEpoch, newSource, newEnd, NONE.equals(before) ? null : before).limitedTo(MAX_ENDS);
+    }
+
+    /** What the record of a stream remembers that a restore creates in that epoch, from a backup that ends at that position. */
+    public ForcedRecovery thenRestored(int newEpoch, long endPosition) {
+        return then(newEpoch, endPosition, RESTORED).withCuts(endPosition, Math.min(endPosition, unconfirmedCut));
+    }
+
+    public boolean isRestore() {
+        return end.equals(RESTORED);
     }
 
     public ForcedRecovery withCuts(long newCut, long newUnconfirmedCut) {

@@ -180,6 +180,9 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Answered {@code Streams}, with those of these whose metadata is in the registry. */
     record FindMetadata(List<StreamName> streams) implements AdminRequest {}
 
+    /** Answered {@code BackupFacts}. */
+    record GetBackupFacts(List<StreamName> streams) implements AdminRequest {}
+
     /** The streams with the node of this id in their quorum. Answered {@code Streams}, in name order. */
     record ListStreamsOn(int node, @Nullable StreamName after, int limit) implements AdminRequest {}
 
@@ -273,6 +276,7 @@ public sealed interface AdminRequest extends RegistryRequest {
                 || this instanceof ListStreams
                 || this instanceof ListByPrefix
                 || this instanceof FindMetadata
+                || this instanceof GetBackupFacts
                 || this instanceof ListStreamsOn
                 || this instanceof ListAwaitingReset
                 || this instanceof ListPending;

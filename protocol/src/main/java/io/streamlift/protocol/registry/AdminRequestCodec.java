@@ -240,6 +240,17 @@ final class AdminRequestCodec {
                 CreateStreams.class,
                 in -> new CreateStreams(in.list(NewStream::read)),
                 (create, out) -> out.list(create.streams(), NewStream::write));
+        codec.addLater(
+                184,
+                CreateStreams.class,
+                create -> create.streams().stream().anyMatch(NewStream::hasRecovery),
+                in -> new CreateStreams(in.list(NewStream::readWithRecovery)),
+                (create, out) -> out.list(create.streams(), NewStream::writeWithRecovery));
+        codec.add(
+                185,
+                AdminRequest.GetBackupFacts.class,
+                in -> new AdminRequest.GetBackupFacts(in.list(StreamName::read)),
+                (find, out) -> out.list(find.streams(), StreamName::write));
         codec.add(
                 183,
                 FindMetadata.class,

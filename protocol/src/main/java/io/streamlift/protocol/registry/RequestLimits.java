@@ -115,6 +115,8 @@ public final class RequestLimits {
             atMost(create.streams().size(), AdminRequest.CreateStreams.MAX_STREAMS, "streams to create at a time");
         } else if (request instanceof AdminRequest.FindMetadata find) {
             atMost(find.streams().size(), AdminRequest.ListByPrefix.MAX_LIMIT, "streams to search at a time");
+        } else if (request instanceof AdminRequest.GetBackupFacts find) {
+            atMost(find.streams().size(), AdminRequest.ListByPrefix.MAX_LIMIT, "streams to search at a time");
         } else if (request instanceof AdminRequest.Explain explain) {
             atMost(explain.streams().size(), MAX_EXPLAINED, "streams to explain at a time");
         } else if (request instanceof AdminRequest.CreateToken token) {

@@ -1,6 +1,8 @@
 package io.streamlift.protocol.registry;
 
+import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.registry.AdminRequest.SetRetentionDefault;
+import java.util.Collections;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,10 @@ public final class SecondVersion {
         if (request instanceof AdminRequest.CountMoves) {
             return new RegistryReply.Moves(Map.of());
         }
+        if (request instanceof AdminRequest.GetBackupFacts find) {
+            return new RegistryReply.BackupFacts(
+                    Collections.nCopies(find.streams().size(), 0), 0);
+        }
         if (request instanceof AdminRequest.CountPastMoves) {
             return new RegistryReply.PastMoves(Map.of());
         }
@@ -27,6 +33,11 @@ public final class SecondVersion {
     }
 
     public static AdminRequest translate(AdminRequest request) {
+        if (request instanceof AdminRequest.CreateStreams create) {
+            return new AdminRequest.CreateStreams(create.streams().stream()
+                    .map(each -> each.with(ForcedRecovery.NONE))
+                    .toList());
+        }
         return request instanceof AdminRequest.ListRetentionDefaults
                 ? new AdminRequest.ListRetentionDefaults(false)
                 : request;

@@ -8,6 +8,7 @@ import io.streamlift.protocol.registry.AdminRequest.ListStreamsOn;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.ClusterStatus.NodeStatus;
 import io.streamlift.protocol.registry.Readiness;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Cluster;
 import io.streamlift.protocol.registry.RegistryReply.Done;
 import io.streamlift.protocol.registry.RegistryReply.Streams;
@@ -144,6 +145,15 @@ final class ClusterReports {
                                 stream, tables.records.stored(stream).record()))
                         .toList(),
                 null);
+    }
+
+    RegistryReply.BackupFacts backupFacts(List<StreamName> streams) {
+        return new RegistryReply.BackupFacts(
+                streams.stream()
+                        .map(tables.records::stored)
+                        .map(row -> Math.max(row.record().factor(), row.owedFactor()))
+                        .toList(),
+                tables.globals.wallMillis);
     }
 
     Streams listOn(ListStreamsOn request) {

@@ -90,7 +90,8 @@ public final class StreamReports {
         Shape shape = Shape.of(row);
         List<String> reasons = new ArrayList<>();
         if (record.recovery().awaitsReset()) {
-            reasons.add("since its recovery, a tail from a bare position beyond "
+            reasons.add("since its " + (record.recovery().isRestore() ? "restore" : "recovery")
+                    + ", a tail from a bare position beyond "
                     + record.recovery().unconfirmedCut() + " is refused until `streamlift stream confirm-reset`");
         }
         if (down(quorum).isEmpty() && new Zones(nodes, waves).isCrowded(shape)) {

@@ -151,6 +151,8 @@ public final class Caller {
                 streams.forEach(each -> require(Right.ADMIN, each.stream().toString()));
             case AdminRequest.FindMetadata(var streams) ->
                 streams.forEach(stream -> require(Right.READ, stream.toString()));
+            case AdminRequest.GetBackupFacts(var streams) ->
+                streams.forEach(stream -> require(Right.READ, stream.toString()));
             case AdminRequest.StartWave start ->
                 require(Right.ADMIN, start.spec().selection().prefix());
             case AdminRequest.DryRun run ->

@@ -52,7 +52,7 @@ class AfterRecoveryTest {
     }
 
     /** The id of the first event that such a tail is given, or the status if that is an error. */
-    private static String resume(TestCluster cluster, String lastEventId) throws Exception {
+    static String resume(TestCluster cluster, String lastEventId) throws Exception {
         URI events = URI.create(cluster.local.process("node-1").http() + "/v1/streams/s/events");
         HttpRequest request = HttpRequest.newBuilder(events)
                 .headers("Accept", "text/event-stream", "Last-Event-ID", lastEventId)

@@ -227,6 +227,23 @@ class BackupTest {
     }
 
     @Test
+    void youngEventsAreNotTakenForThoseThatHaveExpiredInTheirPlace() {
+        List.of(source, target)
+                .forEach(cluster ->
+                        cluster.client.retention("young/1").limit(3_600_000, 0).join());
+        fill(source, "young/1", 1, 50);
+        source.cli("export " + dir.resolve("young") + " --prefix young/").succeeded();
+        for (int position = 0; position < 2; position++) {
+            target.client
+                    .transfer(StreamName.of("young/1"))
+                    .importEvents(position, EventBlock.timed(Events.json("old", "{}"), 1_000))
+                    .join();
+        }
+
+        target.cli("import " + dir.resolve("young")).failedSaying("young/1: it has other events from position 0");
+    }
+
+    @Test
     void eventsThatALaterLimitHidesAreNotReportedAsRestored() {
         fill(source, "hidden/1", 3, 50);
         backUp("hidden/");

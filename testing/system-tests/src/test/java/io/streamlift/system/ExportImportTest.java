@@ -130,6 +130,18 @@ class ExportImportTest {
     }
 
     @Test
+    void aRetryIsRecognisedThoughASlowClockStampedItsImportedEvent() throws IOException {
+        var events = TestCluster.oneEvent();
+        importLines(
+                        line("retried", 1, 1)
+                                .replace("{", "{\"id\": \"" + events.getFirst().id() + "\", "),
+                        "")
+                .succeeded();
+
+        assertThat(cluster.blocking.append("retried", events)).isEqualTo(new AppendResult.Appended(0, 1));
+    }
+
+    @Test
     void eventsThatCannotBeGivenBackAreNamed() throws IOException {
         String first = line("again", 1, 1).replace("{", "{\"id\": \"" + UUID.randomUUID() + "\", ");
         importLines(first, "").succeeded();

@@ -132,6 +132,39 @@ class LostRegistryTest {
     }
 
     @Test
+    void aCopyFromBeforeADeletionIsNamed() throws Exception {
+        try (TestCluster old = new TestCluster("lost-registry-deletion", 3)) {
+            old.appendToEach(List.of("s"));
+            LocalProcess home = old.homeOf("s");
+            home.pause();
+            home.copyDataTo(dir.resolve("copy"));
+            home.resume();
+            old.client.retention("s").deleteForGood().join();
+            old.local.nodes().forEach(LocalProcess::stop);
+
+            home.restoreDataFrom(dir.resolve("copy"));
+
+            salvage(old.local.nodes()).failedSaying("it is an old copy");
+        }
+    }
+
+    @Test
+    void aDiskThatWasReplacedIsNotMissed() throws Exception {
+        try (TestCluster old = new TestCluster("lost-registry-replaced", 3)) {
+            old.cli("settings --default-factor 3").succeeded();
+            fill(old, "s", 3, 50);
+            LocalProcess replaced = old.local.nodes().getLast();
+            replaced.kill();
+            replaced.wipe();
+            replaced.start();
+            awaitNoteOfVacancy(old.local.nodes());
+            old.local.kill(old.local.processes());
+
+            salvage(old.local.nodes()).succeeded();
+        }
+    }
+
+    @Test
     void aNodeThatLeadsNothingIsNotMissed() throws Exception {
         try (TestCluster old = new TestCluster("lost-registry-followers", 3)) {
             fill(old, "only", 3, 50);
