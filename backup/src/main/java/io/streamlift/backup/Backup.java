@@ -98,9 +98,7 @@ public final class Backup {
         List<StreamName> names = listed.stream().map(StreamEntry::stream).toList();
         Set<StreamName> withMetadata = await(client.admin().findMetadata(names));
         var facts = await(client.admin().send(new AdminRequest.GetBackupFacts(names), RegistryReply.BackupFacts.class));
-        // This machine's clock may be the slow one that stamped the events, and would then find their times right.
-        long slowMillis = Math.max(0, facts.wallMillis() - System.currentTimeMillis());
-        LongSupplier timeOfDay = () -> System.currentTimeMillis() + slowMillis;
+        LongSupplier timeOfDay = laterOf(System::currentTimeMillis, facts.wallMillis());
         return IntStream.range(0, listed.size())
                 .mapToObj(i -> new StreamBackup(
                         listed.get(i),
@@ -110,6 +108,12 @@ public final class Backup {
                         earlier.find(names.get(i)),
                         full,
                         timeOfDay));
+    }
+
+    /** This machine's clock may be the slow one that stamped the events, and would then find their times right. */
+    static LongSupplier laterOf(LongSupplier ownClock, long registryMillis) {
+        long slowMillis = Math.max(0, registryMillis - ownClock.getAsLong());
+        return () -> ownClock.getAsLong() + slowMillis;
     }
 
     private void save(List<StreamBackup> streams, SegmentWriter segment) {

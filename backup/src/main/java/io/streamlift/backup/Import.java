@@ -46,6 +46,9 @@ public final class Import {
         /** Whether some of its events cannot be given back, since the stream has deleted their positions. */
         boolean incomplete;
 
+        /** Whether the stream's limits had taken all the positions that were last sent, so that nothing could be compared. */
+        boolean unseen;
+
         Pending(StreamName stream, long firstPosition) {
             this.stream = stream;
             nextPosition = firstPosition;
@@ -110,7 +113,15 @@ public final class Import {
         sendBatch();
         streams.values().stream()
                 .filter(pending -> !pending.failed && !pending.incomplete)
-                .forEach(_ -> progress.streamDone());
+                .forEach(pending -> {
+                    if (pending.unseen) {
+                        progress.streamFailed(
+                                pending.stream.toString(),
+                                "it has gone beyond these positions and keeps none of them, so it may never have had these events");
+                    } else {
+                        progress.streamDone();
+                    }
+                });
     }
 
     private void sendBatch() {
@@ -148,6 +159,8 @@ public final class Import {
                     target.put(pending.firstUnsent() + from, page, 0);
                     from += page.count();
                 }
+                pending.unseen =
+                        !pending.incomplete && target.hasPassedUnseen(pending.nextPosition - 1, events.getLast());
             }
         } catch (StreamliftException | BackupException e) {
             pending.failed = true;

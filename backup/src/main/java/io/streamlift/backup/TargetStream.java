@@ -72,6 +72,15 @@ final class TargetStream {
         return present;
     }
 
+    /** Whether the stream has gone beyond the last event that was put, and nothing shows that it ever had any of them. */
+    boolean hasPassedUnseen(long position, EventBlock last) {
+        if (sharesEvents || end <= position + 1) {
+            return false;
+        }
+        requireSameHiddenEvent(position, last);
+        return !sharesEvents;
+    }
+
     /** Compares the events, and stores those that the stream lacks. They are {@code lagMillis} younger than their times say. */
     void put(long position, EventBlock events, long lagMillis) {
         int present = compare(position, events);

@@ -29,6 +29,9 @@ public final class RecentIds implements RowRole {
     /** Every id of an append of up to this many events is always remembered. */
     static final int SMALL_APPEND_EVENTS = 8;
 
+    /** So many ids fit in what a stream may hold outside the {@link IdBudget}. */
+    private static final int LAST_IMPORTED_EVENTS = 16;
+
     static final long GENERATION_MILLIS = Limits.ID_MEMORY_MILLIS / 2;
 
     private final IdBudget budget;

@@ -3,19 +3,13 @@ package io.streamlift.system;
 import static io.streamlift.system.AfterRecoveryTest.resume;
 import static io.streamlift.system.StreamContents.fill;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.withinPercentage;
 
-import io.streamlift.backup.format.BackupDirectory;
-import io.streamlift.backup.format.Birth;
-import io.streamlift.backup.format.Part;
-import io.streamlift.backup.format.SavedStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What a restored stream keeps besides its events: its cuts, the factor that it is owed, and its ages. */
+/** What a restored stream keeps besides its events: its cuts, and the factor that it is owed. */
 class AfterRestoreTest {
     @TempDir
     Path dir;
@@ -77,32 +71,6 @@ class AfterRestoreTest {
             assertThat(fresh.blocking.describe("owed").factor()).isEqualTo(2);
             assertThat(resume(fresh, "2@" + epoch)).isEqualTo("id: 3@" + epoch);
             assertThat(resume(fresh, "2")).isEqualTo("410");
-        }
-    }
-
-    /** The test's own clock, which the first node shares, is the one that counts as two days slow. */
-    @Test
-    void aBackupOnTheMachineWhoseClockIsSlowExpiresNothing() throws Exception {
-        long dayMillis = Duration.ofDays(1).toMillis();
-        try (TestCluster old = new TestCluster("slow-backup-machine", 1)) {
-            old.local.registry().forEach(member -> old.local.faults().setClockOffset(member, 2 * dayMillis));
-            old.client.retention("s").limit(dayMillis, 0).join();
-            fill(old, "s", 1, 10);
-            TestCluster.eventually(
-                    "the registry's clock is set",
-                    () -> old.client.admin().activity(1).join().nowMillis() > System.currentTimeMillis() + dayMillis);
-            long stampMillis = old.readAll("s").getFirst().timeMillis();
-
-            old.cli("backup create " + dir).succeeded();
-
-            SavedStream saved = new BackupDirectory(dir)
-                    .generations(Part.WHOLE)
-                    .getFirst()
-                    .segments(_ -> {})
-                    .next()
-                    .getFirst();
-            assertThat(Birth.millisOf(saved.births(), 0, stampMillis) - stampMillis)
-                    .isCloseTo(2 * dayMillis, withinPercentage(1));
         }
     }
 

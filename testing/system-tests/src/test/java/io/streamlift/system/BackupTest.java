@@ -310,6 +310,26 @@ class BackupTest {
         target.cli("backup create " + dir + " --prefix damaged/").failedSaying("needs a directory of its own");
     }
 
+    /** Nothing can be unpacked into a temporary directory that is missing, just as nothing can be loaded from one that is noexec. */
+    @Test
+    void anInstallationNeedsNoTemporaryDirectory() throws Exception {
+        fill(source, "installed/1", 5, 50);
+        backUp("installed/");
+        ProcessBuilder verify = Cli.java("io.streamlift.cli.Main", "backup", "verify", dir.toString());
+        verify.command()
+                .addAll(
+                        1,
+                        List.of(
+                                "-Djava.io.tmpdir=" + dir.resolve("part-1-of-1/source/tmp"),
+                                "-Djava.library.path="
+                                        + Path.of("../../cli/target/native").toAbsolutePath()));
+
+        Process process = verify.redirectErrorStream(true).start();
+
+        List<String> output = process.inputReader().lines().toList();
+        assertThat(process.waitFor()).as(output.toString()).isZero();
+    }
+
     @Test
     void aSplitBackupSavesEachStreamOnceAndNeedsAllItsParts() {
         StreamliftClient patient = source.client.waitingForRoom();

@@ -154,6 +154,14 @@ class ExportImportTest {
         assertThat(eventsOf(cluster, "again")).as("the later event is added").hasSize(1);
     }
 
+    @Test
+    void soAreThoseWhosePositionsACountHides() throws IOException {
+        fill(cluster, "counted", 5, 10);
+        cluster.client.retention("counted").limit(0, 1).join();
+
+        importLines(line("counted", 1, 1), "").failedSaying("counted: it has other events");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             {"stream": "bad", "data": 1}                                                | needs stream, time

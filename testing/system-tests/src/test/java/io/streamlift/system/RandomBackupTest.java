@@ -135,7 +135,7 @@ class RandomBackupTest {
         node.stop();
         source.cli("node retire " + node.name() + " --force --accept-data-loss").succeeded();
         source.local.addNodes(1);
-        source.cli("stream recover --all --accept-data-loss --from-dir "
+        source.cli("stream recover --all --accept-data-loss --on-count show --from-dir "
                         + node.dataDir().resolve("node"))
                 .succeeded();
         eventually("repair has ended", () -> source.status().degraded() == 0);

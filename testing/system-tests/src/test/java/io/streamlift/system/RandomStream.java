@@ -113,7 +113,7 @@ final class RandomStream {
         if (deleted) {
             return;
         }
-        int count = List.of(1, 1, 3, 7, 60, Limits.MAX_APPEND_EVENTS).get(random.nextInt(6));
+        int count = List.of(1, 1, 3, 7, 60, 5_000).get(random.nextInt(6));
         int mostBytes = Math.min(Limits.MAX_EVENT_BYTES, Limits.MAX_APPEND_BYTES / count) - EventBlock.HEADER_BYTES - 3;
         int bytes = List.of(0, 20, 150, mostBytes).get(random.nextInt(4));
         List<Event> append = new ArrayList<>();

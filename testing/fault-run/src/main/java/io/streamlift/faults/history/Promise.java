@@ -21,6 +21,7 @@ public enum Promise {
     HEALTHY("once the cluster is called healthy, it can do without any one process"),
     WAITING("the streams that are listed and counted as waiting are those that wait"),
     LOST("the streams that are listed as lost are those that answer so"),
+    BACKUP("a backup of replicated streams gives back all that was acknowledged before it began"),
     PROCESSES("a process with a sound disk keeps running, and keeps its identity"),
     RECORD("the run reached its end, and read over 90% of its streams back whole");
 

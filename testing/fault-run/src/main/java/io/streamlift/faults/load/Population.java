@@ -64,6 +64,10 @@ public final class Population {
         return shortened;
     }
 
+    public String steadyPrefix() {
+        return prefixOf(MOVING_GROUPS);
+    }
+
     /** The prefix of the gateway's steady streams. */
     public String upgradedPrefix() {
         return prefixOf(MOVING_GROUPS) + "tailed-";

@@ -61,7 +61,9 @@ public enum Episode {
     /** Each member in turn, some on an empty disk. */
     ROLLING_REGISTRY_RESTART,
     /** One or two members of new names join, and as many old ones are removed. */
-    SWAP_REGISTRY_MEMBERS;
+    SWAP_REGISTRY_MEMBERS,
+    /** A node fails during a backup. A second generation follows, and is restored into another cluster. */
+    BACKUP;
 
     /** Every episode, and those that lose a node's disk without warning four times. */
     public static List<Episode> fullDeck() {

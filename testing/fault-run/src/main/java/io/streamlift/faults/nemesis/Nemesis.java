@@ -162,6 +162,7 @@ public final class Nemesis {
             case ADD_AND_DRAIN -> maintenance.addAndDrain();
             case RETIRE_DEAD_NODE -> maintenance.retireDead(node);
             case SWAP_REGISTRY_MEMBERS -> maintenance.swapMembers(random);
+            case BACKUP -> new Backups(stage).whileANodeFails(node, random);
             case UNMOUNTED_VOLUME -> disks.unmounted(random);
         }
     }
