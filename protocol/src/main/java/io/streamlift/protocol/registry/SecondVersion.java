@@ -38,6 +38,9 @@ public final class SecondVersion {
                     .map(each -> each.with(ForcedRecovery.NONE))
                     .toList());
         }
+        if (request instanceof AdminRequest.Ordered ordered) {
+            return new AdminRequest.Ordered(ordered.ticket(), ordered.change());
+        }
         return request instanceof AdminRequest.ListRetentionDefaults
                 ? new AdminRequest.ListRetentionDefaults(false)
                 : request;
