@@ -90,7 +90,10 @@ class RandomBackupTest {
                                 .map(node -> " " + node.dataDir())
                                 .collect(Collectors.joining()))
                 .succeeded();
-        restore(dir.resolve("salvaged").toString(), "salvaged/", recorded());
+        // Only the registry had the metadata.
+        Map<String, State> onNodes = new TreeMap<>(recorded());
+        onNodes.replaceAll((_, state) -> state.withoutMetadata());
+        restore(dir.resolve("salvaged").toString(), "salvaged/", onNodes);
     }
 
     private void backUp(int generation, SplittableRandom random) throws IOException {

@@ -24,6 +24,16 @@ final class RandomStream {
             List<String> events, long next, int factor, long maxAgeMillis, long maxCount, Optional<UUID> metadata) {
         static final State DELETED = new State(List.of(), -1, 0, 0, 0, Optional.empty());
 
+        State withoutMetadata() {
+            return new State(events, next, factor, maxAgeMillis, maxCount, Optional.empty());
+        }
+
+        @Override
+        public String toString() {
+            return "%d events with hash %d before %d, factor %d, age %d, count %d, metadata %s"
+                    .formatted(events.size(), events.hashCode(), next, factor, maxAgeMillis, maxCount, metadata);
+        }
+
         static State of(TestCluster cluster, String name) {
             if (cluster.blocking.list(name).findAny().isEmpty()) {
                 assertThat(cluster.blocking.append(name, TestCluster.oneEvent()))
