@@ -130,6 +130,18 @@ class ExportImportTest {
     }
 
     @Test
+    void aRetryIsRecognisedThoughASlowClockStampedItsImportedEvent() throws IOException {
+        var events = TestCluster.oneEvent();
+        importLines(
+                        line("retried", 1, 1)
+                                .replace("{", "{\"id\": \"" + events.getFirst().id() + "\", "),
+                        "")
+                .succeeded();
+
+        assertThat(cluster.blocking.append("retried", events)).isEqualTo(new AppendResult.Appended(0, 1));
+    }
+
+    @Test
     void eventsThatCannotBeGivenBackAreNamed() throws IOException {
         String first = line("again", 1, 1).replace("{", "{\"id\": \"" + UUID.randomUUID() + "\", ");
         importLines(first, "").succeeded();
@@ -140,6 +152,14 @@ class ExportImportTest {
         cluster.client.retention("again").delete().join();
         importLines(first + line("again", 1, 3), "").failedSaying("again: its positions below 1 have been deleted");
         assertThat(eventsOf(cluster, "again")).as("the later event is added").hasSize(1);
+    }
+
+    @Test
+    void soAreThoseWhosePositionsACountHides() throws IOException {
+        fill(cluster, "counted", 5, 10);
+        cluster.client.retention("counted").limit(0, 1).join();
+
+        importLines(line("counted", 1, 1), "").failedSaying("counted: it has other events");
     }
 
     @ParameterizedTest
