@@ -4,15 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AgeClockTest {
     private static final long START = 5_000;
     private static final int PEER = 2;
+    private static final int REGISTRY = 0;
+
+    /** A peer on this machine. */
+    private static final int NEIGHBOUR = 3;
 
     private long ownMillis = -77_000;
     private long theirMillis = 123_000;
     private int theirBoot = 1;
-    private final AgeClock clock = new AgeClock(() -> ownMillis * 1_000_000, new ClockHistory(0, START, List.of()));
+    private long wallAheadMillis;
+    private long registrysWallAheadMillis = ownMillis - theirMillis;
+    private final AgeClock clock =
+            new AgeClock(() -> ownMillis * 1_000_000, this::wallMillis, new ClockHistory(0, START, List.of()));
 
     @Test
     void countsWhatTwoTimersHaveCounted() {
@@ -59,17 +68,17 @@ class AgeClockTest {
 
     @Test
     void theRegistryCountsOnlyWhileNoPeerAnswers() {
-        beat(10, 250, 250, PEER, AgeClock.REGISTRY);
+        beat(10, 250, 250, PEER, REGISTRY);
         long before = clock.judged();
         for (int i = 0; i < 100; i++) {
             // The registry shares this machine, whose timer runs ten times too fast.
             beat(1, 250, 25, PEER);
-            clock.answered(AgeClock.REGISTRY, theirBoot, ownMillis + 200_000, ownMillis);
+            clock.registryAnswered(ownMillis + 200_000, wallMillis(), ownMillis);
         }
         assertThat(clock.judged() - before).isBetween(2_000L, 3_500L);
 
         theirMillis = ownMillis + 200_000;
-        beat(100, 500, 500, AgeClock.REGISTRY);
+        beat(100, 500, 500, REGISTRY);
 
         assertThat(clock.judged() - before).isBetween(52_000L, 53_500L);
     }
@@ -86,11 +95,60 @@ class AgeClockTest {
         assertThat(clock.judged()).isEqualTo(START + 2_000);
     }
 
+    @Test
+    void aFastTimerThatEveryProcessSharesIsHeldToTheTimeOfDay() {
+        for (int i = 0; i < 100; i++) {
+            beat(1, 500, 500, NEIGHBOUR, REGISTRY);
+            wallAheadMillis -= 250;
+            registrysWallAheadMillis -= 250;
+        }
+
+        assertThat(clock.judged()).isBetween(START + 25_000, START + 26_000);
+    }
+
+    @Test
+    void aTimeOfDayThatStepsEitherWayChangesNothing() {
+        for (long step : new long[] {0, -3_600_000, 86_400_000, -86_400_000}) {
+            wallAheadMillis += step;
+            registrysWallAheadMillis += step;
+            beat(25, 500, 500, NEIGHBOUR, REGISTRY);
+        }
+
+        assertThat(clock.judged()).isEqualTo(START + 50_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {PEER, REGISTRY})
+    void norDoesOneThatStandsStillBesideAnotherMachine(int other) {
+        for (int i = 0; i < 100; i++) {
+            beat(1, 500, 500, NEIGHBOUR, other);
+            wallAheadMillis -= 500;
+        }
+
+        assertThat(clock.judged()).isEqualTo(START + 50_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {PEER, REGISTRY})
+    void aNeighbourWhoseClocksAreBothFastGivesWayToAnotherMachine(int other) {
+        beat(100, 500, 250, NEIGHBOUR, other);
+
+        assertThat(clock.confirmed()).isBetween(START + 24_500, START + 25_500);
+    }
+
+    private long wallMillis() {
+        return ownMillis + wallAheadMillis;
+    }
+
     private void beat(int times, long ownStepMillis, long theirStepMillis, int... sources) {
         for (int i = 0; i < times; i++) {
             clock.checkpoint();
             for (int source : sources) {
-                clock.answered(source, theirBoot, theirMillis, ownMillis);
+                if (source == REGISTRY) {
+                    clock.registryAnswered(theirMillis, theirMillis + registrysWallAheadMillis, ownMillis);
+                } else {
+                    clock.peerAnswered(source, theirBoot, source == NEIGHBOUR ? ownMillis : theirMillis, ownMillis);
+                }
             }
             ownMillis += ownStepMillis;
             theirMillis += theirStepMillis;

@@ -15,7 +15,7 @@ class UpgradeDoubtsTest {
 
     private long timerMillis;
     private final AgeClock clock =
-            new AgeClock(() -> timerMillis * 1_000_000, new ClockHistory(ORIGIN, ORIGIN, List.of()));
+            new AgeClock(() -> timerMillis * 1_000_000, () -> timerMillis, new ClockHistory(ORIGIN, ORIGIN, List.of()));
 
     @Test
     void onlyEventsThatWereDueBeforeTheOldNodesStoppedAreInDoubt() {

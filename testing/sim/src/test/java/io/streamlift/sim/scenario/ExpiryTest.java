@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How late each fault makes an event expire, which is less than the simulator excuses, and that it then stays hidden. */
@@ -95,6 +96,36 @@ class ExpiryTest {
         startAfter(ofSeconds(50), a);
 
         requireLateByAtMost(ofMillis(500));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void norTenRestartsOfIt(boolean crashed, boolean alone) {
+        if (alone) {
+            b.stop();
+            c.stop();
+        }
+        for (int round = 0; round < 10; round++) {
+            cluster.runFor(ofMillis(2_000 + 47 * round));
+            if (crashed) {
+                a.crash();
+            } else {
+                a.stop();
+            }
+            cluster.runFor(ofSeconds(3));
+            a.start();
+            if (alone && crashed) {
+                // Its witnesses must testify.
+                startAfter(Duration.ZERO, b);
+                startAfter(Duration.ZERO, c);
+                cluster.runUntil(a::isServing);
+                b.stop();
+                c.stop();
+            }
+            cluster.runUntil(a::isServing);
+        }
+
+        requireLateByAtMost(ofSeconds(1));
     }
 
     @Test
