@@ -12,6 +12,9 @@ public final class Ages {
     /** Events that are younger travel without ages, and count as born when they arrive. */
     private static final long NEW_MILLIS = 50;
 
+    /** Stands for the boot, which ages otherwise leave at 0, in those of events that have no mark. The second release ignores it. */
+    private static final int UNMARKED = 1;
+
     private Ages() {}
 
     /**
@@ -40,14 +43,20 @@ public final class Ages {
             long position = run.firstPosition();
             for (int offset = 0; offset < events.sizeBytes(); offset = events.after(offset), position++) {
                 long age = nowMillis - history.birthOf(births, position, events, offset);
-                if (age < NEW_MILLIS && ages.marks().isEmpty()) {
+                int boot = births.covers(position) ? 0 : UNMARKED;
+ if (age < NEW_MILLIS && boot != UNMARKED && ages.marks().isEmpty()) {
                     return ages;
                 }
-                Births.Mark mark = ages.markForCopy(position, events.timeMillis(offset), age, 0, 0);
+                Births.Mark mark = ages.markForCopy(position, events.timeMillis(offset), age, boot, 0);
                 ages = mark == null ? ages : ages.with(mark, 0, 0);
             }
         }
         return ages;
+    }
+
+    /** Whether the sender of the ages has no mark for that event, which the first release therefore wrote. */
+    public static boolean isUnmarked(Births ages, long position) {
+        return ages.covers(position) && ages.markAt(position).boot() == UNMARKED;
     }
 
     /** The ages of all of a replica's events, for a backup, when the clock of their births has that reading. */

@@ -55,7 +55,7 @@ public record ClockHistory(long originMillis, long resumedMillis, List<Downtime>
         long marked = births.of(position, events.timeMillis(offset));
         // The first release flagged a stamp that fell far behind the one before it.
         return adjusted(
-                births, position, marked, events.isOutOfOrder(offset) ? originMillis : events.timeMillis(offset));
+                births, position, marked, events.isOutOfOrder(offset) ? Long.MAX_VALUE : events.timeMillis(offset));
     }
 
     /** The same, where only the event's stamp is known, or one that is no earlier. */
@@ -63,10 +63,17 @@ public record ClockHistory(long originMillis, long resumedMillis, List<Downtime>
         return adjusted(births, position, births.of(position, stampMillis), stampMillis);
     }
 
+    /** The reading at the node's first boot under a later release, which may have come long after the registry's upgrade. */
+    private long startedMillis() {
+        return !downtimes.isEmpty() && downtimes.getFirst().reportedMillis() == originMillis
+                ? downtimes.getFirst().resumedMillis()
+                : originMillis;
+    }
+
     /** The first release wrote no marks. Its events were born at their stamps, and before this clock started. */
     private long adjusted(Births births, long position, long markedMillis, long stampMillis) {
         if (markedMillis == Births.UNKNOWN) {
-            return Math.min(stampMillis, originMillis);
+            return Math.min(stampMillis, startedMillis());
         }
         Births.Mark mark = births.markAt(position);
         long birth = markedMillis;

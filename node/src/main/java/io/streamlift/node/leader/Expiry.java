@@ -110,24 +110,42 @@ final class Expiry {
         if (unexpired.blocked()) {
             return "damaged history hides which events have expired; truncate past it, or retry";
         }
-        return shard.upgrade.mayHaveHidden(replica.record().retention(), unexpired.timeMillis())
-                ? DUE_AT_UPGRADE
-                : null;
+        return firstWasDueAtUpgrade() ? DUE_AT_UPGRADE : null;
     }
 
-    /** Refuses the call, and says so, if the first release may have hidden one of the events that it has read. */
-    boolean refusesAsDueAtUpgrade(Call call, EventBlock events) {
-        Retention retention = replica.record().retention();
-        if (retention.maxAgeMillis() == Retention.UNLIMITED) {
+    /** Refuses a question about where the kept events begin, and says so, if the first release may have named a later position. */
+    boolean refusesAsDueAtUpgrade(Call call) {
+        boolean refused = firstWasDueAtUpgrade();
+        if (refused) {
+            call.fail(ErrorCode.REFUSED, DUE_AT_UPGRADE);
+        }
+        return refused;
+    }
+
+    /** Refuses the call, and says so, if the first release may have hidden one of the events that it has read from that position. */
+    boolean refusesAsDueAtUpgrade(Call call, long position, EventBlock events) {
+        // It hid events in order.
+        if (unexpired.timeMillis() != 0 && !firstWasDueAtUpgrade()) {
             return false;
         }
-        for (int offset = 0; offset < events.sizeBytes(); offset = events.after(offset)) {
-            if (shard.upgrade.mayHaveHidden(retention, events.timeMillis(offset))) {
+        long at = position;
+        for (int offset = 0; offset < events.sizeBytes() && isOfFirstRelease(at); offset = events.after(offset), at++) {
+            long stamp = shard.upgrade.isStampedAhead(events, offset) ? unexpired.timeMillis() : events.timeMillis(offset);
+            if (shard.upgrade.mayHaveHidden(replica.record().retention(), stamp)) {
                 call.fail(ErrorCode.REFUSED, DUE_AT_UPGRADE);
                 return true;
             }
         }
         return false;
+    }
+
+    private boolean firstWasDueAtUpgrade() {
+        return isOfFirstRelease(unexpired.position())
+                && shard.upgrade.mayHaveHidden(replica.record().retention(), unexpired.timeMillis());
+    }
+
+    private boolean isOfFirstRelease(long position) {
+        return !replica.state().births().covers(position);
     }
 
     /**

@@ -44,7 +44,7 @@ final class PageReader {
             long first = read.backward() ? high - events.count() : low;
             if (!expiry.mayShow(call, first, events)) {
                 retentionHandler.serveAgain(call);
-            } else if (!expiry.refusesAsDueAtUpgrade(call, events)) {
+            } else if (!expiry.refusesAsDueAtUpgrade(call, first, events)) {
                 call.answer(new Response.Page(call.id(), first, events));
             }
         });

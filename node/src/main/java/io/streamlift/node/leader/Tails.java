@@ -300,7 +300,7 @@ final class Tails implements Subscription.Source {
                     return;
                 }
                 if (expiry.mayShow(subscription, subscription.next(), events)) {
-                    if (expiry.refusesAsDueAtUpgrade(subscription, events)) {
+                    if (expiry.refusesAsDueAtUpgrade(subscription, subscription.next(), events)) {
                         return;
                     }
                     subscription.deliver(events);

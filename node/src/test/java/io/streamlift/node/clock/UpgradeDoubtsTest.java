@@ -19,7 +19,7 @@ class UpgradeDoubtsTest {
 
     @Test
     void onlyEventsThatWereDueBeforeTheOldNodesStoppedAreInDoubt() {
-        UpgradeDoubts doubts = new UpgradeDoubts(clock, new FirstReleaseEnd(ORIGIN + HOUR, 0), ORIGIN + HOUR);
+        UpgradeDoubts doubts = new UpgradeDoubts(clock, new FirstReleaseEnd(ORIGIN + HOUR, 0), () -> ORIGIN + HOUR);
 
         assertThat(doubts.mayHaveHidden(DAY, ORIGIN - 23 * HOUR - 1)).isTrue();
         assertThat(doubts.mayHaveHidden(DAY, ORIGIN - 23 * HOUR + 1)).isFalse();
@@ -28,14 +28,14 @@ class UpgradeDoubtsTest {
 
     @Test
     void aRegistryWhoseClockWasFarAheadPutsNoYoungEventInDoubt() {
-        UpgradeDoubts doubts = new UpgradeDoubts(clock, new FirstReleaseEnd(ORIGIN + 900 * HOUR, 0), ORIGIN + HOUR);
+        UpgradeDoubts doubts = new UpgradeDoubts(clock, new FirstReleaseEnd(ORIGIN + 900 * HOUR, 0), () -> ORIGIN + HOUR);
 
         assertThat(doubts.mayHaveHidden(DAY, ORIGIN - 22 * HOUR)).isFalse();
     }
 
     @Test
     void aHoldIsContinuedForTheFirstReleasesRecoveriesAndThenEnds() {
-        UpgradeDoubts doubts = new UpgradeDoubts(clock, new FirstReleaseEnd(0, 500), ORIGIN);
+        UpgradeDoubts doubts = new UpgradeDoubts(clock, new FirstReleaseEnd(0, 500), () -> ORIGIN);
         ForcedRecovery old = new ForcedRecovery(2, 7);
 
         assertThat(doubts.mayHoldAppends(old)).isTrue();

@@ -39,9 +39,9 @@ public record ClockReport(
         }
     }
 
-    /** That of a clock which has yet to start. */
+    /** That of a clock which has yet to start, from a time of day that has passed. */
     public static ClockReport startingAt(long originMillis) {
-        return new ClockReport(0, originMillis, originMillis, 0, false, List.of());
+        return new ClockReport(0, originMillis, originMillis, originMillis, false, List.of());
     }
 
     public static ClockReport read(WireReader in) {

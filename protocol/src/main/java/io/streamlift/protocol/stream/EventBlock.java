@@ -202,6 +202,11 @@ public final class EventBlock {
         return (Bytes.getInt(bytes, offset + SHAPE) & OUT_OF_ORDER_FLAG) != 0;
     }
 
+    /** Whether the first release, which alone sets this flag too, could not rule out that the event's time was far in the future. */
+    public boolean mayBeAhead(int offset) {
+        return (Bytes.getInt(bytes, offset + SHAPE) & MAY_BE_AHEAD_FLAG) != 0;
+    }
+
     /**
      * Makes the block one append, in place: gives every event its time, and flags all but the last as continued. Only for
      * the leader, before anyone else holds the block.

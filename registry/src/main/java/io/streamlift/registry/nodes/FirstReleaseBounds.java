@@ -43,7 +43,17 @@ public final class FirstReleaseBounds {
         long holdMillis = Math.min(
                 globals.firstReleaseHoldUntilMillis - globals.wallMillis,
                 globals.firstReleaseHoldUntilWorkedMillis - globals.nowMillis);
-        return new FirstReleaseEnd(globals.firstReleaseServedUntilMillis, Math.max(0, holdMillis));
+        long servedUntilMillis = globals.firstReleaseServedUntilMillis;
+        if (servedUntilMillis > 0 && servedUntilMillis == globals.reachedMillis) {
+            // No farewell seems later than the last vote, so the leader's time of day was slow. The nodes' own stands in.
+            servedUntilMillis = Math.max(servedUntilMillis, upgradedMillis(globals) + globals.agreedAheadMillis);
+        }
+        return new FirstReleaseEnd(servedUntilMillis, Math.max(0, holdMillis));
+    }
+
+    /** When the first release logged its last command, by the registry's own clock. */
+    static long upgradedMillis(Globals globals) {
+        return globals.isFirstRelease() ? globals.nowMillis : globals.firstReleaseHoldUntilWorkedMillis - Limits.ID_MEMORY_MILLIS;
     }
 
     /** No earlier than the truth, since the registry's own clock stands still during an outage. */

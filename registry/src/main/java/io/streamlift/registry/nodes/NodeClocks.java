@@ -54,9 +54,13 @@ public final class NodeClocks {
 
     /** A clock starts at the last time that the first release agreed on, so that the stamps of its events are readings. */
     public ClockReport.Aged lastOf(NodeEntry node) {
-        return node.clockReport.boot() == 0
-                ? new ClockReport.Aged(ClockReport.startingAt(Math.max(0, globals.reachedMillis)), 0)
-                : new ClockReport.Aged(node.clockReport, globals.nowMillis - node.clockReportedMillis);
+        if (node.clockReport.boot() != 0) {
+            return new ClockReport.Aged(node.clockReport, globals.nowMillis - node.clockReportedMillis);
+        }
+        long originMillis = Math.max(0, globals.reachedMillis);
+        return new ClockReport.Aged(
+                ClockReport.startingAt(originMillis),
+                originMillis == 0 ? 0 : globals.nowMillis - FirstReleaseBounds.upgradedMillis(globals));
     }
 
     /** Tests whether a node's time of day is far from that of most machines or, if most do not agree, from the leader's. */
