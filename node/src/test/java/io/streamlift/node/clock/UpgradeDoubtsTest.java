@@ -34,6 +34,17 @@ class UpgradeDoubtsTest {
     }
 
     @Test
+    void aSlowClockEndsNoDoubt() {
+        for (long registry : List.of(ORIGIN + HOUR, ORIGIN - HOUR)) {
+            for (long own : List.of(ORIGIN + HOUR, ORIGIN - HOUR)) {
+                UpgradeDoubts doubts = new UpgradeDoubts(clock, new FirstReleaseEnd(registry, 0), () -> own);
+
+                assertThat(doubts.mayHaveHidden(DAY, ORIGIN - 23 * HOUR - 1)).isTrue();
+            }
+        }
+    }
+
+    @Test
     void aHoldIsContinuedForTheFirstReleasesRecoveriesAndThenEnds() {
         UpgradeDoubts doubts = new UpgradeDoubts(clock, new FirstReleaseEnd(0, 500), () -> ORIGIN);
         ForcedRecovery old = new ForcedRecovery(2, 7);

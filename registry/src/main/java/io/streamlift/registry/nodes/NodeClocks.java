@@ -37,14 +37,18 @@ public final class NodeClocks {
     }
 
     public RegistryReply.Time report(ReportClock request) {
+ long replacedAgeMillis = 0;
         if (nodes.exists(request.node())
                 && nodes.get(request.node()).boot == request.report().boot()) {
             NodeEntry node = nodes.edit(request.node());
+            if (globals.hasThirdVersion() && node.clockReport.boot() != node.boot) {
+                replacedAgeMillis = lastOf(node).ageMillis();
+            }
             node.clockReport = request.report();
             node.clockReportedMillis = globals.nowMillis;
             reports.put(request.node(), request);
         }
-        return new RegistryReply.Time(globals.nowMillis, globals.wallMillis, timerAfter(request.node()));
+        return new RegistryReply.Time(globals.nowMillis, globals.wallMillis, timerAfter(request.node()), replacedAgeMillis);
     }
 
     public RegistryReply.LastClock get(GetClock request) {

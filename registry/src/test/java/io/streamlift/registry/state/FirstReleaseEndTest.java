@@ -1,5 +1,8 @@
 package io.streamlift.registry.state;
 
+import io.streamlift.registry.table.Tables;
+import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.registry.ClockReport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.ClusterVersion;
@@ -53,6 +56,22 @@ class FirstReleaseEndTest {
         scene.running().forEach(this::stop);
 
         assertThat(upgradeAfter(60_000).holdMillis()).isBetween(130_000L, 140_000L);
+    }
+
+    @Test
+    void aNodeThatStartsLateIsToldOfTheTimeSinceTheUpgrade() {
+        runFirstRelease();
+        long day = scene.wallMillis;
+        long timer = new Tables(scene.store).globals.timerMillis;
+        scene.ask(new NodeRequest.CompareClocks(1, day, timer, 0, day, day, 0, true));
+        scene.nodes.forEach(this::stop);
+        upgradeAfter(HOUR);
+        scene.pass(45_000);
+
+        ClockReport.Aged clock = scene.start(scene.node(2)).clock();
+
+        assertThat(clock.ageMillis()).isBetween(45_000L, 46_000L);
+        assertThat(clock.report().wallMillis()).isEqualTo(clock.report().originMillis());
     }
 
     private void runFirstRelease() {

@@ -112,12 +112,16 @@ class ReleasedDataTest {
             assertThat(cluster.readAll("young")).hasSize(1);
             cluster.appendToEach(List.of("expired1"));
             assertThat(cluster.blocking.read("expired1", 1, 10)).hasSize(1);
+            cluster.wave("expired1", 2);
+            cluster.wave("expired1", 1, cluster.blocking.describe("expired1").nodes().getLast());
+            var kept = cluster.client.retention("expired1").get();
             var lifted = cluster.client.retention("expired3").limit(0, 0);
             try (EventCursor tail = cluster.blocking.subscribe("expired1", 0)) {
                 assertThat(cluster.blocking.read("expired1", 0, 10)).noneMatch(event -> event.position() == 0);
                 cluster.appendToEach(List.of("expired1"));
                 assertThat(tail.poll(TestCluster.PATIENCE)).isNotEmpty().noneMatch(event -> event.position() == 0);
             }
+            assertThat(kept.join().firstPosition()).isPositive();
             assertThat(lifted.join().firstPosition()).isEqualTo(1);
             assertThat(cluster.blocking.read("expired3", 0, 10)).isEmpty();
         }
