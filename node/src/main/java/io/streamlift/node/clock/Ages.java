@@ -44,7 +44,7 @@ public final class Ages {
             for (int offset = 0; offset < events.sizeBytes(); offset = events.after(offset), position++) {
                 long age = nowMillis - history.birthOf(births, position, events, offset);
                 int boot = births.covers(position) ? 0 : UNMARKED;
- if (age < NEW_MILLIS && boot != UNMARKED && ages.marks().isEmpty()) {
+                if (age < NEW_MILLIS && boot != UNMARKED && ages.marks().isEmpty()) {
                     return ages;
                 }
                 Births.Mark mark = ages.markForCopy(position, events.timeMillis(offset), age, boot, 0);

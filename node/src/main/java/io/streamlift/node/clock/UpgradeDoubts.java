@@ -39,7 +39,8 @@ public final class UpgradeDoubts {
 
     /** Whether the first release took an event of its own for stamped by a fast clock, and so for as old as the next. */
     public boolean isStampedAhead(EventBlock events, int offset) {
-        return events.mayBeAhead(offset) || events.timeMillis(offset) - Limits.MAX_CLOCK_SKEW_MILLIS > servedUntilMillis();
+        return events.mayBeAhead(offset)
+                || events.timeMillis(offset) - Limits.MAX_CLOCK_SKEW_MILLIS > servedUntilMillis();
     }
 
     /** Whether an event of the first release that is copied here needs no mark. By the age that came with it, it has that birth. */

@@ -130,7 +130,8 @@ final class Expiry {
         }
         long at = position;
         for (int offset = 0; offset < events.sizeBytes() && isOfFirstRelease(at); offset = events.after(offset), at++) {
-            long stamp = shard.upgrade.isStampedAhead(events, offset) ? unexpired.timeMillis() : events.timeMillis(offset);
+            long stamp =
+                    shard.upgrade.isStampedAhead(events, offset) ? unexpired.timeMillis() : events.timeMillis(offset);
             if (shard.upgrade.mayHaveHidden(replica.record().retention(), stamp)) {
                 call.fail(ErrorCode.REFUSED, DUE_AT_UPGRADE);
                 return true;

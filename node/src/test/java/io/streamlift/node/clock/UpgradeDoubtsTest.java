@@ -28,7 +28,8 @@ class UpgradeDoubtsTest {
 
     @Test
     void aRegistryWhoseClockWasFarAheadPutsNoYoungEventInDoubt() {
-        UpgradeDoubts doubts = new UpgradeDoubts(clock, new FirstReleaseEnd(ORIGIN + 900 * HOUR, 0), () -> ORIGIN + HOUR);
+        UpgradeDoubts doubts =
+                new UpgradeDoubts(clock, new FirstReleaseEnd(ORIGIN + 900 * HOUR, 0), () -> ORIGIN + HOUR);
 
         assertThat(doubts.mayHaveHidden(DAY, ORIGIN - 22 * HOUR)).isFalse();
     }

@@ -45,7 +45,8 @@ public final class FirstReleaseBounds {
                 globals.firstReleaseHoldUntilWorkedMillis - globals.nowMillis);
         long servedUntilMillis = globals.firstReleaseServedUntilMillis;
         if (servedUntilMillis > 0 && servedUntilMillis == globals.reachedMillis) {
-            // No farewell seems later than the last vote, so the leader's time of day was slow. The nodes' own stands in.
+            // No farewell seems later than the last vote, so the leader's time of day was slow. The nodes' own stands
+            // in.
             servedUntilMillis = Math.max(servedUntilMillis, upgradedMillis(globals) + globals.agreedAheadMillis);
         }
         return new FirstReleaseEnd(servedUntilMillis, Math.max(0, holdMillis));
@@ -53,7 +54,9 @@ public final class FirstReleaseBounds {
 
     /** When the first release logged its last command, by the registry's own clock. */
     static long upgradedMillis(Globals globals) {
-        return globals.isFirstRelease() ? globals.nowMillis : globals.firstReleaseHoldUntilWorkedMillis - Limits.ID_MEMORY_MILLIS;
+        return globals.isFirstRelease()
+                ? globals.nowMillis
+                : globals.firstReleaseHoldUntilWorkedMillis - Limits.ID_MEMORY_MILLIS;
     }
 
     /** No earlier than the truth, since the registry's own clock stands still during an outage. */

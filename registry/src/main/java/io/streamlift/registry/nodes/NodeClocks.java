@@ -37,7 +37,7 @@ public final class NodeClocks {
     }
 
     public RegistryReply.Time report(ReportClock request) {
- long replacedAgeMillis = 0;
+        long replacedAgeMillis = 0;
         if (nodes.exists(request.node())
                 && nodes.get(request.node()).boot == request.report().boot()) {
             NodeEntry node = nodes.edit(request.node());
@@ -48,7 +48,8 @@ public final class NodeClocks {
             node.clockReportedMillis = globals.nowMillis;
             reports.put(request.node(), request);
         }
-        return new RegistryReply.Time(globals.nowMillis, globals.wallMillis, timerAfter(request.node()), replacedAgeMillis);
+        return new RegistryReply.Time(
+                globals.nowMillis, globals.wallMillis, timerAfter(request.node()), replacedAgeMillis);
     }
 
     public RegistryReply.LastClock get(GetClock request) {

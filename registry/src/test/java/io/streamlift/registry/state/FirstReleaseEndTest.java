@@ -1,14 +1,14 @@
 package io.streamlift.registry.state;
 
-import io.streamlift.registry.table.Tables;
-import io.streamlift.protocol.registry.NodeRequest;
-import io.streamlift.protocol.registry.ClockReport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.VersionRange;
+import io.streamlift.protocol.registry.ClockReport;
 import io.streamlift.protocol.registry.FirstReleaseEnd;
+import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.registry.table.Tables;
 import org.junit.jupiter.api.Test;
 
 class FirstReleaseEndTest {

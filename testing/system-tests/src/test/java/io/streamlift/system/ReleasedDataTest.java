@@ -113,7 +113,8 @@ class ReleasedDataTest {
             cluster.appendToEach(List.of("expired1"));
             assertThat(cluster.blocking.read("expired1", 1, 10)).hasSize(1);
             cluster.wave("expired1", 2);
-            cluster.wave("expired1", 1, cluster.blocking.describe("expired1").nodes().getLast());
+            cluster.wave(
+                    "expired1", 1, cluster.blocking.describe("expired1").nodes().getLast());
             var kept = cluster.client.retention("expired1").get();
             var lifted = cluster.client.retention("expired3").limit(0, 0);
             try (EventCursor tail = cluster.blocking.subscribe("expired1", 0)) {

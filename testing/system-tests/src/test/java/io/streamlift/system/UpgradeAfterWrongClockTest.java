@@ -20,7 +20,8 @@ class UpgradeAfterWrongClockTest {
 
     @Test
     void whatItHadHiddenStaysHiddenOnAnotherNode(@TempDir Path scratch) throws Exception {
-        ClusterOptions options = ClusterOptions.of(3).withLoops(2).withHeapMib(512).withFaults();
+        ClusterOptions options =
+                ClusterOptions.of(3).withLoops(2).withHeapMib(512).withFaults();
         LocalCluster local = LocalCluster.start(scratch.resolve("cluster"), options, Release.FIRST.build(scratch));
         try (TestCluster cluster = new TestCluster("upgrade-after-wrong-clock", local)) {
             cluster.appendToEach(List.of(CHAT));
@@ -28,7 +29,9 @@ class UpgradeAfterWrongClockTest {
             stampAhead(cluster, home);
             eventually("the stamps are right again", () -> !appendIsStampedAhead(cluster));
             cluster.client.retention(CHAT).limit(20_000, 0).join();
-            eventually("every event has expired", () -> cluster.blocking.read(CHAT, 0, 10).isEmpty());
+            eventually(
+                    "every event has expired",
+                    () -> cluster.blocking.read(CHAT, 0, 10).isEmpty());
 
             local.stop();
             local.processes().forEach(process -> process.use(Build.own()));
