@@ -68,7 +68,12 @@ public final class TailMemory {
     private boolean checkIsDue;
 
     public TailMemory(long capacity) {
-        this(capacity, System::nanoTime, afterStandstill(System::nanoTime, CompletableFuture.delayedExecutor(CHECK_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)));
+        this(
+                capacity,
+                System::nanoTime,
+                afterStandstill(
+                        System::nanoTime,
+                        CompletableFuture.delayedExecutor(CHECK_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)));
     }
 
     TailMemory(long capacity, LongSupplier clock, Executor later) {
