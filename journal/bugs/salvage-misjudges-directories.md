@@ -6,9 +6,8 @@
 
 **Cause.** Witnesses heard only of events, since the registry keeps deletions. A retirement was noted only by the node's witnesses and by the node that an operator had asked, and this one had neither.
 
-**Fix.** A sole member states its journal's position to its witnesses after each change of retention. The first three nodes that are up note every retirement.
-Making the new epoch's mark wait for witnesses was rejected, since reads would then wait for them too.
+**Fix of the second.** The first three nodes that are up note every retirement. Its test is `LostRegistryTest.aDiskThatWasReplacedIsNotMissed`. It costs each of them a question to the registry.
 
-**Tests.** `LostRegistryTest.aCopyFromBeforeADeletionIsNamed` and `aDiskThatWasReplacedIsNotMissed`.
-
-**Cost.** One flush on the witnesses for each such change. Its answer does not wait for that, so an old copy still passes if the whole cluster dies in that moment.
+**The first is open.** We had a sole member state its journal's position to its witnesses after each change of retention, and the salvage then named the copy. But a running cluster uses the same evidence.
+A node that was rolled back to just before a deletion was now retired and its streams lost, though it had every event and the registry had the deletion. Two cases of `RetentionTest` showed that, so the change was taken back.
+A fix needs a second position in the witnesses' statement, which only a salvage reads. The test is `testing/known-issues/salvage-trusts-a-copy-from-before-a-deletion`.

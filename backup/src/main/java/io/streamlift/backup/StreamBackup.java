@@ -10,11 +10,13 @@ import io.streamlift.backup.run.Progress;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.StreamEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -120,7 +122,7 @@ final class StreamBackup {
             return false;
         }
         SavedStream before = saved();
-        boolean sameHistory = record.recovery().epoch() == before.recovery().epoch()
+        boolean sameHistory = keeps(record.recovery(), before)
                 && state.firstPosition() >= before.firstPosition()
                 && state.nextPosition() >= before.nextPosition();
         set(SavedStream.of(listed.stream(), factor, record)
@@ -128,6 +130,16 @@ final class StreamBackup {
                 .withEvents(state.firstPosition(), sameHistory ? before.extents() : List.of(), births));
         dropUnlessContinued(stream, state);
         return copyNewEvents(stream, state, segment, progress);
+    }
+
+    /** Whether the stream has had no recovery since that entry, or only one that is known to have changed none of its events. */
+    private static boolean keeps(ForcedRecovery last, SavedStream entry) {
+        ForcedRecovery earlier = Objects.requireNonNullElse(last.earlier(), ForcedRecovery.NONE);
+        return last.epoch() == entry.recovery().epoch()
+                || (last.end().isKnown()
+                        && earlier.epoch() == entry.recovery().epoch()
+                        && last.cut() != ForcedRecovery.NO_CUT
+                        && last.cut() >= entry.nextPosition());
     }
 
     /** A cluster that was put back from copies of all its disks has other events at the same positions, and no recovery to show for it. */
