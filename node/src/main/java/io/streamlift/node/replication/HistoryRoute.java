@@ -45,6 +45,9 @@ final class HistoryRoute {
 
     private long sentMillis;
 
+    /** The term's count of appended bytes at which the stream has doubled since the first piece. */
+    private long outgrownAtBytes;
+
     HistoryRoute(ShardContext shard, Replica replica, LeaderTerm term, int member) {
         this.shard = shard;
         this.replica = replica;
@@ -79,6 +82,9 @@ final class HistoryRoute {
             phase = Phase.DONE;
             return false;
         }
+        if (phase == Phase.UNDECIDED) {
+            outgrownAtBytes = term.appendedBytes + replica.state().copyBytes();
+        }
         end = slice.end();
         sentMillis = shard.nowMillis();
         phase = end.position() == sealedEnd ? Phase.STORING : Phase.COPYING;
@@ -86,8 +92,12 @@ final class HistoryRoute {
         return true;
     }
 
-    /** Whether the copy waits for the member's disk to take history. */
-    boolean isStoring(boolean hasUnackedPieces) {
+    /** Whether the member is storing a history that is longer than all that has been appended since its copy began. */
+    boolean isWorthWaitingFor(boolean hasUnackedPieces) {
+        return isStoring(hasUnackedPieces) && term.appendedBytes < outgrownAtBytes;
+    }
+
+    private boolean isStoring(boolean hasUnackedPieces) {
         return phase == Phase.STORING || (phase == Phase.COPYING && hasUnackedPieces);
     }
 

@@ -24,16 +24,19 @@ class DamageAndRetentionTest {
     @Test
     void aFollowerMendsAChunkThatBeginsWithADeletedEvent() {
         stream.moveAndAwaitSettled("a", "b");
-        stream.appendAndAwaitAck("deleted");
-        stream.appendAndAwaitAck("x".repeat(5_000));
+        // Small appends share a chunk.
+        for (int i = 0; i < 10; i++) {
+            stream.appendAndAwaitAck("x".repeat(150));
+        }
         cluster.runFor(ofMinutes(4));
         stream.retainAndAwait(new RetentionChange(1, null, false));
         cluster.runFor(ofMinutes(4));
 
         rot("b");
+        assertThat(cluster.node("b").canRead(stream, 1)).isFalse();
         cluster.runFor(ofMinutes(20));
 
-        assertThat(cluster.node("b").stats().get("history_mended_total")).isPositive();
+        assertThat(cluster.node("b").canRead(stream, 1)).isTrue();
     }
 
     @Test
