@@ -10,4 +10,4 @@
 
 **Tests.** The first two in `MovesEndTest`.
 
-**Cost.** For about a second after a node dies, its peers' jobs may go to another member.
+**Cost.** For about a second after a node dies, its peers' jobs may go to another member. The fix applies from the third cluster version: the replay of 70ac8b2b's logs showed that jobs and obstacles are part of commands' answers.

@@ -83,8 +83,11 @@ public final class NodeTable {
         return isInTouchWith(quorum, id) && !get(id).restarts.isLoop();
     }
 
-    /** The nodes that it cannot reach, though the registry hears from them. */
+    /** The nodes that it cannot reach, though the registry hears from them. No rule asked before the third version. */
     public NodeList cutFrom(int id) {
+        if (!hasThirdVersion()) {
+            return NodeList.EMPTY;
+        }
         return get(id).health
                 .unreachable()
                 .filter(peer -> exists(peer) && isUsable(peer) && get(peer).mayBeRunning(globals.nowMillis));
