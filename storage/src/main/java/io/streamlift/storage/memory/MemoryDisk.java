@@ -28,8 +28,9 @@ import org.jspecify.annotations.Nullable;
  * current one, after which its queued storage tasks do nothing.
  */
 public final class MemoryDisk implements Volume {
+    public static final long AMPLE_BYTES = 1L << 40;
 
-    private long capacityBytes = 1L << 40;
+    private long capacityBytes = AMPLE_BYTES;
     private MemoryFolder folder = new MemoryFolder();
     private MemoryFolder outerFolder = new MemoryFolder();
     private @Nullable StorageEngine engine;

@@ -93,6 +93,15 @@ public final class SimDisk {
         }
     }
 
+    /** Something else takes all the free room. */
+    public void fill() {
+        setCapacity(0);
+    }
+
+    public void unfill() {
+        setCapacity(MemoryDisk.AMPLE_BYTES);
+    }
+
     public void setCapacity(long bytes) {
         contents.setCapacity(bytes);
     }

@@ -1,6 +1,7 @@
 package io.streamlift.sim.swarm;
 
 import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimulatedCluster;
@@ -31,6 +32,8 @@ public final class Simulation {
     private static final double SHARE_WITH_A_DRILL = 0.05;
 
     private static final double SHARE_WITH_A_LONG_PAUSE = 0.05;
+    private static final double SHARE_WITH_FULL_DISKS = 0.1;
+    private static final int TINY_JOURNAL_EVENT_BYTES = 1_000;
 
     /** Until a quiet stream is sealed, and the store has written it to a file. */
     static final Duration TIME_TO_SEAL = Duration.ofSeconds(15);
@@ -76,11 +79,7 @@ public final class Simulation {
         Maintenance maintenance = new Maintenance(cluster, mix, load, operator.spare());
         Vouches vouches = new Vouches(cluster, mix, load, seed);
         load.preload();
-        for (int storm = 1; storm <= mix.storms(); storm++) {
-            if (hardships.needsSealedStreams()) {
-                cluster.runFor(TIME_TO_SEAL);
-            }
-            cluster.world().note("seed", "storm " + storm);
+        Runnable rageAndHeal = () -> {
             cluster.registry().answerLate(hardships.lateShare());
             operator.beginStorm();
             load.beginStorm();
@@ -88,12 +87,20 @@ public final class Simulation {
             nemesis.beginStorm();
             vouches.beginStorm();
             cluster.runFor(mix.storm());
+            cluster.nodes().forEach(node -> node.disk().unfill());
             nemesis.endStorm();
             load.endStorm();
             deleter.endStorm();
             maintenance.sometimes();
             operator.endStorm();
             cluster.healAndVerify();
+        };
+        for (int storm = 1; storm <= mix.storms(); storm++) {
+            if (hardships.needsSealedStreams()) {
+                cluster.runFor(TIME_TO_SEAL);
+            }
+            cluster.world().note("seed", "storm " + storm);
+            rageAndHeal.run();
             deleter.restSometimes();
             // A recovery is left for the next storm to disturb, if there is one.
             if (operator.recoverSome() && storm == mix.storms()) {
@@ -108,9 +115,37 @@ public final class Simulation {
             new LateAnswers(cluster, operator, ownDice).play();
         }
         vouches.drillSometimes();
-        if (!drillSometimes(cluster, mix, dice) && dice.chance(SHARE_WITH_A_LONG_PAUSE)) {
+        if (drillSometimes(cluster, mix, dice)) {
+            return;
+        }
+        if (dice.chance(SHARE_WITH_A_LONG_PAUSE)) {
             LongPause.play(cluster, dice);
         }
+        if (dice.chance(SHARE_WITH_FULL_DISKS) && !hardships.rot()) {
+            fillADiskDuring(mix.storm(), cluster, dice);
+            rageAndHeal.run();
+            if (!mix.tinyMemory()
+                    && mix.maxEventBytes() > TINY_JOURNAL_EVENT_BYTES
+                    && countTakingStreams(cluster) >= 3) {
+                new FullDisk(cluster, dice).play();
+            }
+        }
+    }
+
+    /** The disk has room again when the storm is over. */
+    private static void fillADiskDuring(Duration storm, SimulatedCluster cluster, Dice dice) {
+        SimNode node = dice.pick(cluster.nodes());
+        cluster.world().after(storm.multipliedBy(dice.between(0, 9)).dividedBy(10), () -> {
+            cluster.world().note(node, "has its disk filled");
+            cluster.count("disks_filled");
+            node.disk().fill();
+        });
+    }
+
+    private static long countTakingStreams(SimulatedCluster cluster) {
+        return cluster.registry().status().nodes().stream()
+                .filter(node -> node.info().state() == NodeInfo.State.UP && !node.draining())
+                .count();
     }
 
     /** It comes last, because its many streams would slow the storms down. The nodes need room for all its tails. */
@@ -134,6 +169,10 @@ public final class Simulation {
                 ? shards * Math.max(dice.spread(64 << 10, 512 << 10), 32L * mix.maxEventBytes())
                 : Hardware.ordinary(zone, shards).memoryBytes();
         return new Hardware(
-                zone, shards, memoryBytes, mix.maxEventBytes() <= 1_000 && dice.chance(0.8), shards % 2 == 1);
+                zone,
+                shards,
+                memoryBytes,
+                mix.maxEventBytes() <= TINY_JOURNAL_EVENT_BYTES && dice.chance(0.8),
+                shards % 2 == 1);
     }
 }
