@@ -485,7 +485,7 @@ paths:
         "200":
           description: It does.
           content: { application/json: { schema: { type: object, properties: { status: { const: serving }, fitness: { enum: [fit, busy, slow] } } } } }
-        "503": { $ref: "#/components/responses/Error", description: "It is starting or stopping, or is not fit though that was required." }
+        "503": { $ref: "#/components/responses/Error", description: "It is starting or stopping, or is not fit, or is cut off, though fitness was required." }
 
   /readyz:
     get:
@@ -497,7 +497,7 @@ paths:
         "200":
           description: It has.
           content: { application/json: { schema: { type: object, properties: { status: { const: ready } } } } }
-        "503": { $ref: "#/components/responses/Error", description: "It is starting, catching up or stopping." }
+        "503": { $ref: "#/components/responses/Error", description: "It is starting, catching up, stopping, or cut off from most of its cluster." }
 
   /metrics:
     get:

@@ -1,5 +1,6 @@
 package io.streamlift.cli;
 
+import io.streamlift.cli.session.Output;
 import io.streamlift.cli.access.CertsCommand;
 import io.streamlift.cli.access.TokenCommand;
 import io.streamlift.cli.backup.BackupCommand;
@@ -99,7 +100,13 @@ public final class Main {
                 .toList();
         // In any other encoding, some names and events would be printed as question marks.
         PrintWriter out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
-        System.exit(commandLine(named.isEmpty() ? COMMANDS : named).setOut(out).execute(args));
+        int exit = commandLine(named.isEmpty() ? COMMANDS : named).setOut(out).execute(args);
+        if (exit == 0 && Output.hasFailed(out)) {
+            // Not 1, which would tell a script that nothing was changed.
+            System.err.println("streamlift: the output cannot be written, but any change that was asked for has been made");
+            exit = Exit.UNKNOWN;
+        }
+        System.exit(exit);
     }
 
     /** The parser with every command, for running one in this process. */

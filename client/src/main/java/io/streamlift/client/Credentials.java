@@ -26,14 +26,20 @@ public final class Credentials {
      * @param authority the cluster's {@code ca.pem}
      */
     public static Credentials ofToken(Path authority, String token) {
-        return of(Tls.load(authority)).withToken(token);
+        return following(Tls.load(authority)).withToken(token);
     }
 
     /** Takes an operator's directory, whose certificate gives every right. */
     public static Credentials ofCertificate(Path directory) {
-        return of(Tls.loadAs(Role.OPERATOR, directory));
+        return following(Tls.loadAs(Role.OPERATOR, directory));
     }
 
+    /** New connections read the files again, so a renewal or a change of authority needs no restart. */
+    public static Credentials following(Tls files) {
+        return new Credentials(files.rereadingContext(Role.NODE), "");
+    }
+
+    /** Unlike the others, these do not read their files again by themselves. */
     public static Credentials of(Tls tls) {
         return new Credentials(tls.context(Role.NODE), "");
     }

@@ -33,7 +33,9 @@ final class AppendGroup {
     private final Set<UUID> ids = new HashSet<>();
     private long bytes;
     private long begunNanos;
-    private long deadlineNanos;
+
+    /** The client's thread reads it before each attempt. */
+    private volatile long deadlineNanos;
 
     private AppendGroup(Member first) {
         begunNanos = first.draft.begunNanos();
@@ -78,6 +80,15 @@ final class AppendGroup {
         return deadlineNanos;
     }
 
+    /** Lets it end as it would at its deadline: refused, or unknown if an attempt is in doubt. */
+    void giveUp() {
+        deadlineNanos = System.nanoTime();
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
     int eventCount() {
         return events.size();
     }
@@ -102,6 +113,6 @@ final class AppendGroup {
         events.addAll(member.draft.events());
         bytes += member.draft.heldBytes();
         begunNanos += Math.min(0, member.draft.begunNanos() - begunNanos);
-        deadlineNanos += Math.min(0, member.deadlineNanos - deadlineNanos);
+        if (member.deadlineNanos - deadlineNanos < 0) { deadlineNanos = member.deadlineNanos; }
     }
 }

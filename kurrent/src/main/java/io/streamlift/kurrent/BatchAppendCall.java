@@ -1,5 +1,8 @@
 package io.streamlift.kurrent;
 
+import static java.util.Objects.requireNonNull;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.streamlift.kurrent.AppendGroup.Member;
@@ -31,10 +34,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * All of one client's appends, for as long as it stays connected. KurrentDB stores those to one stream in the order they were sent,
  * and a retry across a promotion could overtake. So each stream has one {@link AppendGroup} under way, and the next gathers behind it.
+ *
+ * <p>Flow control can hold back only the whole call. So the appends of a stream that has stalled do not count towards it, and have a
+ * bound of their own, beyond which they end before their deadlines.
  */
 final class BatchAppendCall implements Receiver {
     /** The caller is held back while appends of this size together are whole and unanswered. */
     private static final long MAX_OWED_BYTES = 4 << 20;
+
+    private static final long MAX_STALLED_BYTES = 4 << 20;
+
+    /** A stream has stalled once it has served nothing for this long. A promotion or a failover is over sooner. */
+    private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** How often stalled streams are looked for, while the caller is held back. */
+    private static final long STALL_CHECK_MILLIS = 20;
 
     /** The appends that wait behind a stream's group. */
     private static final class Line {
@@ -44,14 +58,21 @@ final class BatchAppendCall implements Receiver {
         /** So many of the first were turned down as a group, and go one at a time to find out which was at fault. */
         int alone;
 
-        /** Whether a group is under way. If not, the first that waits still lacks a part. */
-        boolean busy;
+        /** The group that is under way. If there is none, the first that waits still lacks a part. */
+        @Nullable AppendGroup group;
+
+        /** Since when its groups have waited for the stream in vain. */
+        long unservedSinceNanos = System.nanoTime();
 
         /** Of those that wait and are whole. */
         long waitingBytes;
 
         Line(Name stream) {
             this.stream = stream;
+        }
+
+        long bytes() {
+            return waitingBytes + (group == null ? 0 : group.bytes());
         }
     }
 
@@ -73,6 +94,13 @@ final class BatchAppendCall implements Receiver {
     /** What is owed and waits for another append's parts. Holding the caller back for it would hold those back too. */
     private long blockedBytes;
 
+    /** The lines that have been found stalled, in that order. Each has a group under way. */
+    private final SequencedSet<Line> stalled = new LinkedHashSet<>();
+
+    /** What is owed for those lines. */
+    private long stalledBytes;
+
+    private boolean stallCheckIsDue;
     private boolean sentAll;
 
     BatchAppendCall(Call call, Streams streams) {
@@ -106,6 +134,7 @@ final class BatchAppendCall implements Receiver {
         } else if (part.getLast()) {
             completed(append);
         }
+        shedStalled();
         owe(0);
     }
 
@@ -133,7 +162,7 @@ final class BatchAppendCall implements Receiver {
     /** An append takes its place with its first part, since clients send the parts of later ones in between. */
     private void enqueue(Member append) {
         Line line = lines.computeIfAbsent(append.draft().target().getStream(), Line::new);
-        if (!line.busy && line.waiting.isEmpty() && append.draft().isWhole()) {
+        if (line.group == null && line.waiting.isEmpty() && append.draft().isWhole()) {
             submit(line, AppendGroup.ofOne(append));
         } else {
             line.waiting.add(append);
@@ -149,7 +178,7 @@ final class BatchAppendCall implements Receiver {
             fail(List.of(append), tooLate());
         } else {
             countWaiting(line, append.wholeBytes());
-            submitNext(line);
+            submitIfIdle(line);
         }
     }
 
@@ -162,12 +191,47 @@ final class BatchAppendCall implements Receiver {
 
     private void countWaiting(Line line, long moreBytes) {
         line.waitingBytes += moreBytes;
-        blockedBytes += line.busy ? 0 : moreBytes;
+        blockedBytes += line.group == null ? moreBytes : 0;
+        stalledBytes += stalled.contains(line) ? moreBytes : 0;
     }
 
-    private void setBusy(Line line, boolean busy) {
-        line.busy = busy;
-        blockedBytes += busy ? -line.waitingBytes : line.waitingBytes;
+    private void setGroup(Line line, @Nullable AppendGroup group) {
+        long bytesBefore = line.bytes();
+        line.group = group;
+        blockedBytes += group == null ? line.waitingBytes : -line.waitingBytes;
+        stalledBytes += stalled.contains(line) ? line.bytes() - bytesBefore : 0;
+    }
+
+    private void findStalled() {
+        stallCheckIsDue = false;
+        long nowNanos = System.nanoTime();
+        for (Line line : lines.values()) {
+            if (line.group != null && nowNanos - line.unservedSinceNanos >= STALL_NANOS && stalled.add(line)) {
+                stalledBytes += line.bytes();
+            }
+        }
+        shedStalled();
+        owe(0);
+    }
+
+    private void clearStall(Line line) {
+        line.unservedSinceNanos = System.nanoTime();
+        stalledBytes -= stalled.remove(line) ? line.bytes() : 0;
+    }
+
+    /** The stream that stalled first is the least likely to be failing over. It loses its latest appends, so the others keep their turn. */
+    private void shedStalled() {
+        while (stalledBytes > MAX_STALLED_BYTES) {
+            Line line = stalled.getFirst();
+            if (!line.waiting.isEmpty()) {
+                drop(line, line.waiting.removeLast(), Problem.refused("too many appends are waiting for streams that do not answer"));
+            } else if (stalled.size() > 1) {
+                requireNonNull(line.group).giveUp();
+                clearStall(line);
+            } else {
+                return; // The largest append always fits alone.
+            }
+        }
     }
 
     private void stopWaiting(Line line, Member append) {
@@ -189,17 +253,26 @@ final class BatchAppendCall implements Receiver {
 
     private void expire(Line line, Member append) {
         line.waiting.remove(append);
+        drop(line, append, tooLate());
+        submitIfIdle(line);
+    }
+
+    /** One that still lacks a part is answered when that comes. */
+    private void drop(Line line, Member append, Problem reason) {
         stopWaiting(line, append);
         if (append.draft().isWhole()) {
-            fail(List.of(append), tooLate());
+            fail(List.of(append), reason);
         }
-        submitNext(line);
+    }
+
+    private void submitIfIdle(Line line) {
+        if (line.group == null) {
+            clearStall(line); // It has waited for its caller, and not for the stream.
+            submitNext(line);
+        }
     }
 
     private void submitNext(Line line) {
-        if (line.busy) {
-            return;
-        }
         if (line.waiting.isEmpty() || call.hasEnded()) {
             lines.remove(line.stream);
             return;
@@ -216,16 +289,17 @@ final class BatchAppendCall implements Receiver {
     }
 
     private void submit(Line line, AppendGroup group) {
-        setBusy(line, true);
+        setGroup(line, group);
         Draft first = group.members().getFirst().draft();
         Duration left = Duration.ofNanos(group.deadlineNanos() - System.nanoTime());
         CompletableFuture<Streams.Outcome> outcome = left.isPositive()
                 ? group.submit(
-                        streams.within(Optional.of(left)).forChangeIn(call, group.begunNanos(), group.deadlineNanos()))
+                        streams.within(Optional.of(left)).forChangeIn(call, group.begunNanos(), group::deadlineNanos))
                 : CompletableFuture.failedFuture(tooLate());
         CompletableFuture<Runnable> ending = outcome.handle((result, failure) -> () -> {
-            if (failure != null) {
-                turnedDown(line, group, Problem.from(failure));
+            Problem problem = failure == null ? null : Problem.from(failure);
+            if (problem != null) {
+                turnedDown(line, group, problem);
             } else if (result.accepted()) {
                 stored(group, result.nextPosition());
             } else {
@@ -233,8 +307,11 @@ final class BatchAppendCall implements Receiver {
                 turnedDown(
                         line, group, Problem.conflict(stream, Expectation.of(first.target()), result.nextPosition()));
             }
-            setBusy(line, false);
+            setGroup(line, null);
             submitNext(line);
+            if (problem == null || !problem.isUnserved() || line.group == null) {
+                clearStall(line);
+            }
         });
         Problem.afterChange(call, ending, Runnable::run);
     }
@@ -269,6 +346,7 @@ final class BatchAppendCall implements Receiver {
     }
 
     private void fail(List<Member> appends, Problem problem) {
+        call.noteFailure(problem);
         send(
                 appends,
                 appends.stream()
@@ -302,8 +380,13 @@ final class BatchAppendCall implements Receiver {
         owedBytes += moreBytes;
         if (sentAll && owedBytes == 0) {
             call.finish();
-        } else {
-            call.setReading(owedBytes - blockedBytes < MAX_OWED_BYTES);
+            return;
+        }
+        boolean heldBack = owedBytes - blockedBytes - stalledBytes >= MAX_OWED_BYTES;
+        call.setReading(!heldBack);
+        if (heldBack && !stallCheckIsDue && !call.hasEnded()) {
+            stallCheckIsDue = true;
+            var _ = call.thread().schedule(this::findStalled, STALL_CHECK_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 

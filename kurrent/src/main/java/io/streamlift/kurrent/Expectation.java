@@ -48,7 +48,17 @@ record Expectation(long nextPosition) {
                 || (nextPosition == 0 && !Streams.exists(kept));
     }
 
+    /** In KurrentDB's form, which the Python client parses. It does not look at the trailers. */
+    String asText(String stream, long actualNext) {
+        return "The change failed due to WrongExpectedVersion. Stream: " + stream + ", Expected version: " + version()
+                + ", Actual version: " + (actualNext - 1);
+    }
+
     /** Here to expect no stream is -1, and some event -4. */
+    private long version() {
+        return someEvent() ? -4 : nextPosition - 1;
+    }
+
     Map<String, String> asTrailers(String stream, long actualNext) {
         Map<String, String> trailers = new TreeMap<>(Map.of(
                 "exception",
@@ -56,7 +66,7 @@ record Expectation(long nextPosition) {
                 "stream-name",
                 stream,
                 "expected-version",
-                Long.toString(someEvent() ? -4 : nextPosition - 1)));
+                Long.toString(version())));
         if (actualNext > 0) {
             trailers.put("actual-version", Long.toString(actualNext - 1));
         }

@@ -79,7 +79,7 @@ public final class KurrentApi {
         methods.put(
                 "/event_store.client.gossip.Gossip/Read",
                 (call, pass) -> new OneMessage<>(
-                        Nothing.parser(), _ -> call.finish(Gossip.members(view.get(), url, pass.isPresent()))));
+                        Nothing.parser(), _ -> { call.requireGoodChoice(); call.finish(Gossip.members(view.get(), url, pass.isPresent())); }));
         methods.put(
                 "/event_store.client.server_features.ServerFeatures/GetSupportedMethods",
                 (call, _) -> new OneMessage<>(Nothing.parser(), _ -> call.finish(features())));

@@ -67,7 +67,7 @@ final class Problem extends CallException {
     static Problem conflict(String stream, Expectation expected, long nextPosition) {
         return new Problem(
                 Status.FAILED_PRECONDITION,
-                "the stream is not as expected",
+                expected.asText(stream, nextPosition),
                 expected.asTrailers(stream, nextPosition),
                 "WrongExpectedVersion",
                 expected.asBatchConflict(nextPosition));
@@ -90,10 +90,11 @@ final class Problem extends CallException {
                 Status.DEADLINE_EXCEEDED, "the outcome is unknown; repeat the very same request: " + reason, "Timeout");
     }
 
+    /** The Python client knows this error by the words "is deleted". */
     static Problem deleted(String stream) {
         return new Problem(
                 Status.FAILED_PRECONDITION,
-                "the stream has been deleted for good",
+                "Event stream '" + stream + "' is deleted.",
                 Map.of("exception", "stream-deleted", "stream-name", stream),
                 "StreamDeleted",
                 Wire.NOTHING);
@@ -124,21 +125,21 @@ final class Problem extends CallException {
 
     /** Goes on with the result on the call's thread. A failure, of either, ends the call. */
     static <T> void orElse(Call call, CompletableFuture<T> result, Consumer<T> then) {
-        var _ = result.thenAcceptAsync(then, call.thread())
-                .exceptionallyAsync(
-                        failure -> {
-                            call.fail(from(failure));
-                            return null;
-                        },
-                        call.thread());
+        await(call, result, () -> {}, then);
     }
 
     /** The same for a change that has been begun. Until it has an outcome, the call can end only as unknown. */
     static <T> void afterChange(Call call, CompletableFuture<T> change, Consumer<T> then) {
         call.changeBegun();
-        var _ = change.whenCompleteAsync(
+        await(call, change, call::changeEnded, then);
+    }
+
+    private static <T> void await(Call call, CompletableFuture<T> awaited, Runnable first, Consumer<T> then) {
+        Runnable endWait = call.beginWait();
+        var _ = awaited.whenCompleteAsync(
                 (result, failure) -> {
-                    call.changeEnded();
+                    endWait.run();
+                    first.run();
                     try {
                         if (failure == null) {
                             then.accept(result);

@@ -66,7 +66,9 @@ final class ReadCall {
                 return;
             }
             // P2: if the next events have gone meanwhile, the read ends here, since it must show no gap.
-            if (!events.isEmpty() && (!found || events.getFirst().position() == from)) {
+            if (!events.isEmpty() && !found) {
+                passFirst(events);
+            } else if (!events.isEmpty() && events.getFirst().position() == from) {
                 pass(events);
             } else if (found) {
                 if (events.isEmpty() && !backward) {
@@ -120,6 +122,21 @@ final class ReadCall {
                 && (backward
                         ? from == StreamliftClient.END || from >= kept.firstPosition()
                         : from < kept.nextPosition());
+    }
+
+    /** A read that wants more than its first page stops where the stream ends now. A hot stream never gives an empty page. */
+    private void passFirst(List<StoredEvent> events) {
+        if (backward || events.size() == wanted || Metadata.isKeptIn(source.stream())) {
+            pass(events);
+            return;
+        }
+        call.hold(heapBytes(events));
+        Problem.orElse(call, streams.kept(source.stream()), kept -> {
+            call.release(heapBytes(events));
+            lastPosition = Math.max(kept.nextPosition() - 1, events.getLast().position());
+            wanted = Math.min(wanted, lastPosition + 1 - events.getFirst().position());
+            pass(events);
+        });
     }
 
     private void pass(List<StoredEvent> events) {

@@ -1,5 +1,6 @@
 package io.streamlift.kurrent;
 
+import java.util.function.LongSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.AppendResult;
@@ -55,11 +56,11 @@ record Streams(StreamliftClient client, Pass pass) {
         if (System.nanoTime() - dueNanos >= 0) {
             throw Problem.refused("its deadline passed before it could be started");
         }
-        return forChangeIn(call, call.begunNanos(), dueNanos);
+        return forChangeIn(call, call.begunNanos(), () -> dueNanos);
     }
 
     /** No step of the change, which began to arrive at the first time, is attempted after the second, or once the caller has given up. */
-    Streams forChangeIn(Call call, long begunNanos, long dueNanos) {
+    Streams forChangeIn(Call call, long begunNanos, LongSupplier dueNanos) {
         return new Streams(client.withConsent(call.consentUntil(begunNanos, dueNanos)), pass);
     }
 

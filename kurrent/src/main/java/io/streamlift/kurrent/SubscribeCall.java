@@ -31,6 +31,7 @@ final class SubscribeCall implements TailListener {
     private final Call call;
     private final Streams streams;
     private final Source source;
+    private final Runnable endWait;
     private boolean fromEnd;
     private boolean beyondEnd;
     private long nextPosition;
@@ -51,6 +52,8 @@ final class SubscribeCall implements TailListener {
         call.onProgress(reader::progressed);
         reader.sharesConnection(call::connectionBusyNanos);
         call.whenGone(reader::stop);
+        endWait = call.beginWait();
+        call.whenGone(endWait);
     }
 
     void start(ReadRequest.Start start) {
@@ -63,6 +66,7 @@ final class SubscribeCall implements TailListener {
     @Override
     public void onOpen(TailStart start) {
         call.thread().execute(() -> {
+            endWait.run();
             nextPosition = start.from();
             beyondEnd = !start.resumes();
             call.send(Source.subscribed());

@@ -1,5 +1,16 @@
 package io.streamlift.kurrent;
 
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.ClusterView;
+import java.util.Collections;
+import java.util.UUID;
+import io.netty.channel.ChannelPipeline;
+import java.util.function.BiConsumer;
+import java.net.SocketTimeoutException;
+import java.net.SocketAddress;
+import io.streamlift.kurrent.grpc.CutOff;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -33,6 +44,9 @@ final class RawCaller implements AutoCloseable {
     private static final int END_OR_ACK = 1;
     private static final int CALL = 1;
     private static final byte[] CANCEL = {0, 0, 0, 8};
+    private static final ClusterView VIEW = new ClusterView(
+            new UUID(1, 1), 1, List.of(new NodeInfo(1, "n1", "zone", "a:0", "http://a:1", NodeInfo.State.UP)),
+            Collections.nCopies(StreamName.SLOTS, NodeList.of(1)));
 
     record Frame(int type, boolean flagged, int stream, byte[] payload) {
         boolean isPing() {
@@ -49,22 +63,28 @@ final class RawCaller implements AutoCloseable {
     private final DataInputStream in;
 
     RawCaller(ScriptedNode node) throws IOException {
-        KurrentApi api = new KurrentApi(
+        this(node, new CutOff());
+    }
+
+    RawCaller(ScriptedNode node, CutOff cutOff) throws IOException {
+        this(new KurrentApi(
                 "http://a:1",
                 _ -> completedFuture(Optional.of(node)),
                 () -> node.streams().client(),
-                () -> {
-                    throw new AssertionError("no test asks for gossip");
-                },
+() -> VIEW,
                 () -> true,
-                new TailMemory(32 << 20));
+                new TailMemory(32 << 20))::adopt, cutOff);
+    }
+
+    RawCaller(BiConsumer<ChannelPipeline, Budget.Share> server, CutOff cutOff) throws IOException {
         Channel listener = new ServerBootstrap()
                 .group(threads)
                 .channel(NioServerSocketChannel.class)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        api.adopt(channel.pipeline(), new Budget(1).open(() -> {}));
+                        channel.attr(CutOff.KEY).set(cutOff);
+server.accept(channel.pipeline(), new Budget(1).open(() -> {}));
                     }
                 })
                 .bind("127.0.0.1", 0)
@@ -74,6 +94,21 @@ final class RawCaller implements AutoCloseable {
         in = new DataInputStream(socket.getInputStream());
         send("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(ISO_8859_1));
         send(new Frame(SETTINGS, false, 0, new byte[0]));
+    }
+
+    SocketAddress serverAddress() {
+        return socket.getRemoteSocketAddress();
+    }
+
+    /** Whether the server closes the connection before it has been silent for so long. */
+    boolean isClosedWithin(int millis) throws IOException {
+        socket.setSoTimeout(millis);
+        try {
+            var _ = in.readAllBytes();
+            return true;
+        } catch (SocketTimeoutException stillOpen) {
+            return false;
+        }
     }
 
     void send(byte[] frames) throws IOException {

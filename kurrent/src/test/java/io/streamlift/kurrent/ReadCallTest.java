@@ -15,6 +15,22 @@ import org.junit.jupiter.api.Test;
 
 class ReadCallTest {
     @Test
+    void aReadOfAStreamThatKeepsGrowingEndsWhereTheStreamDid() throws IOException {
+        EventBlock event = EventBlock.of(List.of(Events.json("t", "1")));
+        var query = ReadRequest.Query.newBuilder()
+                .setCount(100)
+                .setStream(ReadRequest.Start.newBuilder().setStream(GrpcFuzzTest.name("s")).setBeginning(Wire.NOTHING));
+        try (ScriptedNode node = new ScriptedNode(request -> request instanceof Request.Read read
+                        ? new Response.Page(request.id(), read.from(), event)
+                        : ScriptedNode.retained(request, Retention.EVERYTHING, 5));
+                RawCaller caller = new RawCaller(node)) {
+            caller.send(GrpcFuzzTest.call("Read", GrpcFuzzTest.body(ReadRequest.newBuilder().setQuery(query).build())));
+
+            assertThat(caller.awaitMessages()).hasSize(5);
+        }
+    }
+
+    @Test
     void aStreamThatIsCreatedAnewDuringAReadIsNotShownAsEmpty() throws IOException {
         // It was deleted at 1, and the append comes just after the first page.
         AtomicBoolean appended = new AtomicBoolean();

@@ -1,5 +1,6 @@
 package io.streamlift.server;
 
+import io.streamlift.kurrent.grpc.CutOff;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.ResourceLeakDetector;
 import io.streamlift.client.ClientOptions;
@@ -325,6 +326,7 @@ public final class NodeServer {
                     TOKEN_CHECK_MILLIS, gate.join(new ClientTokenPeers(id, node::view, NodeServer.this::ownClient)));
             port.serve(endpoint);
             readiness.start(id);
+            acceptor.repeat(CutOff.CHECK_MILLIS, () -> node.askReach(http.cutOff()::observe));
             serving.complete(endpoint);
             Warnings warnings = new Warnings(LOG::warn, LOG::info);
             acceptor.repeat(Warnings.CHECK_MILLIS, () -> warnings.check(stats().values()));

@@ -31,7 +31,7 @@ public final class ClientSecurity {
     Path tokenFile;
 
     public Credentials credentials() {
-        return withAnyToken(tls == null ? Credentials.NONE : Credentials.of(Tls.load(tls)));
+        return withAnyToken(tls == null ? Credentials.NONE : Credentials.following(Tls.load(tls)));
     }
 
     /** A local cluster brings its own certificates. If it is plain, a token in the environment is for another. */

@@ -86,9 +86,14 @@ public final class Output {
 
     /** Fails if something could not be written: the disk is full, or the reader has gone, as {@code head} does. */
     public void requireOpen() {
-        if (command.commandLine().getOut().checkError() || System.out.checkError()) {
+        if (hasFailed(command.commandLine().getOut())) {
             throw new IllegalStateException("the output cannot be written");
         }
+    }
+
+    /** Both the writer and the stream beneath it swallow errors. */
+    public static boolean hasFailed(PrintWriter out) {
+        return out.checkError() || System.out.checkError();
     }
 
     /** Lines the cells up under the headings, which are given separated by commas. */

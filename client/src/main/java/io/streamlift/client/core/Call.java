@@ -87,6 +87,11 @@ abstract class Call {
         return false;
     }
 
+    /** Whether it only asks about a stream, and so queues apart from appends and yields to them. */
+    boolean isRead() {
+        return false;
+    }
+
     /** Whether it may be refused, unsent, to keep a queue short. One that is in doubt could only be called "unknown". */
     final boolean isSheddable() {
         return !patient && !(inDoubt && hasEffect());

@@ -52,6 +52,11 @@ final class ReadCall extends StreamCall {
     }
 
     @Override
+    boolean isRead() {
+        return true;
+    }
+
+    @Override
     void answered(Response response, Link link, Dispatcher dispatcher) {
         if (!(response instanceof Response.Page page) || !(askingTheEnd || adjoins(page) || skips(page))) {
             failOn(response);

@@ -84,6 +84,11 @@ final class RetainCall extends StreamCall {
     }
 
     @Override
+    boolean isRead() {
+        return change.onlyAsks();
+    }
+
+    @Override
     void answered(Response response, Link link, Dispatcher dispatcher) {
         if (!(response instanceof Response.Retained now)) {
             failOn(response);

@@ -39,7 +39,7 @@ final class SendQueue {
             if (searching || call.hasWaited) {
                 return searching ? SEARCH : RETRY;
             }
-            return call instanceof ReadCall ? READ : NEW;
+            return call.isRead() ? READ : NEW;
         }
 
         private int roomIn(Response.Window window, boolean overloaded) {

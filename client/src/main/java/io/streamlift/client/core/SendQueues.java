@@ -196,7 +196,7 @@ final class SendQueues {
     }
 
     private Shedding sheddingOf(Call call) {
-        return call instanceof ReadCall ? newReads : newChanges;
+        return call.isRead() ? newReads : newChanges;
     }
 
     private void refuse(Call call) {

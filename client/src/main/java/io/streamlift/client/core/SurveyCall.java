@@ -31,6 +31,11 @@ final class SurveyCall extends StreamCall {
     }
 
     @Override
+    boolean isRead() {
+        return true;
+    }
+
+    @Override
     void answered(Response response, Link link, Dispatcher dispatcher) {
         if (response instanceof Response.Surveyed) {
             finish(response);

@@ -1,5 +1,6 @@
 package io.streamlift.client.core;
 
+import io.streamlift.protocol.cluster.StreamRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.client.ErrorCode;
@@ -223,6 +224,22 @@ class OverloadTest {
     }
 
     @Test
+    void aBurstOfHeadsDoesNotHoldUpAppendsEither() {
+        cluster.node(1).grants(256, false);
+        List<Response> heads = new ArrayList<>();
+        for (int i = 0; i < SERVED_PER_MILLI * 2_000; i++) {
+            cluster.client.retain(ScriptedCluster.STREAM, Request.ANY_POSITION, RetentionChange.NONE, 30_000, heads::add);
+        }
+
+        offer(2, 2_000);
+        offer(0, 5_000);
+
+        assertThat(appended()).isEqualTo(2 * 2_000);
+        assertThat(slowestMillis).isLessThan(50);
+        assertThat(heads).hasSize(SERVED_PER_MILLI * 2_000).hasOnlyElementsOfType(Response.Retained.class);
+    }
+
+    @Test
     void aLastingExcessOfReadsIsRefusedAndAppendsAreNot() {
         cluster.node(1).grants(256, false);
 
@@ -418,7 +435,7 @@ class OverloadTest {
             long id = next.request().id();
             Response served = next.request() instanceof Request.Read
                     ? new Response.Page(id, 0, EVENT)
-                    : new Response.Appended(id, 0, 1);
+                    : next.request() instanceof Request.Retain ? new Response.Retained(id, StreamRecord.NONE, 0, 1) : new Response.Appended(id, 0, 1);
             cluster.node(1)
                     .push(
                             cluster.nowMillis() - next.atMillis() < 1_500

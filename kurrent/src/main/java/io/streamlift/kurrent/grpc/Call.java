@@ -1,5 +1,6 @@
 package io.streamlift.kurrent.grpc;
 
+import java.util.function.LongSupplier;
 import com.google.protobuf.MessageLite;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
@@ -89,11 +90,11 @@ public final class Call {
     }
 
     /** Lets a change be attempted until that time, and only while the caller is known to be waiting for it. */
-    public Consent consentUntil(long changeBegunNanos, long dueNanos) {
+    public Consent consentUntil(long changeBegunNanos, LongSupplier dueNanos) {
         return Standstills.guard(stream.parent(), changeBegunNanos, () -> {
             // In this order, since the thread becomes alert only after it has seen what ended the call.
             boolean alert = watch.isAlert();
-            if (ended || stream.closeFuture().isDone() || System.nanoTime() - dueNanos >= 0) {
+            if (ended || stream.closeFuture().isDone() || System.nanoTime() - dueNanos.getAsLong() >= 0) {
                 return Consent.Answer.WITHDRAWN;
             }
             return alert ? Consent.Answer.GIVEN : Consent.Answer.NOT_KNOWN;
@@ -199,7 +200,25 @@ public final class Call {
 
     /** Every error but "unknown" says that the call had no effect, so while a change is in doubt there is no other. */
     public void fail(CallException failure) {
+        noteFailure(failure);
         end(changesInDoubt > 0 ? unknown(String.valueOf(failure.getMessage())) : failure);
+    }
+
+    /** For a failure that is sent as a message. See {@link CutOffWatch}. */
+    public void noteFailure(CallException failure) {
+        CutOffWatch.of(stream.parent()).note(failure);
+    }
+
+    /** Notes that the call waits for the cluster, until the result is run on the call's thread. See {@link CutOffWatch}. */
+    public Runnable beginWait() {
+        return CutOffWatch.of(stream.parent()).beginWait();
+    }
+
+    /** For a call by which a client chooses its node. Throws if it had better try another. */
+    public void requireGoodChoice() {
+        if (CutOff.of(stream.parent()).turnsAwayDiscovery()) {
+            throw new CallException(Status.UNAVAILABLE, "this node is cut off from most of its cluster");
+        }
     }
 
     public void changeBegun() {

@@ -35,6 +35,11 @@ public class CallException extends RuntimeException {
         };
     }
 
+    /** Whether the cluster gave no verdict, so that the same request may yet succeed. */
+    public boolean isUnserved() {
+        return status == Status.ABORTED || status == Status.DEADLINE_EXCEEDED;
+    }
+
     public Status status() {
         return status;
     }

@@ -1,5 +1,7 @@
 package io.streamlift.kurrent.grpc;
 
+import io.netty.handler.codec.http2.DefaultHttp2LocalFlowController;
+import io.netty.handler.codec.http2.DefaultHttp2Connection;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -51,7 +53,7 @@ public final class GrpcServer {
 
     private static final int CALL_WINDOW_BYTES = 256 << 10;
 
-    /** Several calls' worth, so that one that is being held back does not stop the others. */
+    /** Several calls' worth, for the bytes that are on their way. */
     private static final int CONNECTION_WINDOW_BYTES = 1 << 20;
 
     private static final int SILENCE_SECONDS = 60;
@@ -79,7 +81,7 @@ public final class GrpcServer {
     /** Takes over a connection whose next bytes are HTTP/2's preface. Pings are answered however often they come. */
     public void adopt(ChannelPipeline connection, Budget.Share connectionSlot) {
         // Netty's own limit on resets would cut off a client that cancels a few hundred subscriptions together.
-        Http2FrameCodec codec = Http2FrameCodecBuilder.forServer()
+        Http2FrameCodec codec = new CodecBuilder()
                 .initialSettings(Http2Settings.defaultSettings()
                         .maxConcurrentStreams(MAX_CALLS_A_CONNECTION)
                         .initialWindowSize(CALL_WINDOW_BYTES))
@@ -99,7 +101,7 @@ public final class GrpcServer {
                         accept(stream, connectionSlot, turnedAway);
                     }
                 }),
-                new RoundTrips(),
+                new RoundTrips(), new CutOffWatch(),
                 new Watch(connection.channel(), codec.connection(), memory, connectionSlot));
         var _ = connection.writeAndFlush(new DefaultHttp2WindowUpdateFrame(CONNECTION_WINDOW_BYTES));
     }
@@ -155,9 +157,19 @@ public final class GrpcServer {
     }
 
     /** Not through the codec, which would first wait to write its farewell to a caller that may not read. */
-    private static void disconnect(Channel connection) {
+    static void disconnect(Channel connection) {
         if (connection.isOpen()) {
             var _ = connection.pipeline().firstContext().close();
+        }
+    }
+
+    /** Refills the connection's window as input arrives, or a few calls that are held back would use it up and stop the others. */
+    private static final class CodecBuilder extends Http2FrameCodecBuilder {
+        CodecBuilder() {
+            Http2Connection streams = new DefaultHttp2Connection(true);
+            streams.local().flowController(new DefaultHttp2LocalFlowController(
+                    streams, DefaultHttp2LocalFlowController.DEFAULT_WINDOW_UPDATE_RATIO, true));
+            connection(streams);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.streamlift.node.agent;
 
+import io.streamlift.protocol.cluster.Reach;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
@@ -44,6 +45,17 @@ final class PeerCutDetector {
             return PeerCut.NONE;
         }
         return reached + 1 < sample.size() - reached ? PeerCut.ISOLATED : PeerCut.PARTIAL;
+    }
+
+    /** Given the last result of {@link #tick}, which speaks only while the registry answers. Otherwise asking causes pings. */
+    Reach reach(PeerCut cut) {
+        if (!home.registryClient.isLongOutOfTouch()) {
+            return cut == PeerCut.ISOLATED ? Reach.MINORITY : Reach.ENOUGH;
+        }
+        List<Integer> sample = sample();
+        long reached = sample.stream().filter(home.peers::answers).count();
+        if (reached + 1 > sample.size() - reached) { return Reach.ENOUGH; }
+ return reached == 0 ? Reach.NOBODY : Reach.MINORITY;
     }
 
     /** The same peers each time, and different ones for each node. */

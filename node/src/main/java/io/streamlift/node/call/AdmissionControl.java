@@ -52,6 +52,7 @@ public final class AdmissionControl {
     private int subscriptions;
     private int openCalls;
     private int openReads;
+    private long readBytes;
     private double latelyAdmitted;
     private int mostActiveCalls;
     private boolean refused;
@@ -80,7 +81,7 @@ public final class AdmissionControl {
                 };
         heldBytes += bytes;
         openCalls++;
-        openReads += request instanceof Request.Read ? 1 : 0;
+        if (request.isRead()) { openReads++; readBytes += bytes; }
         slowCalls.arrived();
         return request instanceof Request.Subscribe subscribe
                 ? new Subscription(caller, subscribe, turn.nowNanos(), bytes)
@@ -101,7 +102,7 @@ public final class AdmissionControl {
 
     /** Says whether the read that was just accepted leaves half of the room to other calls. It must be {@linkplain #admit admitted} too. */
     public boolean admitRead() {
-        return openReads <= mostCalls() / 2 && (long) openReads * READ_BYTES <= mostBytes() / 2;
+        return openReads <= mostCalls() / 2 && readBytes <= mostBytes() / 2;
     }
 
     private long mostBytes() {
@@ -150,7 +151,7 @@ public final class AdmissionControl {
     }
 
     void release(Request.Routed request, int bytes, long arrivedNanos) {
-        openReads -= request instanceof Request.Read ? 1 : 0;
+        if (request.isRead()) { openReads--; readBytes -= bytes; }
         slowCalls.ended(arrivedNanos);
         heldBytes -= bytes;
         openCalls--;

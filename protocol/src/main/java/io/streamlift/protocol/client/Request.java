@@ -45,6 +45,11 @@ public sealed interface Request {
          * with the registry and the quorum instead of trusting what it remembers, and may own a new stream.
          */
         boolean insist();
+
+        /** Whether it asks for events, or for how the stream stands, and is no step of a change. Such requests yield to appends. */
+        default boolean isRead() {
+            return this instanceof Read || (this instanceof Retain retain && retain.ifEpoch() == Retain.ONLY_ASK);
+        }
     }
 
     /**

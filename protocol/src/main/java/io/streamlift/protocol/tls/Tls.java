@@ -29,8 +29,11 @@ public final class Tls {
     /** How a TLS handshake begins. A greeting in the clear begins with a zero. */
     public static final byte FIRST_BYTE = 22;
 
+    private static final long REREAD_NANOS = 1_000_000_000;
+
     private final Path path;
     private final RenewableKeys keys;
+    private long rereadDueNanos = System.nanoTime();
 
     private Tls(Path path, TlsFiles files) {
         this.path = path;
@@ -97,9 +100,38 @@ public final class Tls {
 
     /** The JDK's TLS, with this party's certificate and {@link #trusting} those roles. */
     public SSLContext context(Role... roles) {
+        return contextWith(trusting(roles));
+    }
+
+    /**
+     * The same for a client, which has no thread to watch its files. A handshake reads them again, at most once a second, before it judges
+     * the server. The client's own certificate is chosen after that, so it is renewed too.
+     */
+    public SSLContext rereadingContext(Role... roles) {
+        return contextWith(new RoleTrust(() -> reread().trust(), List.of(roles)));
+    }
+
+    private synchronized TlsFiles reread() {
+        if (System.nanoTime() - rereadDueNanos >= 0) {
+            rereadDueNanos = System.nanoTime() + REREAD_NANOS;
+            try {
+                TlsFiles files = TlsFiles.read(path);
+                if (!files.hasCertificatesOf(keys.latest())) {
+                    keys.renew(files);
+                }
+            } catch (IllegalArgumentException unusable) {
+                // They may be half replaced, or have been temporary.
+                System.getLogger(Tls.class.getName())
+                        .log(System.Logger.Level.DEBUG, "keeping the certificates that are loaded", unusable);
+            }
+        }
+        return keys.latest();
+    }
+
+    private SSLContext contextWith(TrustManager trust) {
         try {
             SSLContext context = SSLContext.getInstance(VERSION);
-            context.init(new KeyManager[] {keys}, new TrustManager[] {trusting(roles)}, null);
+            context.init(new KeyManager[] {keys}, new TrustManager[] {trust}, null);
             return context;
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("this JDK has no " + VERSION, e);

@@ -86,6 +86,10 @@ final class ApiException extends RuntimeException {
         return new ApiException(413, "too_large", message);
     }
 
+    static ApiException cutOff() {
+        return refused("this node is cut off from most of its cluster; try another");
+    }
+
     static ApiException internal() {
         return new ApiException(500, "internal", "the node met a bug, and has logged it");
     }

@@ -1,5 +1,6 @@
 package io.streamlift.server.http;
 
+import io.streamlift.kurrent.grpc.CutOff;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -74,6 +75,7 @@ public final class HttpApi implements AutoCloseable {
                 count, new DefaultThreadFactory("http-api", true), NioIoHandler.newFactory());
         port = new HttpPort(address, tls, count, traffic.connections, (pipeline, slot) -> {
             pipeline.channel().attr(Standstills.KEY).set(standstills);
+            pipeline.channel().attr(CutOff.KEY).set(traffic.cutOff);
             gate.holdAfterPause().ifPresent(pipeline::addLast);
             accept(pipeline, slot);
         });
@@ -81,6 +83,11 @@ public final class HttpApi implements AutoCloseable {
 
     public InetSocketAddress address() {
         return port.address();
+    }
+
+    /** What decides whether the port sends callers elsewhere. The node must keep it informed. */
+    public CutOff cutOff() {
+        return traffic.cutOff;
     }
 
     /** Closes the port and every connection, but not the client. */

@@ -339,6 +339,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_POLICY)
                 .set("x-content-type-options", "nosniff");
         reply.headers().forEach(response.headers()::set);
+        // A balancer of TCP connections can choose another node only for a new one.
+        arrival.last |= outcome.status() >= HttpResponseStatus.SERVICE_UNAVAILABLE.code() && traffic.cutOff.holds();
         HttpUtil.setKeepAlive(response.headers(), arrival.head.protocolVersion(), !arrival.last);
         traffic.answered(outcome.status());
         Budget.Share unsent = traffic.memory.open(() -> HttpPort.disconnect(channel));

@@ -1,5 +1,6 @@
 package io.streamlift.server.http;
 
+import io.streamlift.protocol.client.ErrorCode;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.Head;
@@ -66,7 +67,11 @@ record ManyStreamsRoutes(StreamliftClient client, ApiRequest request, Caller cal
         return streams;
     }
 
-    private static Reply.Whole reply(List<String> streams, List<Head> heads) {
+    private Reply.Whole reply(List<String> streams, List<Head> heads) {
+        if (heads.stream().noneMatch(Head.Found.class::isInstance)
+                && heads.stream().anyMatch(head -> head instanceof Head.Failed failed && failed.error().code() == ErrorCode.REFUSED)) {
+            request.traffic().refuseIfCutOff();
+        }
         Map<String, Head> byStream = new HashMap<>();
         heads.forEach(head -> byStream.put(head.stream(), head));
         return Reply.json(out -> Json.objects(out, "heads", streams, (stream, each) -> {

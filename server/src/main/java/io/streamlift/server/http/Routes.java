@@ -39,7 +39,7 @@ final class Routes {
             get("/console/{file}", open(Pages::console)),
             get("/openapi.yaml", open(_ -> Pages.openApi())),
             get("/healthz", (request, _) -> completedFuture(health(request))).withParameters("require"),
-            get("/readyz", open(_ -> readiness())),
+            get("/readyz", (request, _) -> completedFuture(readiness(request))),
             get("/metrics", (request, _) -> asCaller(request, _ -> completedFuture(nodeMetrics()))),
             get("/metrics/cluster", listing(TABLE, ClusterRoutes::new, ClusterRoutes::metrics)),
             post("/v1/streams/{name}/events", streams(StreamRoutes::append)).withBody(),
@@ -177,6 +177,9 @@ final class Routes {
             throw ApiException.malformed("require can only be fit");
         }
         requireServing();
+        if (!required.isEmpty()) {
+            request.traffic().refuseIfCutOff();
+        }
         Fitness fitness = Fitness.values()[
                 metrics.get().values().getOrDefault("fitness", 0L).intValue()];
         String word = fitness.name().toLowerCase(Locale.ROOT);
@@ -189,8 +192,9 @@ final class Routes {
         });
     }
 
-    private Reply readiness() {
+    private Reply readiness(ApiRequest request) {
         requireServing();
+        request.traffic().refuseIfCutOff();
         if (metrics.get().values().getOrDefault("ready", 0L) == 0) {
             throw ApiException.refused(
                     "this node serves, but cannot stand in for a peer yet; `streamlift node list` shows why");

@@ -1,5 +1,6 @@
 package io.streamlift.server.http;
 
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.client.sharing.SharedBatch;
 import io.streamlift.client.sharing.SharedTail;
@@ -169,6 +170,10 @@ final class TailSet {
                 // It may have been dropped meanwhile, and even added anew.
                 if (equals(tails.get(stream)) && remove(stream)) {
                     tellFailure(stream, ApiException.of(error, false));
+                    if (error.code() == ErrorCode.REFUSED && traffic.cutOff.holds()) {
+                        // Its reader would otherwise add the stream here again, for as long as the cut lasts.
+                        response.endWith(SseText.error(ApiException.cutOff()));
+                    }
                 }
             });
         }

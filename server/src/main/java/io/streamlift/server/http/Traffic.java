@@ -1,5 +1,6 @@
 package io.streamlift.server.http;
 
+import io.streamlift.kurrent.grpc.CutOff;
 import io.streamlift.client.sharing.SharedTails;
 import io.streamlift.client.sharing.TailMemory;
 import io.streamlift.protocol.budget.Budget;
@@ -25,6 +26,7 @@ final class Traffic {
     /** By id. Each has a connection, which bounds them. */
     final Map<String, TailSet> tailSets = new ConcurrentHashMap<>();
 
+    final CutOff cutOff = new CutOff();
     final SharedTails sharedTails;
     final AtomicInteger tails = new AtomicInteger();
     final AtomicInteger reads = new AtomicInteger();
@@ -34,6 +36,12 @@ final class Traffic {
 
     Traffic(TailMemory tailMemory) {
         sharedTails = new SharedTails(tailMemory);
+    }
+
+    void refuseIfCutOff() {
+        if (cutOff.holds()) {
+            throw ApiException.cutOff();
+        }
     }
 
     void answered(int status) {

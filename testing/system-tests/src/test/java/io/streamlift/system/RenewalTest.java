@@ -1,5 +1,9 @@
 package io.streamlift.system;
 
+import io.streamlift.client.AppendResult;
+import io.streamlift.client.ClientOptions;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.Credentials;
 import static io.streamlift.system.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
@@ -45,6 +49,18 @@ class RenewalTest {
     @AfterAll
     void close() {
         secured.close();
+    }
+
+    @Test
+    void aClientTrustsAnAuthorityThatItWasGivenAfterItsStart(@TempDir Path dir) throws Exception {
+        Cli.run("certs create --node n1 --dir " + dir).succeeded();
+        Credentials credentials = Credentials.ofToken(dir.resolve("ca.pem"), secured.token(Grant.EVERYTHING).text());
+        try (StreamliftClient client = StreamliftClient.connect(ClientOptions.of(secured.node().address()).withCredentials(credentials))) {
+            Files.writeString(dir.resolve("ca.pem"), Files.readString(secured.certs("ca.pem")));
+
+            assertThat(client.withDeadline(Duration.ofSeconds(30)).blocking().append("trusting", TestCluster.oneEvent()))
+                    .isInstanceOf(AppendResult.Appended.class);
+        }
     }
 
     @Test

@@ -1,0 +1,59 @@
+package io.streamlift.kurrent.grpc;
+
+import io.streamlift.protocol.cluster.Reach;
+import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Whether this node is cut off from most of its cluster, so that its callers would fare better elsewhere. The rest may be dead instead,
+ * so the node goes on serving what it can, and sends away those whom it fails. Any thread may use this.
+ */
+public final class CutOff {
+    /** On a connection. One that lacks it is taken to be to a node that is never cut off. */
+    public static final AttributeKey<CutOff> KEY = AttributeKey.valueOf("cut-off");
+
+    /** How often {@link #observe} is to be called. */
+    public static final long CHECK_MILLIS = 500;
+
+    /** A node that has just been paused has heard from nobody either. */
+    private static final int CHECKS_IN_A_ROW = 4;
+
+    /** Stock clients go through their seeds at least this often before they give up. */
+    private static final int DISCOVERY_ROUNDS = 3;
+
+    /** A round takes five seconds for each seed that is silent. */
+    private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+    private volatile boolean cutOff;
+    private boolean alone;
+    private int checks;
+    private int discoveries;
+    private long discoveryNanos = System.nanoTime();
+
+    static CutOff of(Channel connection) {
+        return Objects.requireNonNullElseGet(connection.attr(KEY).get(), CutOff::new);
+    }
+
+    public synchronized void observe(Reach reach) {
+        alone = reach == Reach.NOBODY;
+        checks = reach != Reach.ENOUGH ? Math.min(checks + 1, CHECKS_IN_A_ROW) : 0;
+        cutOff = checks == CHECKS_IN_A_ROW;
+    }
+
+    public boolean holds() {
+        return cutOff;
+    }
+
+    /** Whether to send on a client that is choosing a node. One that keeps coming back has found no other, and is let in if this one may serve anything. */
+    synchronized boolean turnsAwayDiscovery() {
+        if (!cutOff || alone) {
+            return cutOff;
+        }
+        long nowNanos = System.nanoTime();
+        discoveries = nowNanos - discoveryNanos < ROUND_NANOS ? discoveries % DISCOVERY_ROUNDS + 1 : 1;
+        discoveryNanos = nowNanos;
+        return discoveries < DISCOVERY_ROUNDS;
+    }
+}
