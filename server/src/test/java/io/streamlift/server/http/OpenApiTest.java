@@ -1,5 +1,12 @@
 package io.streamlift.server.http;
 
+import io.streamlift.protocol.registry.Fitness;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.registry.Readiness;
+import io.streamlift.protocol.registry.WaveStatus;
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.StreamliftClient;
@@ -31,6 +38,20 @@ class OpenApiTest {
                 .as("the routes, which src/main/resources/openapi.yaml must describe")
                 .map(route -> route.method() + " " + route.template() + inputs(route.parameters(), route.readsBody()))
                 .containsExactlyInAnyOrderElementsOf(described);
+    }
+
+    @Test
+    void listsEveryStateThatAnAnswerCanHave() {
+        JsonNode description = new YAMLMapper().readTree(((Reply.Whole) Pages.openApi()).body());
+        List<Set<String>> described = description.findValues("enum").stream()
+                .map(words -> words.valueStream().map(JsonNode::asString).collect(Collectors.toSet()))
+                .toList();
+
+        assertThat(described).contains(wordsOf(WaveStatus.State.values()), wordsOf(NodeInfo.State.values()), wordsOf(Readiness.values()), wordsOf(Fitness.values()));
+    }
+
+    private static Set<String> wordsOf(Enum<?>[] constants) {
+        return Stream.of(constants).map(each -> each.name().toLowerCase(Locale.ROOT)).collect(Collectors.toSet());
     }
 
     private static String inputsOf(JsonNode operation) {
