@@ -15,6 +15,8 @@ final class Peer implements PacketLossDetector.Link {
     boolean everAnswered;
     boolean shunned;
     boolean full;
+    boolean dropsEvents;
+    boolean missedEvents;
     boolean reachesRegistry;
     long answeredTimeQuestion;
     int jitterPerMille;

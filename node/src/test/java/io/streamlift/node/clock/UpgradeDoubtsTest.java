@@ -15,11 +15,11 @@ class UpgradeDoubtsTest {
 
     private long timerMillis;
     private final AgeClock clock =
-            new AgeClock(() -> timerMillis * 1_000_000, new ClockHistory(ORIGIN, ORIGIN, List.of()));
+            new AgeClock(() -> timerMillis * 1_000_000, () -> timerMillis, new ClockHistory(ORIGIN, ORIGIN, List.of()));
 
     @Test
     void onlyEventsThatWereDueBeforeTheOldNodesStoppedAreInDoubt() {
-        UpgradeDoubts doubts = new UpgradeDoubts(clock, new FirstReleaseEnd(ORIGIN + HOUR, 0), ORIGIN + HOUR);
+        UpgradeDoubts doubts = new UpgradeDoubts(clock, new FirstReleaseEnd(ORIGIN + HOUR, 0), () -> ORIGIN + HOUR);
 
         assertThat(doubts.mayHaveHidden(DAY, ORIGIN - 23 * HOUR - 1)).isTrue();
         assertThat(doubts.mayHaveHidden(DAY, ORIGIN - 23 * HOUR + 1)).isFalse();
@@ -28,14 +28,26 @@ class UpgradeDoubtsTest {
 
     @Test
     void aRegistryWhoseClockWasFarAheadPutsNoYoungEventInDoubt() {
-        UpgradeDoubts doubts = new UpgradeDoubts(clock, new FirstReleaseEnd(ORIGIN + 900 * HOUR, 0), ORIGIN + HOUR);
+        UpgradeDoubts doubts =
+                new UpgradeDoubts(clock, new FirstReleaseEnd(ORIGIN + 900 * HOUR, 0), () -> ORIGIN + HOUR);
 
         assertThat(doubts.mayHaveHidden(DAY, ORIGIN - 22 * HOUR)).isFalse();
     }
 
     @Test
+    void aSlowClockEndsNoDoubt() {
+        for (long registry : List.of(ORIGIN + HOUR, ORIGIN - HOUR)) {
+            for (long own : List.of(ORIGIN + HOUR, ORIGIN - HOUR)) {
+                UpgradeDoubts doubts = new UpgradeDoubts(clock, new FirstReleaseEnd(registry, 0), () -> own);
+
+                assertThat(doubts.mayHaveHidden(DAY, ORIGIN - 23 * HOUR - 1)).isTrue();
+            }
+        }
+    }
+
+    @Test
     void aHoldIsContinuedForTheFirstReleasesRecoveriesAndThenEnds() {
-        UpgradeDoubts doubts = new UpgradeDoubts(clock, new FirstReleaseEnd(0, 500), ORIGIN);
+        UpgradeDoubts doubts = new UpgradeDoubts(clock, new FirstReleaseEnd(0, 500), () -> ORIGIN);
         ForcedRecovery old = new ForcedRecovery(2, 7);
 
         assertThat(doubts.mayHoldAppends(old)).isTrue();

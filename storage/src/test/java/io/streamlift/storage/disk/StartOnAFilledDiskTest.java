@@ -28,12 +28,17 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Something else has taken every free byte, and the node has no garbage to delete. */
 class StartOnAFilledDiskTest {
     private final ExecutorService loop = Executors.newSingleThreadExecutor();
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private volatile long capacityBytes = 1L << 40;
+
+    /** As a quota is, or a lack of inodes. */
+    private volatile boolean limitIsHidden;
 
     @TempDir
     Path directory;
@@ -57,8 +62,10 @@ class StartOnAFilledDiskTest {
         assertThat(failure).isNotDone();
     }
 
-    @Test
-    void storageStartsAgainAndAgain() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storageStartsAgainAndAgain(boolean hidden) throws Exception {
+        limitIsHidden = hidden;
         List<byte[]> replayed = new ArrayList<>();
         for (int boot = 2; boot < 6; boot++) {
             try (DiskStorage disk = open()) {
@@ -101,7 +108,7 @@ class StartOnAFilledDiskTest {
     private Object limited(Class<?> type, Object real) {
         return Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
             if (method.getName().equals("freeBytes")) {
-                return freeBytes();
+                return limitIsHidden ? 1L << 40 : freeBytes();
             }
             if (method.getName().equals("write")
                     && (long) arguments[0] + (int) arguments[2] - ((OpenFile) real).size() > freeBytes()) {

@@ -227,6 +227,23 @@ class BackupTest {
     }
 
     @Test
+    void youngEventsAreNotTakenForThoseThatHaveExpiredInTheirPlace() {
+        List.of(source, target)
+                .forEach(cluster ->
+                        cluster.client.retention("young/1").limit(3_600_000, 0).join());
+        fill(source, "young/1", 1, 50);
+        source.cli("export " + dir.resolve("young") + " --prefix young/").succeeded();
+        for (int position = 0; position < 2; position++) {
+            target.client
+                    .transfer(StreamName.of("young/1"))
+                    .importEvents(position, EventBlock.timed(Events.json("old", "{}"), 1_000))
+                    .join();
+        }
+
+        target.cli("import " + dir.resolve("young")).failedSaying("young/1: it has other events from position 0");
+    }
+
+    @Test
     void eventsThatALaterLimitHidesAreNotReportedAsRestored() {
         fill(source, "hidden/1", 3, 50);
         backUp("hidden/");
@@ -291,6 +308,26 @@ class BackupTest {
         restore("").succeeded();
         assertThat(under(target, "damaged/")).isEqualTo(under(source, "damaged/"));
         target.cli("backup create " + dir + " --prefix damaged/").failedSaying("needs a directory of its own");
+    }
+
+    /** Nothing can be unpacked into a temporary directory that is missing, just as nothing can be loaded from one that is noexec. */
+    @Test
+    void anInstallationNeedsNoTemporaryDirectory() throws Exception {
+        fill(source, "installed/1", 5, 50);
+        backUp("installed/");
+        ProcessBuilder verify = Cli.java("io.streamlift.cli.Main", "backup", "verify", dir.toString());
+        verify.command()
+                .addAll(
+                        1,
+                        List.of(
+                                "-Djava.io.tmpdir=" + dir.resolve("part-1-of-1/source/tmp"),
+                                "-Djava.library.path="
+                                        + Path.of("../../cli/target/native").toAbsolutePath()));
+
+        Process process = verify.redirectErrorStream(true).start();
+
+        List<String> output = process.inputReader().lines().toList();
+        assertThat(process.waitFor()).as(output.toString()).isZero();
     }
 
     @Test
