@@ -1,5 +1,6 @@
 package io.streamlift.client;
 
+import java.util.function.BiFunction;
 import io.streamlift.client.core.ClientCore;
 import io.streamlift.client.core.Consent;
 import io.streamlift.client.core.RetentionChange;
@@ -230,10 +231,34 @@ public final class StreamliftClient implements AutoCloseable {
 
     /**
      * The position of the first event that is kept and has that time or a later one, or else the stream's end. It takes a read for
-     * each doubling of the stream's length. Where times fall within the stream, it finds one of the places where they pass that time.
+     * each doubling of the stream's length. Where times have fallen within the stream, it reads every event.
      */
     public CompletableFuture<Long> positionAt(String stream, Instant time) {
-        return Positions.at(this, stream, time.plusNanos(999_999).toEpochMilli());
+        return firstFrom(stream, time, (kept, event) -> event.map(StoredEvent::position).orElse(kept.nextPosition()));
+    }
+
+    /**
+     * The event with which a read from that time begins, if there is one. That is the first with that time or a later one, or going
+     * backward the last with that time or an earlier one. Like a read, it fails if there is no such stream.
+     */
+    public CompletableFuture<Optional<StoredEvent>> eventAt(String stream, Instant time, boolean backward) {
+        if (backward) {
+            return withName(stream, name -> new TimeLookup(new Steps(this), name, time.toEpochMilli()).last());
+        }
+        return firstFrom(stream, time, (kept, event) -> {
+            if (kept.nextPosition() == 0) {
+                throw new StreamliftException(ErrorCode.NO_SUCH_STREAM, "the stream " + stream + " has no events");
+            }
+            return event;
+        });
+    }
+
+    private <T> CompletableFuture<T> firstFrom(String stream, Instant time, BiFunction<Kept, Optional<StoredEvent>, T> answer) {
+        Steps steps = new Steps(this);
+        long timeMillis = time.plusNanos(999_999).toEpochMilli();
+        return retention(stream).get().thenCompose(kept -> new TimeLookup(steps, StreamName.of(stream), timeMillis)
+                .first(kept)
+                .thenApply(event -> answer.apply(kept, event)));
     }
 
     /** Asks the registry where the stream lives. */

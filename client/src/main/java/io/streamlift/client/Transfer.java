@@ -46,11 +46,14 @@ public final class Transfer {
             return CompletableFuture.failedFuture(
                     new StreamliftException(ErrorCode.INVALID, "cannot read from " + from + " to " + toExclusive));
         }
-        int limit = (int) Math.min(toExclusive - from, Limits.MAX_READ_EVENTS);
+        return page(from, (int) Math.min(toExclusive - from, Limits.MAX_READ_EVENTS), false);
+    }
+
+    CompletableFuture<Response.Page> page(long from, int limit, boolean backward) {
         return client.call(
                 stream,
                 0,
-                (core, timeout, to) -> core.read(stream, from, limit, false, 1, timeout, to),
+                (core, timeout, to) -> core.read(stream, from, limit, backward, 1, timeout, to),
                 answer -> Answers.expect(Response.Page.class, answer));
     }
 

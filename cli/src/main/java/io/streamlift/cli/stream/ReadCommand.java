@@ -1,5 +1,6 @@
 package io.streamlift.cli.stream;
 
+import io.streamlift.client.Kept;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
@@ -63,36 +64,46 @@ public final class ReadCommand implements Runnable {
             throw new IllegalArgumentException("give --from or --from-time, not both");
         }
         try (Session session = target.connect()) {
-            BlockingClient client = session.client().blocking();
-            long next = Objects.requireNonNullElse(from, backward ? StreamliftClient.END : 0);
-            if (fromTime != null) {
-                next = backward
-                        ? client.positionAt(stream, fromTime.plusNanos(1)) - 1
-                        : client.positionAt(stream, fromTime);
-                if (next < 0) {
-                    // Only to fail if there is no such stream.
-                    var _ = client.read(stream, 0, 1);
-                    return;
-                }
+            StreamliftClient client = session.client();
+            if (fromTime == null) {
+                print(client, Objects.requireNonNullElse(from, backward ? StreamliftClient.END : 0), List.of());
+            } else {
+                BlockingClient.await(client.eventAt(stream, fromTime, backward))
+                        .ifPresent(first -> print(client, first.position(), List.of(first)));
             }
-            long left = limit;
-            do {
-                int count = Math.clamp(left, 0, PAGE_EVENTS);
-                List<StoredEvent> page =
-                        backward ? client.readBackward(stream, next, count) : client.read(stream, next, count);
-                if (page.isEmpty()) {
-                    return;
-                }
-                if (left < limit && page.getFirst().position() != next) {
-                    throw new IllegalStateException("the event at position " + next
-                            + " was deleted during the read, which ends here; the next that is kept is at "
-                            + page.getFirst().position());
-                }
-                EventView.print(page, output);
-                output.requireOpen();
-                left -= page.size();
-                next = page.getLast().position() + (backward ? -1 : 1);
-            } while (left > 0 && next >= 0);
         }
+    }
+
+    /** {@code seen} has been read already, and is printed if everything has gone since. */
+    private void print(StreamliftClient client, long start, List<StoredEvent> seen) {
+        // An empty page does not show whether the stream has ended, or its events have just been deleted.
+        Kept kept = BlockingClient.await(client.retention(stream).get());
+        List<StoredEvent> page = read(client, start, limit);
+        page = page.isEmpty() ? seen : page;
+        if (page.isEmpty()) {
+            return;
+        }
+        long firstKept = Math.max(kept.firstPosition(), kept.retention().firstKept(page.getFirst().position() + 1));
+        long left = limit;
+        while (!page.isEmpty()) {
+            EventView.print(page, output);
+            output.requireOpen();
+            left -= page.size();
+            long next = page.getLast().position() + (backward ? -1 : 1);
+            if (left <= 0 || next < 0) {
+                return;
+            }
+            page = read(client, next, left);
+            boolean wasKept = next >= firstKept && next < kept.nextPosition();
+            if (page.isEmpty() ? wasKept : page.getFirst().position() != next) {
+                throw new IllegalStateException("the event at position " + next + " was deleted during the read, which ends here"
+                        + (page.isEmpty() ? "" : "; the next that is kept is at " + page.getFirst().position()));
+            }
+        }
+    }
+
+    private List<StoredEvent> read(StreamliftClient client, long position, long left) {
+        int count = Math.clamp(left, 0, PAGE_EVENTS);
+        return BlockingClient.await(backward ? client.readBackward(stream, position, count) : client.read(stream, position, count));
     }
 }

@@ -1,5 +1,6 @@
 package io.streamlift.server.http;
 
+import io.streamlift.protocol.stream.StoredEvent;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.AppendResult;
@@ -69,19 +70,18 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
                 System.nanoTime() + request.requester().timeLeft(DEADLINE).toNanos();
         Instant time = fromTime();
         if (time == null) {
-            return read(stream, from, limit, backward, dueNanos);
+            return read(stream, from, limit, backward, dueNanos, List.of());
         }
         // Like a position, a time is inclusive in both directions.
-        return positionAt(stream, backward ? time.plusNanos(1) : time).thenCompose(position -> {
-            if (backward && position == 0) {
-                // The read tells a stream that has no events from one that has only later ones.
-                return read(stream, 0, 1, true, dueNanos).thenApply(_ -> page(new Gathering.Page(List.of(), false)));
-            }
-            return read(stream, backward ? position - 1 : position, limit, backward, dueNanos);
-        });
+        return client.withDeadline(request.requester().timeLeft(DEADLINE))
+                .eventAt(stream, time, backward)
+                .thenCompose(first -> first.isPresent()
+                        ? read(stream, first.get().position(), limit, backward, dueNanos, List.of(first.get()))
+                        : completedFuture(page(new Gathering.Page(List.of(), false))));
     }
 
-    private CompletableFuture<Reply> read(String stream, long from, int limit, boolean backward, long dueNanos) {
+    /** {@code seen} has been read already, and is the answer if everything has gone since. */
+    private CompletableFuture<Reply> read(String stream, long from, int limit, boolean backward, long dueNanos, List<StoredEvent> seen) {
         Gathering.Source source = (start, count, maxBytes) -> {
             long leftMillis = Math.max(1, (dueNanos - System.nanoTime()) / 1_000_000);
             StreamliftClient reader =
@@ -91,7 +91,7 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
         Gathering gathering = new Gathering(request.traffic(), request.connection(), source, limit, backward);
         return gathering
                 .from(from)
-                .thenApplyAsync(StreamRoutes::page, request.thread())
+                .thenApplyAsync(page -> page(page.events().isEmpty() ? new Gathering.Page(seen, false) : page), request.thread())
                 .whenComplete((_, _) -> gathering.release());
     }
 
