@@ -1,6 +1,5 @@
 package io.streamlift.cli;
 
-import io.streamlift.cli.session.Output;
 import io.streamlift.cli.access.CertsCommand;
 import io.streamlift.cli.access.TokenCommand;
 import io.streamlift.cli.backup.BackupCommand;
@@ -11,6 +10,7 @@ import io.streamlift.cli.cluster.NodeCommand;
 import io.streamlift.cli.cluster.RegistryCommand;
 import io.streamlift.cli.cluster.SettingsCommand;
 import io.streamlift.cli.session.Exit;
+import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.RegistrySession;
 import io.streamlift.cli.stream.AppendCommand;
 import io.streamlift.cli.stream.ReadCommand;
@@ -103,7 +103,8 @@ public final class Main {
         int exit = commandLine(named.isEmpty() ? COMMANDS : named).setOut(out).execute(args);
         if (exit == 0 && Output.hasFailed(out)) {
             // Not 1, which would tell a script that nothing was changed.
-            System.err.println("streamlift: the output cannot be written, but any change that was asked for has been made");
+            System.err.println(
+                    "streamlift: the output cannot be written, but any change that was asked for has been made");
             exit = Exit.UNKNOWN;
         }
         System.exit(exit);

@@ -113,6 +113,8 @@ final class AppendGroup {
         events.addAll(member.draft.events());
         bytes += member.draft.heldBytes();
         begunNanos += Math.min(0, member.draft.begunNanos() - begunNanos);
-        if (member.deadlineNanos - deadlineNanos < 0) { deadlineNanos = member.deadlineNanos; }
+        if (member.deadlineNanos - deadlineNanos < 0) {
+            deadlineNanos = member.deadlineNanos;
+        }
     }
 }

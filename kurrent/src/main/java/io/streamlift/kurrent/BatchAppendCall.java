@@ -1,8 +1,7 @@
 package io.streamlift.kurrent;
 
 import static java.util.Objects.requireNonNull;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.streamlift.kurrent.AppendGroup.Member;
@@ -21,9 +20,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -59,7 +60,8 @@ final class BatchAppendCall implements Receiver {
         int alone;
 
         /** The group that is under way. If there is none, the first that waits still lacks a part. */
-        @Nullable AppendGroup group;
+        @Nullable
+        AppendGroup group;
 
         /** Since when its groups have waited for the stream in vain. */
         long unservedSinceNanos = System.nanoTime();
@@ -224,7 +226,10 @@ final class BatchAppendCall implements Receiver {
         while (stalledBytes > MAX_STALLED_BYTES) {
             Line line = stalled.getFirst();
             if (!line.waiting.isEmpty()) {
-                drop(line, line.waiting.removeLast(), Problem.refused("too many appends are waiting for streams that do not answer"));
+                drop(
+                        line,
+                        line.waiting.removeLast(),
+                        Problem.refused("too many appends are waiting for streams that do not answer"));
             } else if (stalled.size() > 1) {
                 requireNonNull(line.group).giveUp();
                 clearStall(line);

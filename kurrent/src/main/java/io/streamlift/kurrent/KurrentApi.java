@@ -78,8 +78,10 @@ public final class KurrentApi {
         // Clients send no credentials with these two.
         methods.put(
                 "/event_store.client.gossip.Gossip/Read",
-                (call, pass) -> new OneMessage<>(
-                        Nothing.parser(), _ -> { call.requireGoodChoice(); call.finish(Gossip.members(view.get(), url, pass.isPresent())); }));
+                (call, pass) -> new OneMessage<>(Nothing.parser(), _ -> {
+                    call.requireGoodChoice();
+                    call.finish(Gossip.members(view.get(), url, pass.isPresent()));
+                }));
         methods.put(
                 "/event_store.client.server_features.ServerFeatures/GetSupportedMethods",
                 (call, _) -> new OneMessage<>(Nothing.parser(), _ -> call.finish(features())));

@@ -1,6 +1,5 @@
 package io.streamlift.kurrent;
 
-import java.util.function.LongSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.AppendResult;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /**
  * KurrentDB's rules for a stream, in terms of the Java client's requests, for one caller. To KurrentDB a stream whose

@@ -45,11 +45,15 @@ class CutOffTest {
         settleOn(Reach.MINORITY);
         var query = ReadRequest.Query.newBuilder()
                 .setCount(1)
-                .setStream(ReadRequest.Start.newBuilder().setStream(GrpcFuzzTest.name("s")).setBeginning(Wire.NOTHING));
+                .setStream(ReadRequest.Start.newBuilder()
+                        .setStream(GrpcFuzzTest.name("s"))
+                        .setBeginning(Wire.NOTHING));
         try (RawCaller caller = new RawCaller(node, cutOff)) {
             assertThat(caller.isClosedWithin(2_500)).isFalse();
 
-            caller.send(GrpcFuzzTest.call("Read", GrpcFuzzTest.body(ReadRequest.newBuilder().setQuery(query).build())));
+            caller.send(GrpcFuzzTest.call(
+                    "Read",
+                    GrpcFuzzTest.body(ReadRequest.newBuilder().setQuery(query).build())));
 
             assertThat(caller.isClosedWithin(30_000)).isTrue();
         }

@@ -1,38 +1,38 @@
 package io.streamlift.kurrent;
 
-import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.protocol.cluster.NodeList;
-import io.streamlift.protocol.cluster.NodeInfo;
-import io.streamlift.protocol.cluster.ClusterView;
-import java.util.Collections;
-import java.util.UUID;
-import io.netty.channel.ChannelPipeline;
-import java.util.function.BiConsumer;
-import java.net.SocketTimeoutException;
-import java.net.SocketAddress;
-import io.streamlift.kurrent.grpc.CutOff;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.streamlift.client.sharing.TailMemory;
+import io.streamlift.kurrent.grpc.CutOff;
 import io.streamlift.protocol.budget.Budget;
+import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.stream.StreamName;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketAddress;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 
 /** The API on a socket, and one connection to it that makes one call, frame by frame. */
 final class RawCaller implements AutoCloseable {
@@ -45,7 +45,9 @@ final class RawCaller implements AutoCloseable {
     private static final int CALL = 1;
     private static final byte[] CANCEL = {0, 0, 0, 8};
     private static final ClusterView VIEW = new ClusterView(
-            new UUID(1, 1), 1, List.of(new NodeInfo(1, "n1", "zone", "a:0", "http://a:1", NodeInfo.State.UP)),
+            new UUID(1, 1),
+            1,
+            List.of(new NodeInfo(1, "n1", "zone", "a:0", "http://a:1", NodeInfo.State.UP)),
             Collections.nCopies(StreamName.SLOTS, NodeList.of(1)));
 
     record Frame(int type, boolean flagged, int stream, byte[] payload) {
@@ -67,13 +69,15 @@ final class RawCaller implements AutoCloseable {
     }
 
     RawCaller(ScriptedNode node, CutOff cutOff) throws IOException {
-        this(new KurrentApi(
-                "http://a:1",
-                _ -> completedFuture(Optional.of(node)),
-                () -> node.streams().client(),
-() -> VIEW,
-                () -> true,
-                new TailMemory(32 << 20))::adopt, cutOff);
+        this(
+                new KurrentApi(
+                        "http://a:1",
+                        _ -> completedFuture(Optional.of(node)),
+                        () -> node.streams().client(),
+                        () -> VIEW,
+                        () -> true,
+                        new TailMemory(32 << 20))::adopt,
+                cutOff);
     }
 
     RawCaller(BiConsumer<ChannelPipeline, Budget.Share> server, CutOff cutOff) throws IOException {
@@ -84,7 +88,7 @@ final class RawCaller implements AutoCloseable {
                     @Override
                     protected void initChannel(Channel channel) {
                         channel.attr(CutOff.KEY).set(cutOff);
-server.accept(channel.pipeline(), new Budget(1).open(() -> {}));
+                        server.accept(channel.pipeline(), new Budget(1).open(() -> {}));
                     }
                 })
                 .bind("127.0.0.1", 0)

@@ -19,12 +19,16 @@ class ReadCallTest {
         EventBlock event = EventBlock.of(List.of(Events.json("t", "1")));
         var query = ReadRequest.Query.newBuilder()
                 .setCount(100)
-                .setStream(ReadRequest.Start.newBuilder().setStream(GrpcFuzzTest.name("s")).setBeginning(Wire.NOTHING));
+                .setStream(ReadRequest.Start.newBuilder()
+                        .setStream(GrpcFuzzTest.name("s"))
+                        .setBeginning(Wire.NOTHING));
         try (ScriptedNode node = new ScriptedNode(request -> request instanceof Request.Read read
                         ? new Response.Page(request.id(), read.from(), event)
                         : ScriptedNode.retained(request, Retention.EVERYTHING, 5));
                 RawCaller caller = new RawCaller(node)) {
-            caller.send(GrpcFuzzTest.call("Read", GrpcFuzzTest.body(ReadRequest.newBuilder().setQuery(query).build())));
+            caller.send(GrpcFuzzTest.call(
+                    "Read",
+                    GrpcFuzzTest.body(ReadRequest.newBuilder().setQuery(query).build())));
 
             assertThat(caller.awaitMessages()).hasSize(5);
         }

@@ -1,6 +1,5 @@
 package io.streamlift.kurrent;
 
-import io.streamlift.kurrent.grpc.CutOff;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -21,6 +20,7 @@ import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2FrameStream;
 import io.netty.handler.codec.http2.Http2SettingsFrame;
 import io.netty.util.ReferenceCountUtil;
+import io.streamlift.kurrent.grpc.CutOff;
 import io.streamlift.kurrent.grpc.GrpcServer;
 import io.streamlift.kurrent.grpc.Receiver;
 import io.streamlift.kurrent.schema.BatchPart;
@@ -108,7 +108,8 @@ class StalledStreamTest {
         var id = Wire.id(new UUID(1, index), true);
         return BatchPart.newBuilder()
                 .setAppend(id)
-                .setTarget(Target.newBuilder().setStream(GrpcFuzzTest.name(stream)).setAnything(Wire.NOTHING))
+                .setTarget(
+                        Target.newBuilder().setStream(GrpcFuzzTest.name(stream)).setAnything(Wire.NOTHING))
                 .addEvents(NewEvent.newBuilder().setId(id).setData(ByteString.copyFrom(new byte[100_000])))
                 .setLast(true)
                 .build();
@@ -121,7 +122,8 @@ class StalledStreamTest {
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        channel.pipeline().addLast(Http2FrameCodecBuilder.forClient().build(), new Caller(bodies));
+                        channel.pipeline()
+                                .addLast(Http2FrameCodecBuilder.forClient().build(), new Caller(bodies));
                     }
                 })
                 .connect(port.serverAddress())

@@ -1,6 +1,5 @@
 package io.streamlift.server;
 
-import io.streamlift.kurrent.grpc.CutOff;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.ResourceLeakDetector;
 import io.streamlift.client.ClientOptions;
@@ -8,6 +7,7 @@ import io.streamlift.client.Credentials;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.sharing.TailMemory;
 import io.streamlift.kurrent.KurrentApi;
+import io.streamlift.kurrent.grpc.CutOff;
 import io.streamlift.node.ClientSession;
 import io.streamlift.node.Node;
 import io.streamlift.node.host.ClientLink;

@@ -1,12 +1,12 @@
 package io.streamlift.client.core;
 
-import io.streamlift.protocol.cluster.StreamRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayDeque;
@@ -228,7 +228,8 @@ class OverloadTest {
         cluster.node(1).grants(256, false);
         List<Response> heads = new ArrayList<>();
         for (int i = 0; i < SERVED_PER_MILLI * 2_000; i++) {
-            cluster.client.retain(ScriptedCluster.STREAM, Request.ANY_POSITION, RetentionChange.NONE, 30_000, heads::add);
+            cluster.client.retain(
+                    ScriptedCluster.STREAM, Request.ANY_POSITION, RetentionChange.NONE, 30_000, heads::add);
         }
 
         offer(2, 2_000);
@@ -435,7 +436,9 @@ class OverloadTest {
             long id = next.request().id();
             Response served = next.request() instanceof Request.Read
                     ? new Response.Page(id, 0, EVENT)
-                    : next.request() instanceof Request.Retain ? new Response.Retained(id, StreamRecord.NONE, 0, 1) : new Response.Appended(id, 0, 1);
+                    : next.request() instanceof Request.Retain
+                            ? new Response.Retained(id, StreamRecord.NONE, 0, 1)
+                            : new Response.Appended(id, 0, 1);
             cluster.node(1)
                     .push(
                             cluster.nowMillis() - next.atMillis() < 1_500

@@ -1,6 +1,5 @@
 package io.streamlift.kurrent.grpc;
 
-import java.util.function.LongSupplier;
 import com.google.protobuf.MessageLite;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One call, as the method that serves it sees it. Once it has ended, whatever is sent to it is dropped. */

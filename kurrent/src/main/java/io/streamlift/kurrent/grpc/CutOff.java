@@ -1,8 +1,8 @@
 package io.streamlift.kurrent.grpc;
 
-import io.streamlift.protocol.cluster.Reach;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
+import io.streamlift.protocol.cluster.Reach;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 

@@ -1,13 +1,13 @@
 package io.streamlift.kurrent.grpc;
 
-import io.netty.handler.codec.http2.DefaultHttp2LocalFlowController;
-import io.netty.handler.codec.http2.DefaultHttp2Connection;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.http2.DefaultHttp2Connection;
+import io.netty.handler.codec.http2.DefaultHttp2LocalFlowController;
 import io.netty.handler.codec.http2.DefaultHttp2PingFrame;
 import io.netty.handler.codec.http2.DefaultHttp2ResetFrame;
 import io.netty.handler.codec.http2.DefaultHttp2WindowUpdateFrame;
@@ -101,7 +101,8 @@ public final class GrpcServer {
                         accept(stream, connectionSlot, turnedAway);
                     }
                 }),
-                new RoundTrips(), new CutOffWatch(),
+                new RoundTrips(),
+                new CutOffWatch(),
                 new Watch(connection.channel(), codec.connection(), memory, connectionSlot));
         var _ = connection.writeAndFlush(new DefaultHttp2WindowUpdateFrame(CONNECTION_WINDOW_BYTES));
     }
@@ -167,8 +168,9 @@ public final class GrpcServer {
     private static final class CodecBuilder extends Http2FrameCodecBuilder {
         CodecBuilder() {
             Http2Connection streams = new DefaultHttp2Connection(true);
-            streams.local().flowController(new DefaultHttp2LocalFlowController(
-                    streams, DefaultHttp2LocalFlowController.DEFAULT_WINDOW_UPDATE_RATIO, true));
+            streams.local()
+                    .flowController(new DefaultHttp2LocalFlowController(
+                            streams, DefaultHttp2LocalFlowController.DEFAULT_WINDOW_UPDATE_RATIO, true));
             connection(streams);
         }
     }

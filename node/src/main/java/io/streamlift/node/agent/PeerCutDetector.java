@@ -1,9 +1,9 @@
 package io.streamlift.node.agent;
 
-import io.streamlift.protocol.cluster.Reach;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Reach;
 import io.streamlift.protocol.registry.PeerCut;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -54,8 +54,10 @@ final class PeerCutDetector {
         }
         List<Integer> sample = sample();
         long reached = sample.stream().filter(home.peers::answers).count();
-        if (reached + 1 > sample.size() - reached) { return Reach.ENOUGH; }
- return reached == 0 ? Reach.NOBODY : Reach.MINORITY;
+        if (reached + 1 > sample.size() - reached) {
+            return Reach.ENOUGH;
+        }
+        return reached == 0 ? Reach.NOBODY : Reach.MINORITY;
     }
 
     /** The same peers each time, and different ones for each node. */

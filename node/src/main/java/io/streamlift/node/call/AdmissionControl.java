@@ -81,7 +81,10 @@ public final class AdmissionControl {
                 };
         heldBytes += bytes;
         openCalls++;
-        if (request.isRead()) { openReads++; readBytes += bytes; }
+        if (request.isRead()) {
+            openReads++;
+            readBytes += bytes;
+        }
         slowCalls.arrived();
         return request instanceof Request.Subscribe subscribe
                 ? new Subscription(caller, subscribe, turn.nowNanos(), bytes)
@@ -151,7 +154,10 @@ public final class AdmissionControl {
     }
 
     void release(Request.Routed request, int bytes, long arrivedNanos) {
-        if (request.isRead()) { openReads--; readBytes -= bytes; }
+        if (request.isRead()) {
+            openReads--;
+            readBytes -= bytes;
+        }
         slowCalls.ended(arrivedNanos);
         heldBytes -= bytes;
         openCalls--;

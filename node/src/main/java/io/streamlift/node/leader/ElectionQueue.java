@@ -181,6 +181,7 @@ public final class ElectionQueue {
     }
 
     private static boolean isWriter(Call call) {
-        return call.request() instanceof Request.Append || (call.request() instanceof Request.Retain retain && !retain.isRead());
+        return call.request() instanceof Request.Append
+                || (call.request() instanceof Request.Retain retain && !retain.isRead());
     }
 }

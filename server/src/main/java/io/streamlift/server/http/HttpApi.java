@@ -1,6 +1,5 @@
 package io.streamlift.server.http;
 
-import io.streamlift.kurrent.grpc.CutOff;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -13,6 +12,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutorGroup;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.sharing.TailMemory;
+import io.streamlift.kurrent.grpc.CutOff;
 import io.streamlift.kurrent.grpc.Standstills;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.server.access.Authenticator;

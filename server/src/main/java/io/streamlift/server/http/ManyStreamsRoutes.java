@@ -1,12 +1,12 @@
 package io.streamlift.server.http;
 
-import io.streamlift.protocol.client.ErrorCode;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.Head;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.budget.Budget;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.server.access.Caller;
 import java.time.Duration;
 import java.util.HashMap;
@@ -69,7 +69,9 @@ record ManyStreamsRoutes(StreamliftClient client, ApiRequest request, Caller cal
 
     private Reply.Whole reply(List<String> streams, List<Head> heads) {
         if (heads.stream().noneMatch(Head.Found.class::isInstance)
-                && heads.stream().anyMatch(head -> head instanceof Head.Failed failed && failed.error().code() == ErrorCode.REFUSED)) {
+                && heads.stream()
+                        .anyMatch(head -> head instanceof Head.Failed failed
+                                && failed.error().code() == ErrorCode.REFUSED)) {
             request.traffic().refuseIfCutOff();
         }
         Map<String, Head> byStream = new HashMap<>();

@@ -1,6 +1,5 @@
 package io.streamlift.server.http;
 
-import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.client.sharing.SharedBatch;
 import io.streamlift.client.sharing.SharedTail;
@@ -8,6 +7,7 @@ import io.streamlift.client.sharing.TailListener;
 import io.streamlift.client.sharing.TailStart;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.budget.Budget;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.server.access.Caller;
 import io.streamlift.server.access.Denial;
 import java.nio.charset.StandardCharsets;

@@ -1,20 +1,20 @@
 package io.streamlift.server.http;
 
-import io.streamlift.protocol.registry.Fitness;
-import io.streamlift.protocol.cluster.NodeInfo;
-import io.streamlift.protocol.registry.Readiness;
-import io.streamlift.protocol.registry.WaveStatus;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.registry.Fitness;
+import io.streamlift.protocol.registry.Readiness;
+import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.metrics.NodeMetrics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
@@ -47,11 +47,18 @@ class OpenApiTest {
                 .map(words -> words.valueStream().map(JsonNode::asString).collect(Collectors.toSet()))
                 .toList();
 
-        assertThat(described).contains(wordsOf(WaveStatus.State.values()), wordsOf(NodeInfo.State.values()), wordsOf(Readiness.values()), wordsOf(Fitness.values()));
+        assertThat(described)
+                .contains(
+                        wordsOf(WaveStatus.State.values()),
+                        wordsOf(NodeInfo.State.values()),
+                        wordsOf(Readiness.values()),
+                        wordsOf(Fitness.values()));
     }
 
     private static Set<String> wordsOf(Enum<?>[] constants) {
-        return Stream.of(constants).map(each -> each.name().toLowerCase(Locale.ROOT)).collect(Collectors.toSet());
+        return Stream.of(constants)
+                .map(each -> each.name().toLowerCase(Locale.ROOT))
+                .collect(Collectors.toSet());
     }
 
     private static String inputsOf(JsonNode operation) {

@@ -31,6 +31,30 @@ class CommandOutputTest {
     }
 
     @Test
+    void aReadEndsWhereTheStreamDidWhenItBegan() {
+        cluster.blocking.append("hot", TestCluster.oneEvent());
+        StringWriter out = new StringWriter() {
+            @Override
+            public void flush() {
+                cluster.blocking.append("hot", TestCluster.oneEvent());
+            }
+        };
+
+        int exit = Main.commandLine()
+                .setOut(new PrintWriter(out))
+                .execute(
+                        "read",
+                        "hot",
+                        "--limit",
+                        "50",
+                        "--connect",
+                        cluster.local.process("node-1").address());
+
+        assertThat(exit).isZero();
+        assertThat(out.toString()).hasLineCount(1);
+    }
+
+    @Test
     void jsonIsPrintedAsItWasWritten() {
         String odd = "[-0.0, 1e2,{\"a\":1,\"a\":2},\"x\\uD83D\",1e9999999999]";
         cluster.blocking.append(

@@ -35,10 +35,14 @@ class CutOffNodeTest implements PodScenario {
     @Override
     public void play(Path dir) throws Exception {
         try (PodCluster cluster = new PodCluster(dir, List.of("n1", "n2", "n3"))) {
-            cluster.operator.admin().send(new AdminRequest.SetDefaultFactor(3), RegistryReply.Done.class).join();
+            cluster.operator
+                    .admin()
+                    .send(new AdminRequest.SetDefaultFactor(3), RegistryReply.Done.class)
+                    .join();
             Credentials credentials = cluster.tokenFor(Grant.EVERYTHING);
             Probe probe = Probe.with(credentials);
-            BiPredicate<String, String> isOk = (node, path) -> probe.get(cluster.http(node) + path, 30_000).orElseThrow().ok();
+            BiPredicate<String, String> isOk = (node, path) ->
+                    probe.get(cluster.http(node) + path, 30_000).orElseThrow().ok();
             eventually("n1 is ready", () -> isOk.test("n1", "/readyz"));
             eventually("n2 is ready", () -> isOk.test("n2", "/readyz"));
 
@@ -47,7 +51,9 @@ class CutOffNodeTest implements PodScenario {
 
             eventually("n1 is not ready", () -> !isOk.test("n1", "/readyz"));
             assertThat(isOk.test("n1", "/healthz?require=fit")).isFalse();
-            assertThat(isOk.test("n1", "/healthz")).as("a restart would not help").isTrue();
+            assertThat(isOk.test("n1", "/healthz"))
+                    .as("a restart would not help")
+                    .isTrue();
             assertThat(isOk.test("n2", "/readyz")).isTrue();
             List<String> heard = new CopyOnWriteArrayList<>();
             assertThat(follow(cluster.http("n1"), credentials, heard)).succeedsWithin(Duration.ofSeconds(40));

@@ -1,15 +1,15 @@
 package io.streamlift.system;
 
-import io.streamlift.client.AppendResult;
-import io.streamlift.client.ClientOptions;
-import io.streamlift.client.StreamliftClient;
-import io.streamlift.client.Credentials;
 import static io.streamlift.system.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import io.streamlift.authority.Authority;
 import io.streamlift.authority.Holder;
+import io.streamlift.client.AppendResult;
+import io.streamlift.client.ClientOptions;
+import io.streamlift.client.Credentials;
+import io.streamlift.client.StreamliftClient;
 import io.streamlift.local.LocalProcess;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.tls.Pem;
@@ -54,11 +54,15 @@ class RenewalTest {
     @Test
     void aClientTrustsAnAuthorityThatItWasGivenAfterItsStart(@TempDir Path dir) throws Exception {
         Cli.run("certs create --node n1 --dir " + dir).succeeded();
-        Credentials credentials = Credentials.ofToken(dir.resolve("ca.pem"), secured.token(Grant.EVERYTHING).text());
-        try (StreamliftClient client = StreamliftClient.connect(ClientOptions.of(secured.node().address()).withCredentials(credentials))) {
+        Credentials credentials = Credentials.ofToken(
+                dir.resolve("ca.pem"), secured.token(Grant.EVERYTHING).text());
+        try (StreamliftClient client = StreamliftClient.connect(
+                ClientOptions.of(secured.node().address()).withCredentials(credentials))) {
             Files.writeString(dir.resolve("ca.pem"), Files.readString(secured.certs("ca.pem")));
 
-            assertThat(client.withDeadline(Duration.ofSeconds(30)).blocking().append("trusting", TestCluster.oneEvent()))
+            assertThat(client.withDeadline(Duration.ofSeconds(30))
+                            .blocking()
+                            .append("trusting", TestCluster.oneEvent()))
                     .isInstanceOf(AppendResult.Appended.class);
         }
     }
