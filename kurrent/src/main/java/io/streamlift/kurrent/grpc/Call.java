@@ -165,6 +165,12 @@ public final class Call {
         onProgress = action;
     }
 
+    /** When its connection was last busy with any call's events. Any thread may ask. */
+    public long connectionBusyNanos() {
+        OutputWatch output = stream.parent().pipeline().get(OutputWatch.class);
+        return output == null ? begunNanos : output.busyNanos();
+    }
+
     private void progressed() {
         shares.connection().touch();
         shares.slot().touch();

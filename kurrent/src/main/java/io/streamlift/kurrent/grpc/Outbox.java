@@ -44,13 +44,26 @@ final class Outbox {
                 var _ = write(last.bytes).addListener(last.written);
             } else {
                 awaitsSlice = true;
-                // Later, because the listener runs inside a flush.
+                ChannelFutureListener next = this::sliceWritten;
                 var _ = write(queue.element().bytes.readRetainedSlice(sliceBytes))
-                        .addListener(_ -> stream.eventLoop().execute(() -> {
-                            awaitsSlice = false;
-                            write(SLICE_BYTES);
-                        }));
+                        .addListener(next);
             }
+        }
+    }
+
+    private void sliceWritten(ChannelFuture slice) throws Exception {
+        if (slice.isSuccess()) {
+            // Later, because this runs inside a flush.
+            stream.eventLoop().execute(() -> {
+                awaitsSlice = false;
+                write(SLICE_BYTES);
+            });
+            return;
+        }
+        // At once, because the budget has already given the room of a call that is gone to others.
+        awaitsSlice = false;
+        while (!queue.isEmpty()) {
+            queue.remove().written.operationComplete(slice);
         }
     }
 
