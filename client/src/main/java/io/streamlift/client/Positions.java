@@ -1,9 +1,6 @@
 package io.streamlift.client;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.streamlift.protocol.client.ErrorCode;
-import io.streamlift.protocol.stream.StoredEvent;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

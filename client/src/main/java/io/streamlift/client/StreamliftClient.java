@@ -1,6 +1,5 @@
 package io.streamlift.client;
 
-import java.util.function.BiFunction;
 import io.streamlift.client.core.ClientCore;
 import io.streamlift.client.core.Consent;
 import io.streamlift.client.core.RetentionChange;
@@ -25,6 +24,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -234,7 +234,8 @@ public final class StreamliftClient implements AutoCloseable {
      * each doubling of the stream's length. Where times have fallen within the stream, it reads every event.
      */
     public CompletableFuture<Long> positionAt(String stream, Instant time) {
-        return firstFrom(stream, time, (kept, event) -> event.map(StoredEvent::position).orElse(kept.nextPosition()));
+        return firstFrom(
+                stream, time, (kept, event) -> event.map(StoredEvent::position).orElse(kept.nextPosition()));
     }
 
     /**
@@ -253,12 +254,15 @@ public final class StreamliftClient implements AutoCloseable {
         });
     }
 
-    private <T> CompletableFuture<T> firstFrom(String stream, Instant time, BiFunction<Kept, Optional<StoredEvent>, T> answer) {
+    private <T> CompletableFuture<T> firstFrom(
+            String stream, Instant time, BiFunction<Kept, Optional<StoredEvent>, T> answer) {
         Steps steps = new Steps(this);
         long timeMillis = time.plusNanos(999_999).toEpochMilli();
-        return retention(stream).get().thenCompose(kept -> new TimeLookup(steps, StreamName.of(stream), timeMillis)
-                .first(kept)
-                .thenApply(event -> answer.apply(kept, event)));
+        return retention(stream)
+                .get()
+                .thenCompose(kept -> new TimeLookup(steps, StreamName.of(stream), timeMillis)
+                        .first(kept)
+                        .thenApply(event -> answer.apply(kept, event)));
     }
 
     /** Asks the registry where the stream lives. */

@@ -1,9 +1,7 @@
 package io.streamlift.client;
 
-import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.Limits;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StoredEvent;
@@ -127,13 +125,18 @@ final class TimeLookup {
     /** Reads one page. A long scan ends when the deadline has passed, since a guess could leave events out. */
     private void read(long from, int limit, boolean backward, Consumer<Response.Page> then) {
         if (steps.isOverdue()) {
-            found.completeExceptionally(new StreamliftException(ErrorCode.REFUSED, "the search for the time took too long"));
+            found.completeExceptionally(
+                    new StreamliftException(ErrorCode.REFUSED, "the search for the time took too long"));
             return;
         }
-        CompletableFuture<?> unused = steps.client().transfer(stream).page(from, limit, backward).thenAccept(then).exceptionally(failure -> {
-            found.completeExceptionally(Steps.causeOf(failure));
-            return null;
-        });
+        CompletableFuture<?> unused = steps.client()
+                .transfer(stream)
+                .page(from, limit, backward)
+                .thenAccept(then)
+                .exceptionally(failure -> {
+                    found.completeExceptionally(Steps.causeOf(failure));
+                    return null;
+                });
     }
 
     private static long endOf(Response.Page page) {
@@ -141,6 +144,9 @@ final class TimeLookup {
     }
 
     private static StoredEvent eventOf(Response.Page page, int index) {
-        return page.events().slice(index, index + 1).toEvents(page.firstPosition() + index).get(0);
+        return page.events()
+                .slice(index, index + 1)
+                .toEvents(page.firstPosition() + index)
+                .get(0);
     }
 }

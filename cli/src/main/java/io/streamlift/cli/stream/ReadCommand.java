@@ -1,10 +1,10 @@
 package io.streamlift.cli.stream;
 
-import io.streamlift.client.Kept;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
 import io.streamlift.client.BlockingClient;
+import io.streamlift.client.Kept;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.time.Instant;
@@ -83,7 +83,8 @@ public final class ReadCommand implements Runnable {
         if (page.isEmpty()) {
             return;
         }
-        long firstKept = Math.max(kept.firstPosition(), kept.retention().firstKept(page.getFirst().position() + 1));
+        long firstKept = Math.max(
+                kept.firstPosition(), kept.retention().firstKept(page.getFirst().position() + 1));
         long left = limit;
         while (!page.isEmpty()) {
             EventView.print(page, output);
@@ -96,14 +97,19 @@ public final class ReadCommand implements Runnable {
             page = read(client, next, left);
             boolean wasKept = next >= firstKept && next < kept.nextPosition();
             if (page.isEmpty() ? wasKept : page.getFirst().position() != next) {
-                throw new IllegalStateException("the event at position " + next + " was deleted during the read, which ends here"
-                        + (page.isEmpty() ? "" : "; the next that is kept is at " + page.getFirst().position()));
+                throw new IllegalStateException(
+                        "the event at position " + next + " was deleted during the read, which ends here"
+                                + (page.isEmpty()
+                                        ? ""
+                                        : "; the next that is kept is at "
+                                                + page.getFirst().position()));
             }
         }
     }
 
     private List<StoredEvent> read(StreamliftClient client, long position, long left) {
         int count = Math.clamp(left, 0, PAGE_EVENTS);
-        return BlockingClient.await(backward ? client.readBackward(stream, position, count) : client.read(stream, position, count));
+        return BlockingClient.await(
+                backward ? client.readBackward(stream, position, count) : client.read(stream, position, count));
     }
 }

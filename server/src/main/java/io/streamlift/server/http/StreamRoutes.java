@@ -1,12 +1,12 @@
 package io.streamlift.server.http;
 
-import io.streamlift.protocol.stream.StoredEvent;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.sharing.TailStart;
 import io.streamlift.protocol.access.Right;
+import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.server.access.Caller;
 import java.time.Duration;
 import java.time.Instant;
@@ -81,7 +81,8 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
     }
 
     /** {@code seen} has been read already, and is the answer if everything has gone since. */
-    private CompletableFuture<Reply> read(String stream, long from, int limit, boolean backward, long dueNanos, List<StoredEvent> seen) {
+    private CompletableFuture<Reply> read(
+            String stream, long from, int limit, boolean backward, long dueNanos, List<StoredEvent> seen) {
         Gathering.Source source = (start, count, maxBytes) -> {
             long leftMillis = Math.max(1, (dueNanos - System.nanoTime()) / 1_000_000);
             StreamliftClient reader =
@@ -91,7 +92,9 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
         Gathering gathering = new Gathering(request.traffic(), request.connection(), source, limit, backward);
         return gathering
                 .from(from)
-                .thenApplyAsync(page -> page(page.events().isEmpty() ? new Gathering.Page(seen, false) : page), request.thread())
+                .thenApplyAsync(
+                        page -> page(page.events().isEmpty() ? new Gathering.Page(seen, false) : page),
+                        request.thread())
                 .whenComplete((_, _) -> gathering.release());
     }
 

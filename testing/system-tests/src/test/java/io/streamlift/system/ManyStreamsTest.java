@@ -1,17 +1,9 @@
 package io.streamlift.system;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.streamlift.cli.Main;
-import java.io.StringWriter;
-import java.io.PrintWriter;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
-import java.util.function.LongUnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.streamlift.cli.Main;
 import io.streamlift.client.Events;
 import io.streamlift.client.Head;
 import io.streamlift.protocol.access.Grant;
@@ -21,6 +13,8 @@ import io.streamlift.protocol.registry.RetentionDefault;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.http.HttpResponse;
 import java.security.GeneralSecurityException;
 import java.time.Instant;
@@ -28,12 +22,18 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -222,21 +222,33 @@ class ManyStreamsTest {
 
     @Test
     void aReadFromATimeLeavesNothingOutWhereTimesFall() {
-        // The time in seconds is the position plus 1,000, but for one event that is far ahead and a run that is far behind.
+        // The time in seconds is the position plus 1,000, but for one event that is far ahead and a run that is far
+        // behind.
         LongUnaryOperator secondOf = at -> at == 2_600 ? 9_000 : at >= 700 && at < 2_300 ? 5 : at + 1_000;
         List<EventBlock> events = LongStream.range(0, 3_000)
                 .mapToObj(at -> EventBlock.timed(Events.json("t", "{}"), secondOf.applyAsLong(at) * 1_000))
                 .toList();
         for (int at = 0; at < events.size(); at += 500) {
-            cluster.client.transfer(StreamName.of("fall/a")).importEvents(at, EventBlock.concat(events.subList(at, at + 500))).join();
+            cluster.client
+                    .transfer(StreamName.of("fall/a"))
+                    .importEvents(at, EventBlock.concat(events.subList(at, at + 500)))
+                    .join();
         }
 
         for (long second : new long[] {1, 5, 1_100, 1_699, 2_000, 3_400, 3_700, 8_000, 9_001}) {
             Instant time = Instant.ofEpochSecond(second);
             assertThat(cluster.blocking.positionAt("fall/a", time))
-                    .isEqualTo(LongStream.range(0, 3_000).filter(at -> secondOf.applyAsLong(at) >= second).min().orElse(3_000));
-            assertThat(positions("GET /v1/streams/fall%2Fa/events?limit=1&direction=backward&from_time=" + time, reader("fall/")))
-                    .isEqualTo(LongStream.range(0, 3_000).filter(at -> secondOf.applyAsLong(at) <= second).max().stream().boxed().toList());
+                    .isEqualTo(LongStream.range(0, 3_000)
+                            .filter(at -> secondOf.applyAsLong(at) >= second)
+                            .min()
+                            .orElse(3_000));
+            assertThat(positions(
+                            "GET /v1/streams/fall%2Fa/events?limit=1&direction=backward&from_time=" + time,
+                            reader("fall/")))
+                    .isEqualTo(
+                            LongStream.range(0, 3_000).filter(at -> secondOf.applyAsLong(at) <= second).max().stream()
+                                    .boxed()
+                                    .toList());
         }
     }
 
@@ -246,11 +258,13 @@ class ManyStreamsTest {
         cluster.appendToEach(List.of("ahead/a"));
         cluster.client.retention("ahead/a").limit(0, 1).join();
         AtomicBoolean done = new AtomicBoolean();
-        var posting = CompletableFuture.runAsync(() -> {
-            while (!done.get()) {
-                cluster.appendToEach(List.of("ahead/a"));
-            }
-        }, Thread.ofVirtual()::start);
+        var posting = CompletableFuture.runAsync(
+                () -> {
+                    while (!done.get()) {
+                        cluster.appendToEach(List.of("ahead/a"));
+                    }
+                },
+                Thread.ofVirtual()::start);
 
         String read = "GET /v1/streams/ahead%2Fa/events?from_time=2999-01-01T00:00:00Z";
         try {
@@ -268,7 +282,13 @@ class ManyStreamsTest {
     @ValueSource(strings = {"--from=0", "--backward"})
     void theCommandFailsIfADeletionTakesAllThatItHadYetToRead(String start) {
         String stream = "cut/" + start;
-        cluster.client.append(stream, Stream.generate(() -> Events.json("t", "{}")).limit(1_500).toList()).join();
+        cluster.client
+                .append(
+                        stream,
+                        Stream.generate(() -> Events.json("t", "{}"))
+                                .limit(1_500)
+                                .toList())
+                .join();
         PrintWriter deleting = new PrintWriter(new StringWriter() {
             @Override
             public void write(String text, int offset, int length) {
@@ -280,7 +300,9 @@ class ManyStreamsTest {
         });
         StringWriter err = new StringWriter();
 
-        int exitCode = Main.commandLine().setOut(deleting).setErr(new PrintWriter(err))
+        int exitCode = Main.commandLine()
+                .setOut(deleting)
+                .setErr(new PrintWriter(err))
                 .execute("read", stream, start, "--dir", cluster.local.dir().toString());
 
         assertThat(exitCode).isEqualTo(1);
