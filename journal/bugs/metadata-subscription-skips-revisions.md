@@ -8,6 +8,7 @@
 
 **Fix.** The registry also keeps the last 256 replaced revisions in a ring, and the subscription asks for the next one by number. Sets of one stream are at least 15 ms apart, so the ring lasts for almost four polls.
 At a gap the subscription ends with an error. That error alone would have been truthful, but any two sets within a second would have ended every subscription.
+A subscription also ends now when its stream is deleted for good, where it went silent.
 
 **Tests.** `StreamMetadataTest.theLastReplacedRevisionsAreKept`, `MetadataTest.aSubscriptionEndsRatherThanSkipARevisionThatIsNoLongerKept`, and a case in `retention.test.js`.
 

@@ -83,6 +83,7 @@ test("a tombstoned stream says so to everything, and its metadata goes with it",
   await client.appendToStream("hard", numbered(0, 2));
   await client.setStreamMetadata("hard", { owner: "ann" });
   const heard = await follow(other, "hard");
+  const ofMetadata = await follow(other, "$$hard");
   await assert.rejects(client.tombstoneStream("hard", { expectedRevision: 0n }), CONFLICT);
 
   await client.tombstoneStream("hard", { expectedRevision: 1n });
@@ -96,6 +97,8 @@ test("a tombstoned stream says so to everything, and its metadata goes with it",
   assert.equal((await client.getStreamMetadata("hard")).metadata, undefined);
   await eventually("the subscription ends", () => heard.errors.length);
   assert.equal(heard.errors[0].type, "stream-deleted");
+  await eventually("the subscription to its metadata ends", () => ofMetadata.errors.length);
+  assert.equal(ofMetadata.errors[0].type, "stream-deleted");
 });
 
 test("sets that race are each made once, and the limits in force are those of the last", async () => {

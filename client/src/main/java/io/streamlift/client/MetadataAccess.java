@@ -59,10 +59,15 @@ public final class MetadataAccess {
         return ask(null).thenCompose(known -> revisionsIn(known, from, limit, backward));
     }
 
-    /** The first revision from that one on that can still be had. The registry keeps the last few that were replaced. */
+    /**
+     * The first revision from that one on that can still be had. The registry keeps the last few that were replaced. It fails once the
+     * stream has been deleted for good, since none will come.
+     */
     public CompletableFuture<Optional<StoredEvent>> firstFrom(long revision) {
         return ask(null, revision)
-                .thenCompose(known -> revisionsIn(known, revision, 1, false))
+                .thenCompose(known -> known.deleted()
+                        ? CompletableFuture.failedFuture(deletedForGood())
+                        : revisionsIn(known, revision, 1, false))
                 .thenApply(found -> found.stream().findFirst());
     }
 
@@ -171,6 +176,10 @@ public final class MetadataAccess {
                         Steps.codeOf(failure) == ErrorCode.NO_SUCH_STREAM || Steps.codeOf(failure) == ErrorCode.DELETED
                                 ? completedFuture(List.of())
                                 : CompletableFuture.failedFuture(failure));
+    }
+
+    static StreamliftException deletedForGood() {
+        return new StreamliftException(ErrorCode.DELETED, "the stream has been deleted for good");
     }
 
     private String oldStream() {

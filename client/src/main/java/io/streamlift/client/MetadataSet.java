@@ -77,7 +77,7 @@ final class MetadataSet {
             return repeat(kept.epoch(), known.receipt());
         }
         if (known.deleted()) {
-            throw new StreamliftException(ErrorCode.DELETED, "the stream has been deleted for good");
+            throw MetadataAccess.deletedForGood();
         }
         StreamMetadata latest = known.latest();
         return oldSetsToSearch(known).thenCompose(oldSets -> {

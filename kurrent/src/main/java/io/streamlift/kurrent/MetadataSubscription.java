@@ -42,8 +42,10 @@ final class MetadataSubscription {
 
     private void poll() {
         if (!call.hasEnded()) {
-            var next =
-                    streams.client().metadata(Metadata.ownerOf(source.stream())).firstFrom(nextRevision);
+            String owner = Metadata.ownerOf(source.stream());
+            var next = streams.client().metadata(owner).firstFrom(nextRevision).exceptionally(failure -> {
+                throw Problem.about(owner, failure);
+            });
             Problem.orElse(call, next, found -> found.ifPresentOrElse(this::deliver, this::pause));
         }
     }

@@ -1,0 +1,60 @@
+package io.streamlift.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.HttpVersion;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.sharing.TailMemory;
+import io.streamlift.client.sharing.TailStart;
+import io.streamlift.protocol.budget.Budget;
+import io.streamlift.server.access.Caller;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TailSetTest {
+    private static final int ASKED = 200;
+
+    /** What the other sets leave of the budget, as that many tails with short names. */
+    private static final int ROOM_TAILS = 200;
+
+    private static final int SHORT_TAIL_BYTES = 2_400;
+
+    @Test
+    void aSetHasRoomForFewerTailsIfTheirNamesAreLong() {
+        assertThat(tailsTaken("a")).isBetween(95, 110);
+        assertThat(tailsTaken("a".repeat(250))).isBetween(50, 60);
+    }
+
+    private static int tailsTaken(String prefix) {
+        Traffic traffic = new Traffic(new TailMemory(32 << 20));
+        fillAlmost(traffic.tailsInSets);
+        var changes = new TailChanges(
+                IntStream.range(0, ASKED)
+                        .mapToObj(n -> new TailChanges.Add(prefix + n, TailStart.at(0)))
+                        .toList(),
+                List.of());
+        EmbeddedChannel channel = new EmbeddedChannel();
+        var connection =
+                new SseResponse.Connection(channel, HttpVersion.HTTP_1_1, traffic.connections.open(() -> {}), traffic);
+        try (StreamliftClient unreachable = StreamliftClient.connect("127.0.0.1:1")) {
+            new TailSet(connection, new Reply.Tails(unreachable, Caller.UNLIMITED, changes)).start(changes);
+            int taken = traffic.tails.get();
+            channel.finishAndReleaseAll();
+            return taken;
+        }
+    }
+
+    /** A share may pin only half of what is left. */
+    private static void fillAlmost(Budget budget) {
+        long room = ROOM_TAILS
+                * SHORT_TAIL_BYTES
+                * budget.capacity()
+                / Runtime.getRuntime().maxMemory();
+        for (long left = budget.capacity(); left > room; left = budget.capacity() - budget.used()) {
+            assertThat(budget.open(() -> {}).identify(new Object()).pin(Math.min(left / 2, left - room)))
+                    .isTrue();
+        }
+    }
+}
