@@ -48,7 +48,7 @@ final class CallHandler extends FrameHandler {
             Budget connections,
             Budget memory) {
         this.own = own;
-        listings = new TableListings(channel);
+        listings = new TableListings(channel, service);
         this.service = service;
         evict = () -> channel.eventLoop().execute(() -> {
             complain(channel, "this member needs the room for other callers");
@@ -117,10 +117,7 @@ final class CallHandler extends FrameHandler {
         open++;
         slot.touch();
         throttle(channel);
-        listings.serveInTurn(
-                call,
-                () -> service.apply(call)
-                        .thenAcceptAsync(answer -> send(channel, number, answer), channel.eventLoop()));
+        listings.serveInTurn(call, answer -> send(channel, number, answer));
     }
 
     @Override

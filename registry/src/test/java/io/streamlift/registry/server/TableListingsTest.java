@@ -45,6 +45,22 @@ class TableListingsTest {
     }
 
     @Test
+    void allThatHaveWaitedShareOneRunAndAreSentOnlyAsTheCallerReads() {
+        begun.getFirst().complete(new Answer.Reply(new RegistryReply.Done("")));
+        channel.runPendingTasks();
+        channel.releaseOutbound();
+        setWritable(false);
+        begun.getLast().complete(new Answer.Reply(new RegistryReply.Done("")));
+        channel.runPendingTasks();
+        assertThat(channel.outboundMessages()).isEmpty();
+
+        setWritable(true);
+
+        assertThat(channel.outboundMessages()).hasSize(799);
+        assertThat(begun).hasSize(2);
+    }
+
+    @Test
     void otherCallsDoNotWaitBehindThem() {
         ask(new AdminRequest.ListTokens(0));
         ask(new AdminRequest.GetWave(1));

@@ -25,7 +25,7 @@ final class AdminProxy {
     /** A request takes one more place for each so many of its bytes, which bounds their memory too. */
     private static final int BYTES_A_PLACE = 1 << 10;
 
-    /** The registry answers these one at a time, so this bounds how long another caller waits behind them. */
+    /** The registry sends their answers one at a time, so this bounds how long another caller waits behind them. */
     private static final int PLACES_FOR_A_TABLE = 16;
 
     private final Function<RegistryRequest, CompletableFuture<RegistryReply>> registry;
