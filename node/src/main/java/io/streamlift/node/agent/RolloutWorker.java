@@ -78,19 +78,26 @@ final class RolloutWorker {
             shards.share(
                     changes.subList(0, count),
                     RecordChange::stream,
-                    this::request,
+                    (shard, share, done) -> request(shard, share, false, done),
                     () -> home.host.schedule(
                             home.nowMillis() - begunMillis, () -> apply(changes.subList(count, changes.size()), then)));
         }
     }
 
-    private void request(Shard shard, List<RecordChange.Retain> changes, Runnable done) {
+    private void request(Shard shard, List<RecordChange.Retain> changes, boolean insist, Runnable done) {
         Runnable one = Countdown.of(changes.size(), done);
         Caller caller = shard.caller(new OwnLink(answer -> {
             if (answer instanceof Response.Retained) {
                 progressed.set(true);
             }
-            one.run();
+            if (answer instanceof Response.Redirect redirect
+                    && !redirect.record().exists()
+                    && !insist) {
+                // A slow node turns a request away without loading its stream, which it may be the only one to hold.
+                request(shard, List.of(changes.get((int) redirect.id())), true, one);
+            } else {
+                one.run();
+            }
         }));
         for (int id = 0; id < changes.size(); id++) {
             RecordChange.Retain change = changes.get(id);
@@ -100,7 +107,7 @@ final class RolloutWorker {
                             id,
                             change.stream(),
                             change.epoch(),
-                            false,
+                            insist,
                             change.epoch(),
                             Request.ANY_POSITION,
                             change.retention()));

@@ -15,11 +15,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Tells nodes which streams have yet to get their prefix's limits, and finds out when none is left. Each stream's leader makes the change,
  * as it does a client's, since a write to the registry fences nobody and only the leader knows what the old limits have taken.
+ * It then restates the limits, which shows that they are in force.
  *
  * <p>A stream that needs nothing more of a rollout never will again. So one pass that waits at each stream that does shows the end.
  */
@@ -38,7 +38,7 @@ final class RetentionRollouts {
     }
 
     RegistryReply.OwedLimits find(NodeRequest.FindOwedLimits request) {
-        Finder finder = new Finder(request.node(), request.helps() && isWaitedFor(request.node()));
+        Finder finder = new Finder(request.node(), request.helps());
         byte[] passed = NameRange.ALL.from();
         for (NameRange range : ranges()) {
             if (Arrays.compareUnsigned(range.from(), passed) >= 0) {
@@ -68,13 +68,6 @@ final class RetentionRollouts {
             tables.retentionDefaults.putRollout(new RetentionRollout(
                     rollout.prefix(), rollout.number(), rollout.checked() + passed[0], next, next == null));
         }
-    }
-
-    private boolean isWaitedFor(int node) {
-        return tables.retentionDefaults.unfinishedRollouts().stream()
-                .flatMap(rollout -> Stream.ofNullable(rollout.next()))
-                .anyMatch(stream ->
-                        tables.records.stored(stream).record().quorum().contains(node));
     }
 
     /** In the order of names, so a range that lies within another follows it. */

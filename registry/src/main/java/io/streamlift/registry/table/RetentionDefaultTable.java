@@ -74,7 +74,7 @@ public final class RetentionDefaultTable {
             return null;
         }
         Retention wanted = Objects.requireNonNull(of(stream)).appliedTo(present);
-        return wanted.equals(present) ? null : wanted;
+        return wanted.equals(present) && row.rollout() != Row.UNCONFIRMED_ROLLOUT ? null : wanted;
     }
 
     /** That of the longest prefix which the name has. */

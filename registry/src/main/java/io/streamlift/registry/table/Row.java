@@ -36,6 +36,12 @@ public record Row(
     /** Shares a byte with {@link #owedFactor}, if {@link #rollout} follows. */
     private static final int HAS_ROLLOUT = 0x80;
 
+    /**
+     * As {@link #rollout}: a rollout has changed the limits, and perhaps only the proposer knows. They are owed again, since a leader
+     * proposes a change only once a majority has the record.
+     */
+    public static final long UNCONFIRMED_ROLLOUT = Long.MAX_VALUE;
+
     public static final Row NONE = new Row(StreamRecord.NONE, 0, 0);
 
     public Row(StreamRecord record, long born, long wave) {

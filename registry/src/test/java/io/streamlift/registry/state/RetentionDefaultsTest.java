@@ -94,7 +94,12 @@ class RetentionDefaultsTest {
         retain("chat/own", new Retention(0, 0, 9, false));
         retain("chat/own", Retention.EVERYTHING);
         retain("chat/truncated", new Retention(3, 0, 0, false));
-        scene.change(1, new RecordChange.ApplyDefault(owed(1, false).getFirst()));
+        for (int round = 0; round < 2; round++) {
+            assertThat(owed(1, false))
+                    .as("a stream is owed until its change is confirmed")
+                    .hasSize(3);
+            scene.change(1, new RecordChange.ApplyDefault(owed(1, false).getFirst()));
+        }
         scene.tick();
         scene.registry = new Registry(scene.store);
 
@@ -107,8 +112,11 @@ class RetentionDefaultsTest {
                         new SetRetentionDefault(new RetentionDefault("chat/legal/", 0, 0, 0), Action.REMOVE, ANY)))
                 .contains("still being given");
 
-        owed(1, false).forEach(change -> scene.change(1, new RecordChange.ApplyDefault(change)));
-        scene.tick();
+        for (int round = 0; round < 2; round++) {
+            assertThat(rollouts()).noneMatch(RetentionRollout::done);
+            owed(1, false).forEach(change -> scene.change(1, new RecordChange.ApplyDefault(change)));
+            scene.tick();
+        }
 
         assertThat(rollouts()).containsExactly(new RetentionRollout("chat/", 2, 7, null, true));
         assertThat(scene.record(StreamName.of("chat/truncated")).retention()).isEqualTo(new Retention(3, 0, 5, false));

@@ -103,6 +103,68 @@ class RetentionRolloutTest {
                 .allMatch(stream -> stream.record().retention().maxCount() == (stream.equals(exempt) ? 50 : 2));
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void itIsNotDoneWhileTheSuccessorOfAKilledLeaderShowsWhatItDeleted(long seed) {
+        var cluster = SimulatedCluster.of(seed, "a", "b", "c");
+        SimStream stream = cluster.stream("chat/1");
+        stream.appendAndAwaitAck("one", "two", "three");
+        stream.moveAndAwaitSettled("a", "b", "c");
+        cluster.runFor(Duration.ofSeconds(5));
+        SimNode leader = cluster.node(stream.quorum().getFirst());
+
+        setForAll(cluster, 1);
+        cluster.runUntil(() -> stream.record().retention().maxCount() == 1);
+        leader.crash();
+        cluster.runUntil(() -> isDone(cluster));
+        cluster.registry().stop();
+
+        assertThat(stream.readAll()).containsExactly("three");
+    }
+
+    @Test
+    void itEndsOnASlowNode() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        cluster.keepCachesFull();
+        streamsOfThreeEvents(cluster, 1);
+        SimStream busy = cluster.createStreamOn("a");
+        // So that its streams must be loaded.
+        cluster.runFor(Duration.ofMinutes(5));
+        cluster.node("a").disk().slowTo(Duration.ofMillis(370), Duration.ofMillis(380));
+
+        for (int round = 0; round < 200; round++) {
+            busy.appendAndAwaitAck("keeps the disk busy");
+            if (round == 50) {
+                setForAll(cluster, 2);
+            }
+        }
+
+        assertThat(isDone(cluster)).isTrue();
+    }
+
+    @Test
+    void aStreamOnADeadNodeHoldsUpNoneWhoseFirstNodeIsCutOffFromItsPeers() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c", "d");
+        SimStream stranded = cluster.stream("chat/1");
+        SimStream other = cluster.stream("chat/2");
+        stranded.appendAndAwaitAck("one");
+        other.appendAndAwaitAck("one");
+        stranded.moveAndAwaitSettled("d");
+        other.moveAndAwaitSettled("a", "b", "c");
+        cluster.node("d").crash();
+        String first = other.quorum().getFirst();
+        cluster.nodes().stream()
+                .filter(node -> !node.name().equals(first))
+                .forEach(
+                        node -> cluster.cut(node.endpoint(), cluster.node(first).endpoint()));
+        other.appendAndAwaitAck("two");
+
+        setForAll(cluster, 1);
+        cluster.runFor(Duration.ofSeconds(40));
+
+        assertThat(other.readAll()).containsExactly("two");
+    }
+
     /** A wave gives the streams new epochs meanwhile, in which they stand as wanted though the change was not made. */
     @ParameterizedTest
     @MethodSource("seeds")
