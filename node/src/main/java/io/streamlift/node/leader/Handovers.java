@@ -128,7 +128,7 @@ public final class Handovers {
 
     /** For a leader whose disk is full. */
     boolean toMemberWithRoom(Leader leader) {
-        return toAny(leader, Successors.withRoom(shard, leader.record(), leader::mayHandOverTo));
+        return toAny(leader, Successors.withRoom(shard, leader.record(), leader::mayHandOverInMoveTo));
     }
 
     /** For a leader in mid-move that cannot reach the registry. */
@@ -137,6 +137,14 @@ public final class Handovers {
         return leader.move() != null
                 && term != null
                 && toAny(leader, Successors.nearRegistry(shard, leader.record(), term.members()::canSucceed));
+    }
+
+    /** A member plans only moves whose nodes it reaches. So it can lead one that a cut link would make this node give up. */
+    boolean ifTargetIsOutOfReach(Leader leader) {
+        return leader.planner != NodeList.NOBODY
+                && !leader.record().next().all(shard.peers::isAlive)
+                && leader.mayHandOverInMoveTo(leader.planner)
+                && toAny(leader, leader.planner);
     }
 
     static boolean toAny(Leader leader, int successor) {

@@ -39,8 +39,18 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Answered {@code Records} with the stream's current record. */
     record Describe(StreamName stream) implements AdminRequest {}
 
-    /** Answered {@code Metadata}, which also says whether metadata with this event id has been set. */
-    record GetMetadata(StreamName stream, @Nullable UUID id) implements AdminRequest {}
+    /**
+     * Answered {@code Metadata}, which also says whether metadata with this event id has been set.
+     *
+     * @param fromRevision the first replaced revision that is still kept, from this one on, is given in place of the latest
+     */
+    record GetMetadata(StreamName stream, @Nullable UUID id, long fromRevision) implements AdminRequest {
+        public static final long LATEST = Long.MAX_VALUE;
+
+        public GetMetadata(StreamName stream, @Nullable UUID id) {
+            this(stream, id, LATEST);
+        }
+    }
 
     /** Answered {@code Cluster}. */
     record Status() implements AdminRequest {}
@@ -186,6 +196,9 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Answered {@code Streams}, with those of these whose metadata is in the registry. */
     record FindMetadata(List<StreamName> streams) implements AdminRequest {}
 
+    /** Answered {@code BackupFacts}. */
+    record GetBackupFacts(List<StreamName> streams) implements AdminRequest {}
+
     /** The streams with the node of this id in their quorum. Answered {@code Streams}, in name order. */
     record ListStreamsOn(int node, @Nullable StreamName after, int limit) implements AdminRequest {}
 
@@ -292,6 +305,7 @@ public sealed interface AdminRequest extends RegistryRequest {
                 || this instanceof ListStreams
                 || this instanceof ListByPrefix
                 || this instanceof FindMetadata
+                || this instanceof GetBackupFacts
                 || this instanceof ListStreamsOn
                 || this instanceof ListAwaitingReset
                 || this instanceof ListPending;

@@ -202,6 +202,16 @@ final class AdminRequestCodec {
                     get.stream().write(out);
                     Optionals.write(get.id(), out, (id, to) -> to.uuid(id));
                 });
+        codec.addLater(
+                247,
+                GetMetadata.class,
+                get -> get.fromRevision() != GetMetadata.LATEST,
+                in -> new GetMetadata(StreamName.read(in), in.bool() ? in.uuid() : null, in.fixed64()),
+                (get, out) -> {
+                    get.stream().write(out);
+                    Optionals.write(get.id(), out, (id, to) -> to.uuid(id));
+                    out.fixed64(get.fromRevision());
+                });
         codec.add(
                 65,
                 ListStreams.class,
@@ -250,6 +260,17 @@ final class AdminRequestCodec {
                 CreateStreams.class,
                 in -> new CreateStreams(in.list(NewStream::read)),
                 (create, out) -> out.list(create.streams(), NewStream::write));
+        codec.addLater(
+                184,
+                CreateStreams.class,
+                create -> create.streams().stream().anyMatch(NewStream::hasRecovery),
+                in -> new CreateStreams(in.list(NewStream::readWithRecovery)),
+                (create, out) -> out.list(create.streams(), NewStream::writeWithRecovery));
+        codec.add(
+                185,
+                AdminRequest.GetBackupFacts.class,
+                in -> new AdminRequest.GetBackupFacts(in.list(StreamName::read)),
+                (find, out) -> out.list(find.streams(), StreamName::write));
         codec.add(
                 183,
                 FindMetadata.class,
