@@ -27,7 +27,7 @@ final class TimeFaults {
     /** A node notices that it is in touch again only at its next heartbeats. */
     private static final int TICKS_TO_RECOVER = 4;
 
-    /** A node that the registry does not hear saves its count every 10 s. */
+    /** A node that the registry does not hear saves its count within 10 s. */
     private static final int TICKS_TO_SAVE = 42;
 
     private static final long TICK_NANOS = SimulatedCluster.PATROL_PERIOD.toNanos();
