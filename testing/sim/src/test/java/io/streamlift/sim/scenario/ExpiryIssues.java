@@ -29,20 +29,20 @@ class ExpiryIssues {
         var cluster = SimulatedCluster.of(1, "a", "b", "c", "d", "e");
         SimStream stream = cluster.createStreamOn("a");
         stream.moveAndAwaitSettled("a", "b", "c");
-        stream.retainAndAwait(new RetentionChange(0, new RetentionChange.Limits(AGE_MILLIS, Retention.UNLIMITED), false));
+        stream.retainAndAwait(
+                new RetentionChange(0, new RetentionChange.Limits(AGE_MILLIS, Retention.UNLIMITED), false));
         stream.appendAndAwaitAck("expires");
         cluster.runFor(ofSeconds(5));
         SimNode survivor = cluster.node("c");
-        cluster.isolate("c");
+        List<SimNode> lost = List.of(cluster.node("a"), cluster.node("b"));
+        lost.forEach(node -> cluster.cut(node.endpoint(), survivor.endpoint()));
         survivor.pause();
         survivor.runTimerAt(0);
         cluster.runFor(ofMinutes(11));
         assumeTrue(stream.readAll().isEmpty());
 
-        List<SimNode> lost = List.of(cluster.node("a"), cluster.node("b"));
         lost.forEach(SimNode::crash);
         survivor.runTimerAt(1);
-        cluster.network().heal();
         survivor.resume();
         cluster.runFor(ofSeconds(30));
         lost.forEach(SimNode::retire);
@@ -60,7 +60,8 @@ class ExpiryIssues {
 
         var doubts = new UpgradeDoubts(clock, new FirstReleaseEnd(stoppedMillis, 0), () -> stoppedMillis - 300_000);
 
-        assertThat(doubts.mayHaveHidden(new Retention(0, AGE_MILLIS, Retention.UNLIMITED, false), stoppedMillis - AGE_MILLIS - 1))
+        assertThat(doubts.mayHaveHidden(
+                        new Retention(0, AGE_MILLIS, Retention.UNLIMITED, false), stoppedMillis - AGE_MILLIS - 1))
                 .as("an event that was due is in doubt")
                 .isTrue();
     }

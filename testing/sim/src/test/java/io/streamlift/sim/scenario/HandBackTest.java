@@ -379,6 +379,12 @@ class HandBackTest {
 
     @Test
     void readsCauseNoFlushAnywhereAndAskOnlyAsManyAsAreNeeded() {
+        // An answer that takes three round trips is rightly hedged. These are too long for a hiccup to cause that.
+        cluster.nodes().forEach(node -> node.endpoint().to(a.endpoint()).lagBy(ofMillis(2)));
+        for (int read = 0; read < 50; read++) {
+            var _ = stream.readAll();
+        }
+        cluster.runFor(ofSeconds(3));
         long reads = count("reads_total");
         long questions = count("witness_questions_total");
         cluster.nodes().forEach(node -> node.disk().stall());
