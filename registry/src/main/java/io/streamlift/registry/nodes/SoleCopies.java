@@ -7,6 +7,7 @@ import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -54,6 +55,12 @@ public final class SoleCopies {
 
     /** Whether a node that looks up still relies on it as a witness. If it has died meanwhile, {@link #witnessed} will grow. */
     public boolean witnessPending;
+
+    /**
+     * The nodes with streams at factor 1 that have it as a witness, but that their other witnesses could verify. That lasts only until
+     * one of those restarts.
+     */
+    public final Set<NodeEntry> spareWitnessOf = new TreeSet<>(Comparator.comparingInt(NodeEntry::id));
 
     private final NodeTable nodes;
     private final NodeEntry node;
@@ -208,12 +215,18 @@ public final class SoleCopies {
     }
 
     /** An owner that runs replaces a witness that is leaving, and its heartbeat shows when it has changed over. */
+    public static boolean replacesWitnesses(NodeEntry owner) {
+        return owner.isUp() && !owner.awaitsTestimony();
+    }
+
     private void addIfWitnessed(NodeList quorum, long streams) {
         NodeEntry owner = nodes.get(quorum.get(0));
         if (quorum.size() == 1 && DiskVerification.hingesOn(nodes, owner, node.id(), _ -> false)) {
-            boolean replacesIt = owner.isUp() && !owner.awaitsTestimony();
+            boolean replacesIt = replacesWitnesses(owner);
             witnessed += replacesIt ? 0 : streams;
             witnessPending |= replacesIt;
+        } else if (quorum.size() == 1 && nodes.hasThirdVersion() && Testimonies.mayBeAsked(node, owner)) {
+            spareWitnessOf.add(owner);
         }
     }
 

@@ -54,13 +54,29 @@ final class Testimonies {
         return !witness.isRetired() && hasFile(witness, owner);
     }
 
+    /** Whether it may know something of the owner's disk that the registry has yet to hear. */
+    static boolean mayBeAsked(NodeEntry witness, NodeEntry owner) {
+        return !owner.isRetired()
+                && (!owner.farewell || owner.awaitsTestimony())
+                && owner.isWitnessedBy(witness.id())
+                && canTestify(witness, owner)
+                && !(owner.isPanelClosed() && owner.testified.contains(witness.id()));
+    }
+
     /** Whether it has restarted since the owner last reported all of its journal. Never so before the third version. */
     static boolean hasRestarted(NodeEntry witness, NodeEntry owner) {
         return witness.disk.restartPosition > reportedPositionOf(owner);
     }
 
     private NodeList counted(NodeEntry owner) {
-        return nodes.hasThirdVersion() ? owner.testified.filter(id -> isCredible(nodes.get(id))) : owner.testified;
+        return nodes.hasThirdVersion()
+                ? owner.testified.filter(id -> hasRunOn(nodes.get(id), owner) || isCredible(nodes.get(id)))
+                : owner.testified;
+    }
+
+    /** Whether one process is known to have done all its witnessing since the owner last reported. The disk that it started on is then of no account. */
+    private static boolean hasRunOn(NodeEntry witness, NodeEntry owner) {
+        return witness.disk.restartPosition > 0 && !hasRestarted(witness, owner);
     }
 
     private NodeList missing(NodeEntry owner, NodeList heard) {

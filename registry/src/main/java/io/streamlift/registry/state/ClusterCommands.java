@@ -60,7 +60,9 @@ final class ClusterCommands {
             requireHarmless(node, dependents);
         }
         // One who accepts any loss at all needs no exact count.
-        if ((dependents.pending || dependents.witnessPending || (!request.force() && dependents.unfenced > 0))
+        if ((dependents.pending
+                        || dependents.witnessPending
+                        || (!request.force() && (dependents.unfenced > 0 || !dependents.spareWitnessOf.isEmpty())))
                 && !(request.acceptDataLoss() && request.maxStreams() == Long.MAX_VALUE)) {
             departures.await(node, asker);
             return new RegistryReply.Unavailable("the peers of node '" + node.name()
@@ -157,6 +159,16 @@ final class ClusterCommands {
                                 ? ""
                                 : ". With --force alone, " + dependents.unasked
                                         + " at factor 1 go on without its word, and may lack acknowledged events"));
+        List<String> owners = dependents.spareWitnessOf.stream()
+                .filter(owner -> !SoleCopies.replacesWitnesses(owner))
+                .map(NodeEntry::name)
+                .toList();
+        require(
+                owners.isEmpty(),
+                "node '" + node.name() + "' is a witness of " + String.join(", ", owners)
+                        + ", whose disks have yet to be verified after a crash. Start those nodes and their witnesses first,"
+                        + " or retire it by force. Their streams at factor 1 then wait for `streamlift cluster vouch` if another"
+                        + " witness restarts before they are verified");
     }
 
     Done invite(String name) {

@@ -85,6 +85,24 @@ class DiskVerificationTest {
     }
 
     @Test
+    void aWitnessThatHasRunOnCountsThoughItsOwnDiskAwaitsADeadNode() {
+        Scene scene = new Scene(3);
+        scene.create(1, "s");
+        scene.create(2, "t");
+        scene.pass(2_000);
+        scene.node(2).running = false;
+        scene.kill(3);
+        assertThat(scene.start(scene.node(2)).disk()).isEqualTo(DiskStanding.AWAITS_WITNESSES);
+        scene.pass(20_000);
+
+        scene.kill(1);
+        scene.start(scene.node(1));
+
+        assertThat(scene.beat(scene.node(1)).disk()).isEqualTo(DiskStanding.ADMITTED);
+        assertThat(scene.beat(scene.node(2)).disk()).isEqualTo(DiskStanding.AWAITS_WITNESSES);
+    }
+
+    @Test
     void aWitnessThatReturnsExposesAFalseVouchAcrossRestarts() {
         Scene scene = vouchedWithoutTheWitness(10);
         scene.start(scene.node(1));

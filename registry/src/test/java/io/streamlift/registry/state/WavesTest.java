@@ -447,7 +447,7 @@ class WavesTest {
                         .quorum()
                         .equals(NodeList.of(view.slotOf(stream).get(0))));
         assertThat(scene.create(1, "late").lists(1)).isFalse();
-        assertThat(scene.ask(new Retire("n1", false))).isInstanceOf(Done.class);
+        assertThat(scene.askUntilAnswered(new Retire("n1", false))).isInstanceOf(Done.class);
     }
 
     @Test

@@ -113,12 +113,27 @@ class WitnessAssignmentTest {
     }
 
     @Test
-    void norDoesTheFirstOfThree() {
+    void theFirstOfThreeIsKeptUntilTheOwnerIsBackSinceAnotherMayRestart() {
+        scene = withAStream(4);
+        scene.node(1).running = false;
+        scene.node(4).running = false;
+        scene.pass(2_500);
+        assertThat(scene.ask(new Retire("n4", false))).isInstanceOf(Unavailable.class);
+        scene.pass(3_000);
+        assertThat(scene.rejection(new Retire("n4", false))).contains("'n4' is a witness of n1");
+
+        scene.start(scene.node(1));
+
+        assertThat(scene.askUntilAnswered(new Retire("n4", false))).isInstanceOf(Done.class);
+    }
+
+    @Test
+    void forceGivesUpTheFirstOfThreeWithNothingAtStake() {
         scene = withAStream(4);
         scene.nodes.forEach(node -> node.running = node.id == 2);
         scene.pass(5_500);
 
-        assertThat(scene.ask(new Retire("n3", false))).isInstanceOf(Done.class);
+        assertThat(((Done) scene.ask(new Retire("n3", true))).message()).endsWith("its files are untouched");
         assertThat(scene.rejection(new Retire("n4", false))).contains("their witness 'n4'");
     }
 
