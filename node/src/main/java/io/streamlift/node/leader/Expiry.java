@@ -157,6 +157,13 @@ final class Expiry {
         return false;
     }
 
+    /** Whether the first of the events that were read from that position had reached the age limit at that moment. */
+    boolean wasDueAt(long millis, long position, EventBlock events) {
+        long ageMillis = replica.record().retention().maxAgeMillis();
+        return ageMillis != Retention.UNLIMITED
+                && shard.birthOf(replica, position, events, 0) < shard.clock.judgedAt(millis) - ageMillis;
+    }
+
     /** Whether events that were read from that position may be shown. A search cannot see past damage, so some may have expired. */
     boolean mayShow(Call call, long position, EventBlock events) {
         long ageMillis = replica.record().retention().maxAgeMillis();

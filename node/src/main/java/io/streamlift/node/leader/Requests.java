@@ -131,7 +131,7 @@ final class Requests {
 
     Tails tails() {
         if (tails == null) {
-            tails = new Tails(shard, replica, expiry(), () -> leaders.keepTicking(leader));
+            tails = new Tails(shard, replica, expiry(), leader::expire, () -> leaders.keepTicking(leader));
         }
         return tails;
     }

@@ -1,5 +1,6 @@
 package io.streamlift.node.leader;
 
+import java.util.function.LongConsumer;
 import io.streamlift.node.call.Subscription;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
@@ -25,9 +26,13 @@ final class Tails implements Subscription.Source {
     /** As long as a client waits for a page. */
     private static final long READ_PATIENCE_MILLIS = 3_000;
 
+    /** For how long after its expiry an event may still be sent. With none, a tail would chase the expiry position for ever. */
+    private static final long EXPIRY_SLACK_MILLIS = 500;
+
     private final ShardContext shard;
     private final Replica replica;
     private final Expiry expiry;
+    private final Consumer<LongConsumer> askExpiry;
     private final Runnable needsTicks;
     private final List<Subscription> subscriptions = new ArrayList<>(1);
 
@@ -37,8 +42,11 @@ final class Tails implements Subscription.Source {
     private int ended;
     private long announcedEnd;
     private boolean blocked;
+    private long expiryAskedMillis = Long.MIN_VALUE;
+    private long expiryToldMillis = Long.MIN_VALUE;
 
-    Tails(ShardContext shard, Replica replica, Expiry expiry, Runnable needsTicks) {
+    Tails(ShardContext shard, Replica replica, Expiry expiry, Consumer<LongConsumer> askExpiry, Runnable needsTicks) {
+        this.askExpiry = askExpiry;
         this.expiry = expiry;
         this.shard = shard;
         this.replica = replica;
@@ -261,6 +269,23 @@ final class Tails implements Subscription.Source {
         return writable;
     }
 
+    /** Only requests raise the expiry position, so a tail that is behind has it raised when it meets events that are due. */
+    private boolean waitsForExpiry(long position, EventBlock events) {
+        long lately = shard.nowMillis() - EXPIRY_SLACK_MILLIS;
+        if (expiryToldMillis >= lately || !expiry.wasDueAt(lately, position, events)) {
+            return false;
+        }
+        // Each question starts the work anew, and one may never be answered.
+        if (expiryAskedMillis <= expiryToldMillis || shard.nowMillis() - expiryAskedMillis >= READ_PATIENCE_MILLIS) {
+            expiryAskedMillis = shard.nowMillis();
+            // Outside the loop over the subscriptions, which the leader may begin again.
+            shard.host.execute(() -> { if (!isEmpty()) { askExpiry.accept(_ -> expiryToldMillis = shard.nowMillis()); } });
+        }
+        blocked = true;
+        needsTicks.run();
+        return true;
+    }
+
     private void pump(Subscription subscription) {
         if (subscription.next() >= replica.log().memoryStart()) {
             send(subscription, DELIVERY_BYTES);
@@ -297,6 +322,9 @@ final class Tails implements Subscription.Source {
             if (subscription.next() >= replica.log().floor()) {
                 if (events.count() == 0) {
                     subscription.failToRead(replica.record(), shard.self());
+                    return;
+                }
+                if (waitsForExpiry(subscription.next(), events)) {
                     return;
                 }
                 if (expiry.mayShow(subscription, subscription.next(), events)) {

@@ -1,5 +1,10 @@
 package io.streamlift.sim.scenario;
 
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.client.Request;
+import java.util.ArrayList;
+import java.util.List;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -13,7 +18,7 @@ import io.streamlift.sim.known.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
-/** A deletion does not keep a retry from its answer. */
+/** A deletion neither keeps a retry from its answer, nor leaves anything to be lost. */
 @ExtendWith(ExpectedToFail.class)
 class RetentionIssues {
 
@@ -30,5 +35,35 @@ class RetentionIssues {
         cluster.runFor(ofMinutes(10));
 
         assertThat(cluster.await(stream.send(append))).as("the retry").isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    /** A gRPC append that expects no stream is made again at the end of one that has been emptied. */
+    @Test
+    void aLateRetryOfACreationIsNotStoredHoweverManyHaveFollowed() {
+        List<Append> creations = new ArrayList<>();
+        for (int position = 0; position < 20; position++) {
+            creations.add(stream.prepare(position, "deleted"));
+            assumeTrue(cluster.await(stream.send(creations.getLast())) == SimClient.Outcome.STORED);
+            stream.retainAndAwait(new RetentionChange(Request.END, null, false));
+        }
+        cluster.runFor(ofMinutes(10));
+        List<Response> answers = new ArrayList<>();
+        var retry = new Request.Append(1, stream.name(), 0, true, 20, EventBlock.of(creations.get(1).events()));
+
+        cluster.node("a").door().connect(answers::add).accept(List.of(retry));
+        cluster.runUntil(() -> !answers.isEmpty());
+
+        assertThat(answers.getFirst()).isNotInstanceOf(Response.Appended.class);
+    }
+
+    @Test
+    void aStreamThatIsDeletedForGoodDoesNotCountAsLost() {
+        stream.appendAndAwaitAck("deleted");
+        stream.retainAndAwait(new RetentionChange(Request.END, null, true));
+
+        cluster.node("a").crash();
+        cluster.node("a").retire();
+
+        assertThat(cluster.registry().status().lost()).isZero();
     }
 }
