@@ -10,11 +10,14 @@ import io.streamlift.backup.run.Progress;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.StreamEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +33,7 @@ final class StreamBackup {
     private final boolean hasMetadata;
     private final EarlierStreams.@Nullable Found earlier;
     private final boolean full;
+    private final LongSupplier timeOfDay;
 
     /** All of the entry but its extents. */
     private SavedStream head;
@@ -38,12 +42,18 @@ final class StreamBackup {
 
     /** With {@code full}, the entry comes to need no file of an earlier generation. */
     StreamBackup(
-            StreamEntry listed, int factor, boolean hasMetadata, EarlierStreams.@Nullable Found earlier, boolean full) {
+            StreamEntry listed,
+            int factor,
+            boolean hasMetadata,
+            EarlierStreams.@Nullable Found earlier,
+            boolean full,
+            LongSupplier timeOfDay) {
         this.listed = listed;
         this.factor = factor;
         this.hasMetadata = hasMetadata;
         this.earlier = earlier;
         this.full = full;
+        this.timeOfDay = timeOfDay;
         head = SavedStream.of(listed.stream(), factor, listed.record());
         if (earlier != null && earlier.latest() != null) {
             head = full && !earlier.interrupted()
@@ -96,9 +106,9 @@ final class StreamBackup {
     }
 
     private boolean tryToUpdate(StreamSource stream, SegmentWriter segment, Progress progress) {
-        long askedMillis = System.currentTimeMillis();
+        long askedMillis = timeOfDay.getAsLong();
         Response.Surveyed state = stream.survey();
-        List<Birth> births = Birth.of(state.ages(), askedMillis, System.currentTimeMillis());
+        List<Birth> births = Birth.of(state.ages(), askedMillis, timeOfDay.getAsLong());
         StreamRecord record = state.record();
         if (!record.exists()) {
             throw new BackupException("the registry lists it, but its node does not know it");
@@ -112,7 +122,7 @@ final class StreamBackup {
             return false;
         }
         SavedStream before = saved();
-        boolean sameHistory = record.recovery().epoch() == before.recovery().epoch()
+        boolean sameHistory = keeps(record.recovery(), before)
                 && state.firstPosition() >= before.firstPosition()
                 && state.nextPosition() >= before.nextPosition();
         set(SavedStream.of(listed.stream(), factor, record)
@@ -120,6 +130,16 @@ final class StreamBackup {
                 .withEvents(state.firstPosition(), sameHistory ? before.extents() : List.of(), births));
         dropUnlessContinued(stream, state);
         return copyNewEvents(stream, state, segment, progress);
+    }
+
+    /** Whether the stream has had no recovery since that entry, or only one that is known to have changed none of its events. */
+    private static boolean keeps(ForcedRecovery last, SavedStream entry) {
+        ForcedRecovery earlier = Objects.requireNonNullElse(last.earlier(), ForcedRecovery.NONE);
+        return last.epoch() == entry.recovery().epoch()
+                || (last.end().isKnown()
+                        && earlier.epoch() == entry.recovery().epoch()
+                        && last.cut() != ForcedRecovery.NO_CUT
+                        && last.cut() >= entry.nextPosition());
     }
 
     /** A cluster that was put back from copies of all its disks has other events at the same positions, and no recovery to show for it. */

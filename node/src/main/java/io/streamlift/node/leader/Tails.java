@@ -107,6 +107,7 @@ final class Tails implements Subscription.Source {
             if (last < expiry.firstKept()) {
                 openUncompared(subscription);
             } else if (events.count() > 0 && subscription.follows(events)) {
+                subscription.markCompared();
                 open(subscription);
             } else if (events.count() == 0) {
                 subscription.failToRead(replica.record(), shard.self());
@@ -328,7 +329,7 @@ final class Tails implements Subscription.Source {
                     return;
                 }
                 if (expiry.mayShow(subscription, subscription.next(), events)) {
-                    if (expiry.refusesAsDueAtUpgrade(subscription, events)) {
+                    if (expiry.refusesAsDueAtUpgrade(subscription, subscription.next(), events)) {
                         return;
                     }
                     subscription.deliver(events);

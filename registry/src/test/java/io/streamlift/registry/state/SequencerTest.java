@@ -86,6 +86,30 @@ class SequencerTest {
     }
 
     @Test
+    void aChangeOfDefaultsThatMetAConflictOverrulesNoOther() {
+        Ordered valid = ticketed(limitAtVersion(SetRetentionDefault.ANY_VERSION));
+        assertThat(isConflict(ticketed(limitAtVersion(7)))).isTrue();
+
+        assertThat(isConflict(renewed(valid))).isFalse();
+    }
+
+    @Test
+    void theLoserOfARaceForOneVersionMeetsAConflict() {
+        Ordered loser = ticketed(limitAtVersion(0));
+        assertThat(isConflict(ticketed(limitAtVersion(0)))).isFalse();
+
+        assertThat(isConflict(renewed(loser))).isTrue();
+    }
+
+    private static Sequenced limitAtVersion(long version) {
+        return new SetRetentionDefault(new RetentionDefault("chat/", 0, 5, 0), SetRetentionDefault.Action.SET, version);
+    }
+
+    private boolean isConflict(Ordered request) {
+        return ((RegistryReply.RetentionDefaults) scene.ask(request)).conflict();
+    }
+
+    @Test
     void noNumberOfATokensChangesPassesAnotherCallersTicket() {
         long busy = newToken("busy");
         Ordered ofOperator = ticketed(new SetDefaultFactor(3));

@@ -4,10 +4,12 @@ import io.streamlift.client.StreamliftException;
 import io.streamlift.client.sharing.SharedBatch;
 import io.streamlift.client.sharing.SharedTail;
 import io.streamlift.client.sharing.TailListener;
+import io.streamlift.client.sharing.TailStart;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.server.access.Caller;
 import io.streamlift.server.access.Denial;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
@@ -25,6 +27,12 @@ import tools.jackson.core.JsonGenerator;
  */
 final class TailSet {
     private static final int MAX_BACKLOG_BYTES = 4 << 20;
+
+    /** What a tail counts as beside its name. It is more than it takes, since the budget is the whole heap. */
+    private static final int TAIL_BYTES = 2_320;
+
+    /** The set, the node's own client and the stream's leader each keep a name, some of them more than once. */
+    private static final int NAME_COPIES = 8;
 
     private final String id = UUID.randomUUID().toString();
     private final SseResponse response;
@@ -93,7 +101,7 @@ final class TailSet {
             tellFailure(stream, ApiException.of(denial));
             return;
         }
-        if (!places.pin(1)) {
+        if (!places.pin(charge(stream))) {
             tellFailure(stream, ApiException.refused("this node holds as many tails as it has room for"));
             return;
         }
@@ -103,11 +111,15 @@ final class TailSet {
         entry.tail = response.reader.follow(stream, add.start(), caller.may(Right.APPEND, stream), entry);
     }
 
+    static int charge(String stream) {
+        return TAIL_BYTES + NAME_COPIES * stream.getBytes(StandardCharsets.UTF_8).length;
+    }
+
     private boolean remove(String stream) {
         Entry entry = tails.remove(stream);
         if (entry != null) {
             entry.close();
-            places.release(1);
+            places.release(charge(stream));
             traffic.tails.decrementAndGet();
         }
         return entry != null;
@@ -142,8 +154,8 @@ final class TailSet {
         }
 
         @Override
-        public void onOpen(long from, int recoveryEpoch) {
-            tell("event: open\nid: " + new EventId(from - 1, recoveryEpoch), stream, _ -> {});
+        public void onOpen(TailStart start) {
+            tell("event: open\nid: " + EventId.before(start), stream, _ -> {});
         }
 
         @Override

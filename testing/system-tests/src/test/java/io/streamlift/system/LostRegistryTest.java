@@ -132,6 +132,22 @@ class LostRegistryTest {
     }
 
     @Test
+    void aDiskThatWasReplacedIsNotMissed() throws Exception {
+        try (TestCluster old = new TestCluster("lost-registry-replaced", 3)) {
+            old.cli("settings --default-factor 3").succeeded();
+            fill(old, "s", 3, 50);
+            LocalProcess replaced = old.local.nodes().getLast();
+            replaced.kill();
+            replaced.wipe();
+            replaced.start();
+            awaitNoteOfVacancy(old.local.nodes());
+            old.local.kill(old.local.processes());
+
+            salvage(old.local.nodes()).succeeded();
+        }
+    }
+
+    @Test
     void aNodeThatLeadsNothingIsNotMissed() throws Exception {
         try (TestCluster old = new TestCluster("lost-registry-followers", 3)) {
             fill(old, "only", 3, 50);
