@@ -1,6 +1,5 @@
 package io.streamlift.node.leader;
 
-import java.util.function.LongConsumer;
 import io.streamlift.node.call.Subscription;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** P7: a stream's subscriptions. Each is sent committed events in order, from history or memory, as its credit allows. */
 final class Tails implements Subscription.Source {
@@ -280,7 +280,11 @@ final class Tails implements Subscription.Source {
         if (expiryAskedMillis <= expiryToldMillis || shard.nowMillis() - expiryAskedMillis >= READ_PATIENCE_MILLIS) {
             expiryAskedMillis = shard.nowMillis();
             // Outside the loop over the subscriptions, which the leader may begin again.
-            shard.host.execute(() -> { if (!isEmpty()) { askExpiry.accept(_ -> expiryToldMillis = shard.nowMillis()); } });
+            shard.host.execute(() -> {
+                if (!isEmpty()) {
+                    askExpiry.accept(_ -> expiryToldMillis = shard.nowMillis());
+                }
+            });
         }
         blocked = true;
         needsTicks.run();

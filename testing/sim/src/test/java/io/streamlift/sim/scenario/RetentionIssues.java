@@ -1,20 +1,20 @@
 package io.streamlift.sim.scenario;
 
-import io.streamlift.protocol.stream.EventBlock;
-import io.streamlift.protocol.client.Response;
-import io.streamlift.protocol.client.Request;
-import java.util.ArrayList;
-import java.util.List;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.sim.check.Append;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.known.ExpectedToFail;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -48,7 +48,8 @@ class RetentionIssues {
         }
         cluster.runFor(ofMinutes(10));
         List<Response> answers = new ArrayList<>();
-        var retry = new Request.Append(1, stream.name(), 0, true, 20, EventBlock.of(creations.get(1).events()));
+        var retry = new Request.Append(
+                1, stream.name(), 0, true, 20, EventBlock.of(creations.get(1).events()));
 
         cluster.node("a").door().connect(answers::add).accept(List.of(retry));
         cluster.runUntil(() -> !answers.isEmpty());
