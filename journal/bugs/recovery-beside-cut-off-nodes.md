@@ -8,8 +8,8 @@
 
 **Fix.** The registry refuses while some nodes could serve the stream together, none of which is known to have stopped or to have heard of another's retirement (`UnfencedQuorum`). At factor 1 those are the owner and enough of its witnesses. The command asks before it reads any copy, which works at every cluster version. From the third, the logged command checks it too.
 
-The first version took only a farewell, a successor at the same address, or `node confirm-stopped`. That added a step to every recovery after two crashes, which the released manual does not have. So the command now gives that word itself for a node whose machine refuses connections (`EndedProcesses`). A lease would need no such evidence, but would stop settled streams in an outage of the registry.
+The first version took only a farewell, a successor at the same address, or `node confirm-stopped`. That added a step to every recovery after two crashes, which the released manual does not have. The second had the command give that word itself for a node whose ports refuse connections. A test of the fix then forked a stream behind a firewall that rejects them. The command now gives it only if it can itself listen at the node's address (`EndedProcesses`). A lease would need no such evidence, but would stop settled streams in an outage of the registry.
 
 **Tests.** Three cases in `RecoveryCommandsTest`, and `RecoveryConsentTest` with real processes. The simulator had missed it because it recovers only in a healed cluster.
 
-**Cost.** If a majority's machines are off, the operator must run `node confirm-stopped`. A firewall that rejects connections to both ports of a running node is taken for an ended process, which the fault model says.
+**Cost.** After a majority has crashed together on other machines, and has not been replaced at the same addresses, the operator must run `node confirm-stopped`.

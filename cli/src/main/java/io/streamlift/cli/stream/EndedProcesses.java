@@ -6,24 +6,20 @@ import io.streamlift.protocol.net.Addresses;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import java.io.IOException;
-import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.net.ServerSocket;
 import java.net.Socket;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Tells the registry of retired nodes whose processes have ended, so that the operator need not. The machine of such a node refuses
- * connections, where one that is cut off is silent. Any thread may use it.
+ * Tells the registry of retired nodes whose processes have provably ended, so that the operator need not. The proof is that this process
+ * can listen at the node's address. A refused connection is none, since a firewall gives the same answer. Any thread may use it.
  */
 final class EndedProcesses {
-    private static final int PATIENCE_MILLIS = 2_000;
-
-    private enum Port {
-        OPEN,
-        CLOSED,
-        SILENT
-    }
+    private static final int PATIENCE_MILLIS = 1_000;
 
     private final Session session;
     private final Map<Integer, Boolean> ended = new ConcurrentHashMap<>();
@@ -36,9 +32,7 @@ final class EndedProcesses {
     boolean confirm(NodeInfo node) {
         return node.state() == NodeInfo.State.RETIRED
                 && ended.computeIfAbsent(node.id(), id -> {
-                    List<Port> ports =
-                            List.of(probe(node.address()), probe(node.http().replaceAll("^\\w+://|/.*", "")));
-                    if (ports.contains(Port.OPEN) || !ports.contains(Port.CLOSED)) {
+                    if (!isVacant(node.address())) {
                         return false;
                     }
                     session.ask(new AdminRequest.ConfirmStopped(id), RegistryReply.Done.class);
@@ -46,14 +40,31 @@ final class EndedProcesses {
                 });
     }
 
-    private static Port probe(String address) {
-        try (Socket socket = new Socket()) {
-            socket.connect(Addresses.resolve(address), PATIENCE_MILLIS);
-            return Port.OPEN;
-        } catch (ConnectException refused) {
-            return Port.CLOSED;
+    /** Whether the address is this machine's, and nothing listens there. */
+    private static boolean isVacant(String hostAndPort) {
+        try (ServerSocket listener = new ServerSocket()) {
+            InetSocketAddress address = Addresses.resolve(hostAndPort);
+            // A kernel can be set to bind any address, and a port that is forwarded to a container is not bound.
+            if (!isLocal(address.getAddress()) || accepts(address)) {
+                return false;
+            }
+            listener.bind(address);
+            return true;
         } catch (IOException | IllegalArgumentException e) {
-            return Port.SILENT;
+            return false;
+        }
+    }
+
+    private static boolean isLocal(InetAddress host) throws IOException {
+        return host.isLoopbackAddress() || NetworkInterface.getByInetAddress(host) != null;
+    }
+
+    private static boolean accepts(InetSocketAddress address) {
+        try (Socket socket = new Socket()) {
+            socket.connect(address, PATIENCE_MILLIS);
+            return true;
+        } catch (IOException e) {
+            return false;
         }
     }
 }

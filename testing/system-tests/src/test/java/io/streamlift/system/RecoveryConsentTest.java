@@ -4,6 +4,9 @@ import static io.streamlift.system.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.net.Addresses;
+import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -61,8 +64,24 @@ class RecoveryConsentTest {
             cluster.cli("stream recover s --accept-data-loss").failedSaying("node confirm-stopped");
 
             cluster.local.kill(silent);
+            // Ports that are taken and yet refuse connections, like those of running nodes behind a firewall.
+            try (Socket one = takePortOf(silent.getFirst());
+                    Socket other = takePortOf(silent.getLast())) {
+                assertThat(List.of(one, other)).allMatch(Socket::isBound);
+                cluster.cli("stream recover s --accept-data-loss").failedSaying("node confirm-stopped");
+            }
+
             cluster.cli("stream recover s --accept-data-loss").succeeded();
             assertThat(cluster.readAll("s")).hasSize(1);
         }
+    }
+
+    /** Reuse lets it bind beside the dead process's closing connections, and is then turned off to keep others out. */
+    private static Socket takePortOf(LocalProcess node) throws IOException {
+        Socket socket = new Socket();
+        socket.setReuseAddress(true);
+        socket.bind(Addresses.resolve(node.address()));
+        socket.setReuseAddress(false);
+        return socket;
     }
 }
