@@ -8,6 +8,6 @@
 
 **Fix.** A change that meets a conflict overrules nobody. One that names a version is ordered by that alone.
 
-**Tests.** The last two cases of `SequencerTest`.
+**Tests.** The two cases of `SequencerTest` about conflicts.
 
 **Cost.** None. The fix applies from the third cluster version.

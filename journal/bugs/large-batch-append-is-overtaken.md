@@ -9,6 +9,6 @@
 **Fix.** It takes its place with its first part, and loses it at its deadline or when the caller has sent all.
 What waits behind an unfinished append does not count towards holding the caller back, or the missing part could never arrive. The port's memory still bounds it.
 
-**Tests.** The first two cases of `BatchOrderTest`.
+**Tests.** The first two cases of `BatchOrderTest`, and one in `streams.test.js`.
 
 **Cost.** An append that its caller never finishes holds up that caller's later appends to the stream until its deadline.

@@ -174,6 +174,15 @@ test("a subscription from beyond the end catches up at no revision", async () =>
   }
 });
 
+test("an append in parts keeps its place, though more waits behind it than a caller may have unanswered", async () => {
+  await client.appendToStream("in-parts", numbered(0, 1));
+  const append = (events) => client.appendToStream("in-parts", range(0, events).map(() => big(900_000)), { deadline: 50_000 });
+
+  const answers = await Promise.all([4, 1, 1, 1, 1, 1, 1].map(append));
+
+  assert.deepEqual(answers.map((answer) => Number(answer.nextExpectedRevision)), range(4, 11));
+});
+
 test("a client finds a node by gossip, whatever it prefers", async () => {
   for (const preference of ["leader", "follower", "random"]) {
     const gossiping = connect([{ grpc: "127.0.0.1:1" }, nodes[1]], `&nodePreference=${preference}`);
