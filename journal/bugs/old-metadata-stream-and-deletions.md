@@ -9,6 +9,7 @@ And after fc342921's client deleted `chat` for good, its metadata could still be
 
 **Fix.** A deleted `name$$` counts as absent. Before a node serves a read or a tail of `name$$`, it asks the registry whether `name` has been deleted for good.
 Deleting both in one command of the registry was considered. A write there fences no leader, and it would have missed the streams that are deleted already.
+The first version answered "no such stream", where 70ac8b2b shows an emptied one. `ReleasedDataTest` caught that.
 
 **Tests.** `MetadataTest.anOldStreamThatWasDeletedForGoodCountsAsAbsent` and `MetadataStreamTest.whatTheFirstReleaseKeptCannotBeReadOnceItsStreamIsDeletedForGood`.
 

@@ -82,9 +82,14 @@ class MetadataStreamTest {
 
         owner.retainAndAwait(new RetentionChange(Request.END, null, true));
 
-        assertThat(List.of(read, follow))
-                .map(request -> answerTo(request) instanceof Response.Failure failure ? failure.message() : "served")
-                .allMatch(message -> message.contains("has been deleted"));
+        assertThat(answerTo(read))
+                .isInstanceOfSatisfying(
+                        Response.Page.class,
+                        page -> assertThat(page.events().count()).isZero());
+        assertThat(answerTo(follow))
+                .isInstanceOfSatisfying(
+                        Response.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.DELETED));
     }
 
     private Response append() {
