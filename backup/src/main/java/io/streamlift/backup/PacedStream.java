@@ -8,6 +8,7 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.MetadataReceipt;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.GoneIds;
 import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.UUID;
@@ -43,7 +44,8 @@ final class PacedStream implements StreamSource {
                         state.firstPosition(),
                         state.nextPosition(),
                         events * pacer.likelyEventBytes(),
-                        state.ages());
+                        state.ages(),
+                        GoneIds.NONE);
     }
 
     @Override

@@ -14,6 +14,7 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.NewStream;
+import io.streamlift.protocol.stream.GoneIds;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import java.util.Optional;
@@ -93,10 +94,11 @@ public final class Restore {
         if (!options.newPrefix.equals(options.prefix) || saved.retention().deleted()) {
             return ForcedRecovery.NONE;
         }
+        GoneIds gone = saved.goneIds().isCurrentAt(System.currentTimeMillis()) ? saved.goneIds() : GoneIds.NONE;
         ForcedRecovery last = saved.recovery();
         ForcedRecovery next = isFinal && saved.problem().isEmpty()
                 ? last
-                : last.thenRestored(last.epoch() + epochStep, events.readableEnd(saved));
+                : last.thenRestored(last.epoch() + epochStep, events.readableEnd(saved), gone);
         hasCut.compareAndSet(false, next.awaitsReset());
         return next;
     }

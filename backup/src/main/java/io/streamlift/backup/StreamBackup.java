@@ -127,6 +127,7 @@ final class StreamBackup {
                 && state.nextPosition() >= before.nextPosition();
         set(SavedStream.of(listed.stream(), factor, record)
                 .withMetadata(described.metadata())
+                .withGoneIds(state.goneIds().seenAt(timeOfDay.getAsLong()))
                 .withEvents(state.firstPosition(), sameHistory ? before.extents() : List.of(), births));
         dropUnlessContinued(stream, state);
         return copyNewEvents(stream, state, segment, progress);

@@ -8,6 +8,7 @@ import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.GoneIds;
 import java.util.List;
 
 /**
@@ -37,7 +38,7 @@ final class TargetStream {
 
     /** Stands for the survey of a stream that has just been created to begin at that position. */
     static Response.Surveyed emptyAt(long position) {
-        return new Response.Surveyed(0, StreamRecord.NONE, position, position, 0, List.of());
+        return new Response.Surveyed(0, StreamRecord.NONE, position, position, 0, List.of(), GoneIds.NONE);
     }
 
     /** Whether some event has been found in the stream. */

@@ -6,6 +6,7 @@ import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.GoneIds;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -50,7 +51,7 @@ final class ChangingStream implements StreamSource {
 
     @Override
     public Response.Surveyed survey() {
-        return new Response.Surveyed(0, record, first, events.size(), 1_000, List.of());
+        return new Response.Surveyed(0, record, first, events.size(), 1_000, List.of(), GoneIds.NONE);
     }
 
     @Override

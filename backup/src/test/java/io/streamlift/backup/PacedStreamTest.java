@@ -6,6 +6,7 @@ import io.streamlift.backup.run.Pacer;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.GoneIds;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -24,7 +25,7 @@ class PacedStreamTest {
     }
 
     private static int estimate(Pacer pacer) {
-        var state = new Response.Surveyed(0, StreamRecord.NONE, 0, 3, Long.MAX_VALUE, List.of());
+        var state = new Response.Surveyed(0, StreamRecord.NONE, 0, 3, Long.MAX_VALUE, List.of(), GoneIds.NONE);
         return PageCursor.eventBytesOf(PacedStream.withLikelySize(state, pacer));
     }
 }

@@ -3,6 +3,7 @@ package io.streamlift.backup.format;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.GoneIds;
 import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireReader;
@@ -29,12 +30,22 @@ public record SavedStream(
         List<Extent> extents,
         List<Birth> births,
         @Nullable StreamMetadata metadata,
-        String problem) {
+        String problem,
+        GoneIds goneIds) {
     /** A stream of which only the record is known. */
     public static SavedStream of(StreamName name, int factor, StreamRecord record) {
         Retention retention = record.retention();
         return new SavedStream(
-                name, factor, retention, retention.firstPosition(), record.recovery(), List.of(), List.of(), null, "");
+                name,
+                factor,
+                retention,
+                retention.firstPosition(),
+                record.recovery(),
+                List.of(),
+                List.of(),
+                null,
+                "",
+                GoneIds.NONE);
     }
 
     /** The same, with nothing kept below that position, and with those of the extents that hold the rest. */
@@ -43,13 +54,23 @@ public record SavedStream(
         List<Extent> needed = from.stream()
                 .filter(extent -> !kept.deleted() && extent.endPosition() > kept.firstPosition())
                 .toList();
-        return new SavedStream(name, factor, kept, deletedBelow, recovery, needed, theirBirths, metadata, problem);
+        return new SavedStream(
+                name, factor, kept, deletedBelow, recovery, needed, theirBirths, metadata, problem, goneIds);
     }
 
     /** The same, with what another entry has of the stream's history. This one's deletions and limits still count. */
     public SavedStream withHistoryOf(SavedStream other) {
         return new SavedStream(
-                        name, factor, retention, deletedBelow, other.recovery, extents, births, metadata, problem)
+                        name,
+                        factor,
+                        retention,
+                        deletedBelow,
+                        other.recovery,
+                        extents,
+                        births,
+                        metadata,
+                        problem,
+                        goneIds)
                 .withEvents(other.firstPosition(), other.extents, other.births)
                 .withMetadata(metadata != null ? metadata : other.metadata);
     }
@@ -64,11 +85,18 @@ public record SavedStream(
                 extents,
                 births,
                 retention.deleted() ? null : set,
-                problem);
+                problem,
+                goneIds);
     }
 
     public SavedStream withProblem(String reason) {
-        return new SavedStream(name, factor, retention, deletedBelow, recovery, extents, births, metadata, reason);
+        return new SavedStream(
+                name, factor, retention, deletedBelow, recovery, extents, births, metadata, reason, goneIds);
+    }
+
+    public SavedStream withGoneIds(GoneIds ids) {
+        return new SavedStream(
+                name, factor, retention, deletedBelow, recovery, extents, births, metadata, problem, ids);
     }
 
     public long firstPosition() {
@@ -108,7 +136,8 @@ public record SavedStream(
                     entry.extents,
                     in.list(Birth::read),
                     entry.metadata,
-                    entry.problem));
+                    entry.problem,
+                    GoneIds.read(in)));
         }
         return entries;
     }
@@ -120,6 +149,7 @@ public record SavedStream(
                 entry.recovery.write(out);
             }
             out.list(entry.births, Birth::write);
+            entry.goneIds.write(out);
         }
     }
 
@@ -133,7 +163,8 @@ public record SavedStream(
                 in.list(Extent::read),
                 List.of(),
                 in.bool() ? StreamMetadata.read(in) : null,
-                in.string());
+                in.string(),
+                GoneIds.NONE);
     }
 
     private void write(WireWriter out) {

@@ -5,6 +5,7 @@ import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.GoneIds;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import java.util.function.Consumer;
@@ -37,7 +38,13 @@ final class SurveyCall extends StreamCall {
         } else if (response instanceof Response.Retained old) {
             // A node of the second release tells neither sizes nor ages.
             finish(new Response.Surveyed(
-                    old.id(), old.record(), old.firstPosition(), old.nextPosition(), Long.MAX_VALUE, List.of()));
+                    old.id(),
+                    old.record(),
+                    old.firstPosition(),
+                    old.nextPosition(),
+                    Long.MAX_VALUE,
+                    List.of(),
+                    GoneIds.NONE));
         } else {
             failOn(response);
         }
@@ -46,7 +53,7 @@ final class SurveyCall extends StreamCall {
     @Override
     void rejected(Response.Failure failure, Dispatcher dispatcher) {
         if (failure.code() == ErrorCode.NO_SUCH_STREAM) {
-            finish(new Response.Surveyed(0, StreamRecord.NONE, 0, 0, 0, List.of()));
+            finish(new Response.Surveyed(0, StreamRecord.NONE, 0, 0, 0, List.of(), GoneIds.NONE));
         } else {
             super.rejected(failure, dispatcher);
         }

@@ -9,6 +9,7 @@ import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.GoneIds;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -80,8 +81,15 @@ public final class RetryDetector {
     /** Whether {@link #find} would say {@link RecentIds#ABSENT} at once. */
     public static boolean isSurelyNew(ShardContext shard, StreamRecord record, RecentIds known, EventBlock events) {
         return !shard.upgrade.mayHoldAppends(record.recovery())
+                && !mayRepeatUnrestored(shard, record, events)
                 && known.find(events) == RecentIds.ABSENT
                 && known.suspects(events).isEmpty();
+    }
+
+    /** Whether the append may be the retry of one whose events had gone before the backup that the stream was restored from. */
+    public static boolean mayRepeatUnrestored(ShardContext shard, StreamRecord record, EventBlock events) {
+        GoneIds gone = record.recovery().goneIds();
+        return !gone.isEmpty() && gone.isCurrentAt(shard.host.wallMillis()) && gone.mayHold(events);
     }
 
     /** As {@link RecentIds#find}, or {@link #PENDING} or {@link #REFUSED}. The ids must have been gathered. */

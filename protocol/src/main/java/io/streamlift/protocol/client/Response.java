@@ -9,6 +9,7 @@ import io.streamlift.protocol.cluster.ViewChange;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.AgeMark;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.GoneIds;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +65,14 @@ public sealed interface Response {
      * @param bytes no less than its events take
      * @param ages in the order of their positions. Events before the first are as old as their times say
      */
-    record Surveyed(long id, StreamRecord record, long firstPosition, long nextPosition, long bytes, List<AgeMark> ages)
+    record Surveyed(
+            long id,
+            StreamRecord record,
+            long firstPosition,
+            long nextPosition,
+            long bytes,
+            List<AgeMark> ages,
+            GoneIds goneIds)
             implements Response {}
 
     /**

@@ -9,6 +9,7 @@ import io.streamlift.protocol.cluster.ViewChange;
 import io.streamlift.protocol.registry.RegistryCodec;
 import io.streamlift.protocol.stream.AgeMark;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.GoneIds;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
@@ -119,6 +120,7 @@ final class ResponseCodec {
             out.varint(surveyed.nextPosition());
             out.varint(surveyed.bytes());
             out.list(surveyed.ages(), AgeMark::write);
+            surveyed.goneIds().write(out);
         } else if (response instanceof Response.Window window) {
             writeHead(WINDOW, response, out);
             out.varint(window.requests());
@@ -187,7 +189,13 @@ final class ResponseCodec {
             case RETAINED -> new Response.Retained(id, StreamRecord.read(in), in.varlong(), in.varlong(), in.bool());
             case SURVEYED ->
                 new Response.Surveyed(
-                        id, StreamRecord.read(in), in.varlong(), in.varlong(), in.varlong(), in.list(AgeMark::read));
+                        id,
+                        StreamRecord.read(in),
+                        in.varlong(),
+                        in.varlong(),
+                        in.varlong(),
+                        in.list(AgeMark::read),
+                        GoneIds.read(in));
             case WINDOW -> new Response.Window(in.varint(), in.varint(), in.bool());
             case DEFERRED -> new Response.Deferred(id, in.bool());
             case TOKENS_SYNCED ->

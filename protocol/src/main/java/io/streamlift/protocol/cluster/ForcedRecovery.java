@@ -1,5 +1,6 @@
 package io.streamlift.protocol.cluster;
 
+import io.streamlift.protocol.stream.GoneIds;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
@@ -37,7 +38,10 @@ public record ForcedRecovery(
     /** Stands where the only such number would, if there are two. */
     private static final long HAS_TWO_NUMBERS = 0;
 
-    /** The {@link #end} of a restore, which chose no copy. Its {@link #source} is its cut, which so outlasts later recoveries. */
+    /**
+     * A restore chose no copy. Its {@link #source} is its cut, which so outlasts later recoveries. Its {@link #end}, which earlier
+     * clients carry without reading it, is this or else its {@link GoneIds}.
+     */
     private static final Rank RESTORED = Rank.of(new byte[1]);
 
     /** A recovery whose cut is not known. */
@@ -62,12 +66,17 @@ public record ForcedRecovery(
     }
 
     /** What the record of a stream remembers that a restore creates in that epoch, from a backup that ends at that position. */
-    public ForcedRecovery thenRestored(int newEpoch, long endPosition) {
-        return then(newEpoch, endPosition, RESTORED).withCuts(endPosition, Math.min(endPosition, unconfirmedCut));
+    public ForcedRecovery thenRestored(int newEpoch, long endPosition, GoneIds gone) {
+        return then(newEpoch, endPosition, gone.isEmpty() ? RESTORED : Rank.of(gone.toBytes()))
+                .withCuts(endPosition, Math.min(endPosition, unconfirmedCut));
     }
 
     public boolean isRestore() {
-        return end.equals(RESTORED);
+        return end.equals(RESTORED) || end.sizeBytes() == GoneIds.BYTES;
+    }
+
+    public GoneIds goneIds() {
+        return end.sizeBytes() == GoneIds.BYTES ? GoneIds.ofBytes(end.bytes()) : GoneIds.NONE;
     }
 
     public ForcedRecovery withCuts(long newCut, long newUnconfirmedCut) {

@@ -38,6 +38,10 @@ public final class Rank {
         return bytes.length > 0;
     }
 
+    int sizeBytes() {
+        return bytes.length;
+    }
+
     public byte[] bytes() {
         return bytes.clone();
     }

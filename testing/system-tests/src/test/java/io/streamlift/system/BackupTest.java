@@ -6,6 +6,7 @@ import static io.streamlift.system.StreamContents.under;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.AppendResult;
+import io.streamlift.client.ClientOptions;
 import io.streamlift.client.Events;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.Limits;
@@ -224,6 +225,23 @@ class BackupTest {
                         .join()
                         .firstPosition())
                 .isEqualTo(1);
+    }
+
+    @Test
+    void aRetryDoesNotBringBackAnEventThatWasDeletedBeforeTheBackup() {
+        var deleted = TestCluster.oneEvent();
+        source.blocking.append("retried/1", deleted);
+        source.client.retention("retried/1").delete().join();
+        backUp("retried/");
+        restore("").succeeded();
+
+        assertThat(target.blocking.append("retried/1", TestCluster.oneEvent()))
+                .isEqualTo(new AppendResult.Appended(1, 2));
+        try (StreamliftClient hasty = StreamliftClient.connect(
+                ClientOptions.of(target.local.addresses()).withDeadline(Duration.ofSeconds(3)))) {
+            assertThat(hasty.append("retried/1", deleted).join()).isNotInstanceOf(AppendResult.Appended.class);
+        }
+        assertThat(eventsOf(target, "retried/1")).hasSize(1);
     }
 
     @Test

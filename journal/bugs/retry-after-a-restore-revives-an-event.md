@@ -1,0 +1,23 @@
+# A retry after a restore brought a deleted event back
+
+**Found by** an outside test of the documented caveats, at 70ac8b2b.
+
+**How it showed.** An event was appended and deleted, and its stream was backed up and restored. A retry of the append, 8 s after the first attempt, was stored at the end.
+
+**Cause.** A leader knows a retry by the deleted events that it keeps for four minutes. A backup has none of them.
+
+**Options.** Only the last was built.
+
+| option | why |
+|---|---|
+| The restore waits until the backup is four minutes old, as a recovery does | Every move between clusters would wait, for one truncated stream. |
+| Restore the ids as empty events, and then truncate them | Readers would see them meanwhile, and an interrupted restore would leave them. Their number has no bound. |
+| The record carries a Bloom filter of the ids | It has a fixed size. With few ids it holds only true retries, and with many it becomes the wait, for that stream alone. |
+
+**Fix.** The leader gives a backup `GoneIds`, and a restore puts them in the record if they are under four minutes old. Until then, an append that they may hold is answered "unknown", unless it names the stream's end as its position.
+
+**Test.** `BackupTest.aRetryDoesNotBringBackAnEventThatWasDeletedBeforeTheBackup`.
+
+**Cost.** A busy stream with a count or a short age takes only conditional appends until its backup is four minutes old. By calculation, a new append is held with a chance of under one in a million at 10 ids, and one in four at 100. Such a record is 62 bytes longer.
+
+**What remains.** A salvage gathers no such ids, nor does a leader of 70ac8b2b. The four minutes go by the time of day, so a clock that is wrong by minutes ends the protection early.
