@@ -33,6 +33,9 @@ public final class SecondVersion {
     }
 
     public static AdminRequest translate(AdminRequest request) {
+        if (request instanceof AdminRequest.GetMetadata get) {
+            return new AdminRequest.GetMetadata(get.stream(), get.id());
+        }
         if (request instanceof AdminRequest.CreateStreams create) {
             return new AdminRequest.CreateStreams(create.streams().stream()
                     .map(each -> each.with(ForcedRecovery.NONE))

@@ -37,14 +37,19 @@ public final class NodeClocks {
     }
 
     public RegistryReply.Time report(ReportClock request) {
+        long replacedAgeMillis = 0;
         if (nodes.exists(request.node())
                 && nodes.get(request.node()).boot == request.report().boot()) {
             NodeEntry node = nodes.edit(request.node());
+            if (globals.hasThirdVersion() && node.clockReport.boot() != node.boot) {
+                replacedAgeMillis = lastOf(node).ageMillis();
+            }
             node.clockReport = request.report();
             node.clockReportedMillis = globals.nowMillis;
             reports.put(request.node(), request);
         }
-        return new RegistryReply.Time(globals.nowMillis, globals.wallMillis, timerAfter(request.node()));
+        return new RegistryReply.Time(
+                globals.nowMillis, globals.wallMillis, timerAfter(request.node()), replacedAgeMillis);
     }
 
     public RegistryReply.LastClock get(GetClock request) {
@@ -54,9 +59,13 @@ public final class NodeClocks {
 
     /** A clock starts at the last time that the first release agreed on, so that the stamps of its events are readings. */
     public ClockReport.Aged lastOf(NodeEntry node) {
-        return node.clockReport.boot() == 0
-                ? new ClockReport.Aged(ClockReport.startingAt(Math.max(0, globals.reachedMillis)), 0)
-                : new ClockReport.Aged(node.clockReport, globals.nowMillis - node.clockReportedMillis);
+        if (node.clockReport.boot() != 0) {
+            return new ClockReport.Aged(node.clockReport, globals.nowMillis - node.clockReportedMillis);
+        }
+        long originMillis = Math.max(0, globals.reachedMillis);
+        return new ClockReport.Aged(
+                ClockReport.startingAt(originMillis),
+                originMillis == 0 ? 0 : globals.nowMillis - FirstReleaseBounds.upgradedMillis(globals));
     }
 
     /** Tests whether a node's time of day is far from that of most machines or, if most do not agree, from the leader's. */

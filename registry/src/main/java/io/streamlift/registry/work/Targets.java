@@ -17,6 +17,7 @@ final class Targets {
     private final NodeTable nodes;
     private final Zones zones;
     private final Placement anywhere;
+    private final NodeList avoidedAndFull;
     private final Map<Long, Placement> pools = new HashMap<>();
     private final Map<NodeList, Placement> poolsWithout = new HashMap<>();
 
@@ -24,10 +25,12 @@ final class Targets {
         this(nodes, waves, NodeList.EMPTY);
     }
 
-    /** Targets that add none of these nodes to a quorum. */
+    /** Targets that add none of these nodes to a quorum, and keep none of them whose disk is full. */
     Targets(NodeTable nodes, Waves waves, NodeList avoided) {
         zones = new Zones(nodes, waves);
         this.nodes = nodes;
+        avoidedAndFull =
+                avoided.filter(id -> nodes.exists(id) && nodes.get(id).health.full());
         Placement usual = nodes.placement();
         anywhere = avoided.isEmpty()
                 ? usual
@@ -43,6 +46,19 @@ final class Targets {
 
     /** The node that gets the stream's jobs, or nobody while too few are up and in touch to move it. */
     int worker(NodeList quorum) {
+        int first = firstUsable(quorum);
+        if (first == NodeList.NOBODY || nodes.cutFrom(first).isEmpty()) {
+            return first;
+        }
+        // It plans no move that has a node which it cannot reach.
+        NodeList usable = quorum.filter(id -> nodes.isUsableIn(quorum, id));
+        return usable.filter(id -> nodes.cutFrom(id).isEmpty())
+                .union(usable.filter(id -> nodes.cutFrom(id).count(quorum::contains) == 0))
+                .union(usable)
+                .get(0);
+    }
+
+    private int firstUsable(NodeList quorum) {
         IntPredicate usable = id -> nodes.isUsableIn(quorum, id);
         return quorum.majority(usable) && !nodes.needsRecovery(quorum) && !nodes.awaitsTestimony(quorum)
                 ? quorum.first(usable)
@@ -114,7 +130,8 @@ final class Targets {
             case DRAIN -> replace(stream, quorum, wave.drained);
             case REBALANCE -> {
                 NodeList usual = usualQuorum(nodes.slot(stream.slot()), quorum.size());
-                yield usual.all(id -> anywhere.accepts(id) || (quorum.contains(id) && nodes.isUsableIn(usual, id)))
+                yield usual.all(id -> anywhere.accepts(id)
+                                || (quorum.contains(id) && nodes.isUsableIn(usual, id) && mayStayIn(quorum, id)))
                         ? usual
                         : NodeList.EMPTY;
             }
@@ -134,7 +151,17 @@ final class Targets {
     }
 
     private NodeList keptByUpgrade(Wave wave, NodeList quorum) {
-        return quorum.filter(id -> nodes.isUsableIn(quorum, id) && !nodes.get(id).draining && wave.allows(id));
+        NodeList kept = quorum.filter(id ->
+                nodes.isUsableIn(quorum, id) && mayStayIn(quorum, id) && !nodes.get(id).draining && wave.allows(id));
+        NodeList withRoom = kept.filter(nodes::takesAppends);
+        boolean wouldFreeze =
+                quorum.majority(nodes::takesAppends) && 2 * (kept.size() - withRoom.size()) >= wave.spec.factor();
+        return wouldFreeze || withRoom.size() >= wave.spec.factor() ? withRoom : kept;
+    }
+
+    private boolean mayStayIn(NodeList quorum, int id) {
+        // Creations during a wave depend on this, so earlier versions' must replay as they ran.
+        return !(nodes.hasThirdVersion() && nodes.isOverdueIn(quorum, id)) && !avoidedAndFull.contains(id);
     }
 
     private boolean canReplace(NodeList quorum, int leaving) {
@@ -149,7 +176,7 @@ final class Targets {
     }
 
     private NodeList keptBesides(NodeList quorum, int leaving) {
-        return quorum.filter(id -> id != leaving && !nodes.isOverdueIn(quorum, id));
+        return quorum.filter(id -> id != leaving && !nodes.isOverdueIn(quorum, id) && !avoidedAndFull.contains(id));
     }
 
     /** If the stream needs a new first, its slot's home is the best, since clients look there. */
@@ -169,7 +196,7 @@ final class Targets {
         if (cutOff.isEmpty()) {
             return anywhere;
         }
-        int worker = worker(quorum);
+        int worker = firstUsable(quorum);
         NodeList avoided = worker == NodeList.NOBODY
                 ? cutOff
                 : cutOff.union(nodes.get(worker).health.unreachable());
