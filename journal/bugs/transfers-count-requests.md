@@ -8,6 +8,6 @@
 
 **Fix.** `Pacer` charges an estimate first, and `Window` bounds the bytes in flight by their latency. Contexts are pooled, and the library is loaded first.
 
-**Test.** `WindowTest`. The leak and the library were checked only on real processes: 100,000 streams took 790 MiB, where they had taken 3,424.
+**Test.** `WindowTest`, `ZstdTest` and `BackupTest.anInstallationNeedsNoTemporaryDirectory`. On real processes, 100,000 streams took 790 MiB, where they had taken 3,424.
 
 **Cost.** Not measured.
