@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class ZstdTest {
     private static final int THREADS = 30_000;
 
-    /** A salvage reads each stream on a virtual thread of its own. A context for each took about 1 GiB here, outside the heap. */
+    /** A salvage reads each stream on a virtual thread of its own. A context for each took over 2 GiB here, outside the heap. */
     @Test
     void threadsThatHaveEndedKeepNoMemory() throws Exception {
         Process process = new ProcessBuilder(
