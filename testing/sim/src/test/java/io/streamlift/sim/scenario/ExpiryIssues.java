@@ -26,7 +26,7 @@ class ExpiryIssues {
 
     @Test
     void afterARecoveryFromACopyThatMissedItsExpiry() {
-        var cluster = SimulatedCluster.of(1, "a", "b", "c", "d", "e");
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
         SimStream stream = cluster.createStreamOn("a");
         stream.moveAndAwaitSettled("a", "b", "c");
         stream.retainAndAwait(
@@ -47,7 +47,7 @@ class ExpiryIssues {
         cluster.runFor(ofSeconds(30));
         lost.forEach(SimNode::retire);
         cluster.runFor(ofSeconds(30));
-        stream.salvageOnto("d");
+        stream.salvageOnto("c");
 
         assertThat(stream.readAll()).isEmpty();
     }
