@@ -10,6 +10,7 @@ import io.streamlift.cli.cluster.NodeCommand;
 import io.streamlift.cli.cluster.RegistryCommand;
 import io.streamlift.cli.cluster.SettingsCommand;
 import io.streamlift.cli.session.Exit;
+import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.RegistrySession;
 import io.streamlift.cli.stream.AppendCommand;
 import io.streamlift.cli.stream.ReadCommand;
@@ -99,7 +100,14 @@ public final class Main {
                 .toList();
         // In any other encoding, some names and events would be printed as question marks.
         PrintWriter out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
-        System.exit(commandLine(named.isEmpty() ? COMMANDS : named).setOut(out).execute(args));
+        int exit = commandLine(named.isEmpty() ? COMMANDS : named).setOut(out).execute(args);
+        if (exit == 0 && Output.hasFailed(out)) {
+            // Not 1, which would tell a script that nothing was changed.
+            System.err.println(
+                    "streamlift: the output cannot be written, but any change that was asked for has been made");
+            exit = Exit.UNKNOWN;
+        }
+        System.exit(exit);
     }
 
     /** The parser with every command, for running one in this process. */

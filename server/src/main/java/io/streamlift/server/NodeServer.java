@@ -7,6 +7,7 @@ import io.streamlift.client.Credentials;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.sharing.TailMemory;
 import io.streamlift.kurrent.KurrentApi;
+import io.streamlift.kurrent.grpc.CutOff;
 import io.streamlift.node.ClientSession;
 import io.streamlift.node.Node;
 import io.streamlift.node.host.ClientLink;
@@ -325,6 +326,7 @@ public final class NodeServer {
                     TOKEN_CHECK_MILLIS, gate.join(new ClientTokenPeers(id, node::view, NodeServer.this::ownClient)));
             port.serve(endpoint);
             readiness.start(id);
+            acceptor.repeat(CutOff.CHECK_MILLIS, () -> node.askReach(http.cutOff()::observe));
             serving.complete(endpoint);
             Warnings warnings = new Warnings(LOG::warn, LOG::info);
             acceptor.repeat(Warnings.CHECK_MILLIS, () -> warnings.check(stats().values()));

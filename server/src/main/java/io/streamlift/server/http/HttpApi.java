@@ -12,6 +12,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutorGroup;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.sharing.TailMemory;
+import io.streamlift.kurrent.grpc.CutOff;
 import io.streamlift.kurrent.grpc.Standstills;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.server.access.Authenticator;
@@ -74,6 +75,7 @@ public final class HttpApi implements AutoCloseable {
                 count, new DefaultThreadFactory("http-api", true), NioIoHandler.newFactory());
         port = new HttpPort(address, tls, count, traffic.connections, (pipeline, slot) -> {
             pipeline.channel().attr(Standstills.KEY).set(standstills);
+            pipeline.channel().attr(CutOff.KEY).set(traffic.cutOff);
             gate.holdAfterPause().ifPresent(pipeline::addLast);
             accept(pipeline, slot);
         });
@@ -81,6 +83,11 @@ public final class HttpApi implements AutoCloseable {
 
     public InetSocketAddress address() {
         return port.address();
+    }
+
+    /** What decides whether the port sends callers elsewhere. The node must keep it informed. */
+    public CutOff cutOff() {
+        return traffic.cutOff;
     }
 
     /** Closes the port and every connection, but not the client. */

@@ -6,6 +6,7 @@ import io.streamlift.client.Head;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.budget.Budget;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.server.access.Caller;
 import java.time.Duration;
 import java.util.HashMap;
@@ -66,7 +67,13 @@ record ManyStreamsRoutes(StreamliftClient client, ApiRequest request, Caller cal
         return streams;
     }
 
-    private static Reply.Whole reply(List<String> streams, List<Head> heads) {
+    private Reply.Whole reply(List<String> streams, List<Head> heads) {
+        if (heads.stream().noneMatch(Head.Found.class::isInstance)
+                && heads.stream()
+                        .anyMatch(head -> head instanceof Head.Failed failed
+                                && failed.error().code() == ErrorCode.REFUSED)) {
+            request.traffic().refuseIfCutOff();
+        }
         Map<String, Head> byStream = new HashMap<>();
         heads.forEach(head -> byStream.put(head.stream(), head));
         return Reply.json(out -> Json.objects(out, "heads", streams, (stream, each) -> {

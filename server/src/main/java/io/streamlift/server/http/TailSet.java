@@ -7,6 +7,7 @@ import io.streamlift.client.sharing.TailListener;
 import io.streamlift.client.sharing.TailStart;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.budget.Budget;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.server.access.Caller;
 import io.streamlift.server.access.Denial;
 import java.nio.charset.StandardCharsets;
@@ -169,6 +170,10 @@ final class TailSet {
                 // It may have been dropped meanwhile, and even added anew.
                 if (equals(tails.get(stream)) && remove(stream)) {
                     tellFailure(stream, ApiException.of(error, false));
+                    if (error.code() == ErrorCode.REFUSED && traffic.cutOff.holds()) {
+                        // Its reader would otherwise add the stream here again, for as long as the cut lasts.
+                        response.endWith(SseText.error(ApiException.cutOff()));
+                    }
                 }
             });
         }
