@@ -8,7 +8,7 @@
 
 **Fix.** A member runs a connection's listings of a table one of each kind at a time, and only while the connection is writable (`TableListings`). It encodes nothing for an evicted connection. A node charges such a request 16 places, and HTTP listings take the same room as native ones (`ListingTurn`).
 
-At first each call had a run of its own. An outside test of that fix showed that a status, which waits for every member's flush, then jammed: with one follower's flushes at 300 ms, 146 of 150 calls failed. Equal calls that wait now share the next run.
+At first each call had a run of its own. An outside test of that fix showed that a status, which waits for every member's flush, then jammed: with one follower's flushes at 300 ms, 146 of 150 calls failed. Equal calls that wait now share the next run. The same test had a quarter of 1,000 HTTP listings refused, because they all tried again at the same moments. The gaps are now random.
 
 Two other designs were thought through and dropped. Keeping unsent answers as objects bounds nothing, since a list of waves is built anew for each call. Letting equal questions share one answer at the node would have handed hundreds of large answers to its own client in one instant.
 

@@ -6,6 +6,7 @@ import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.access.Caller;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
@@ -33,7 +34,9 @@ record ListingTurn(
         if (number == ATTEMPTS) {
             throw ApiException.refused("too many requests await the registry");
         }
-        Executor later = CompletableFuture.delayedExecutor(GAP_MILLIS, TimeUnit.MILLISECONDS, thread);
+        // A burst that came back all at once would leave the room idle in between.
+        long gapMillis = ThreadLocalRandom.current().nextLong(2 * GAP_MILLIS);
+        Executor later = CompletableFuture.delayedExecutor(gapMillis, TimeUnit.MILLISECONDS, thread);
         return CompletableFuture.completedFuture(number + 1).thenComposeAsync(this::attempt, later);
     }
 }
