@@ -12,4 +12,4 @@ A shorter wait was rejected, since it would refuse a hot stream's appends during
 
 **Tests.** `StalledStreamTest`.
 
-**Cost.** A writer with over 4 MiB outstanding gets timeouts after 2 s of an outage, where it used to be held until its deadlines. Each newly stalled stream counts for its first 2 s, so more than 2 MiB a second to ever new dead streams still holds a call back.
+**Cost.** A writer with over 4 MiB outstanding gets timeouts after 2 s of an outage, or 10 s if it has only one stream, where it used to be held until its deadlines. Each newly stalled stream counts for its first 2 s, so more than 2 MiB a second to ever new dead streams still holds a call back.

@@ -6,7 +6,7 @@
 
 **Cause.** Both stopped only at an empty page. The guard of [an earlier fix](read-chases-the-tail.md) works within one call of the Java client, and these make a call for each page.
 
-**Fix.** Both ask where the stream ends before they pass on their first page, and stop there.
+**Fix.** Both ask where the stream ends before they pass on their first page, and stop there. The first form of the gRPC fix also waited for the answer before sending that page. In a burst of reads that would have kept every first page in memory.
 
 **Tests.** `ReadCallTest.aReadOfAStreamThatKeepsGrowingEndsWhereTheStreamDid` and `CommandOutputTest.aReadEndsWhereTheStreamDidWhenItBegan`.
 

@@ -48,6 +48,9 @@ final class BatchAppendCall implements Receiver {
     /** A stream has stalled once it has served nothing for this long. A promotion or a failover is over sooner. */
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** The same in a call that has written to no other stream so far. It is likely a bulk load, which would rather be held back. */
+    private static final long SOLE_STALL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     /** How often stalled streams are looked for, while the caller is held back. */
     private static final long STALL_CHECK_MILLIS = 20;
 
@@ -102,6 +105,8 @@ final class BatchAppendCall implements Receiver {
     /** What is owed for those lines. */
     private long stalledBytes;
 
+    private @Nullable Name firstStream;
+    private long stallNanos = SOLE_STALL_NANOS;
     private boolean stallCheckIsDue;
     private boolean sentAll;
 
@@ -164,6 +169,11 @@ final class BatchAppendCall implements Receiver {
     /** An append takes its place with its first part, since clients send the parts of later ones in between. */
     private void enqueue(Member append) {
         Line line = lines.computeIfAbsent(append.draft().target().getStream(), Line::new);
+        if (firstStream == null) {
+            firstStream = line.stream;
+        } else if (!firstStream.equals(line.stream)) {
+            stallNanos = STALL_NANOS;
+        }
         if (line.group == null && line.waiting.isEmpty() && append.draft().isWhole()) {
             submit(line, AppendGroup.ofOne(append));
         } else {
@@ -208,7 +218,7 @@ final class BatchAppendCall implements Receiver {
         stallCheckIsDue = false;
         long nowNanos = System.nanoTime();
         for (Line line : lines.values()) {
-            if (line.group != null && nowNanos - line.unservedSinceNanos >= STALL_NANOS && stalled.add(line)) {
+            if (line.group != null && nowNanos - line.unservedSinceNanos >= stallNanos && stalled.add(line)) {
                 stalledBytes += line.bytes();
             }
         }

@@ -66,9 +66,7 @@ final class ReadCall {
                 return;
             }
             // P2: if the next events have gone meanwhile, the read ends here, since it must show no gap.
-            if (!events.isEmpty() && !found) {
-                passFirst(events);
-            } else if (!events.isEmpty() && events.getFirst().position() == from) {
+            if (!events.isEmpty() && (!found || events.getFirst().position() == from)) {
                 pass(events);
             } else if (found) {
                 if (events.isEmpty() && !backward) {
@@ -124,29 +122,35 @@ final class ReadCall {
                         : from < kept.nextPosition());
     }
 
-    /** A read that wants more than its first page stops where the stream ends now. A hot stream never gives an empty page. */
-    private void passFirst(List<StoredEvent> events) {
-        if (backward || events.size() == wanted || Metadata.isKeptIn(source.stream())) {
-            pass(events);
-            return;
-        }
-        call.hold(heapBytes(events));
-        Problem.orElse(call, streams.kept(source.stream()), kept -> {
-            call.release(heapBytes(events));
-            lastPosition = Math.max(kept.nextPosition() - 1, events.getLast().position());
-            wanted = Math.min(wanted, lastPosition + 1 - events.getFirst().position());
-            pass(events);
-        });
-    }
-
     private void pass(List<StoredEvent> events) {
+        boolean isFirst = !found;
         found = true;
         if (from == StreamliftClient.END) {
             lastPosition = events.getFirst().position();
         }
         wanted = events.getLast().position() == MetadataRead.NEVER_SET ? 0 : wanted - events.size();
         from = events.getLast().position() + (backward ? -1 : 1);
-        call.sendFramed(source.frames(events), wanted == 0 || from < 0 ? this::finish : this::fetch);
+        if (isFirst && wanted > 0 && !backward && !Metadata.isKeptIn(source.stream())) {
+            // A hot stream never gives an empty page, so the read stops where the stream ends now.
+            var end = streams.kept(source.stream());
+            call.sendFramed(source.frames(events), () -> Problem.orElse(call, end, this::goOnUntil));
+        } else {
+            call.sendFramed(source.frames(events), this::goOn);
+        }
+    }
+
+    private void goOnUntil(Kept end) {
+        lastPosition = Math.max(end.nextPosition(), from) - 1;
+        wanted = Math.min(wanted, lastPosition + 1 - from);
+        goOn();
+    }
+
+    private void goOn() {
+        if (wanted == 0 || from < 0) {
+            finish();
+        } else {
+            fetch();
+        }
     }
 
     private static long heapBytes(List<StoredEvent> events) {
