@@ -96,9 +96,10 @@ public final class Restore {
         }
         GoneIds gone = saved.goneIds().isCurrentAt(System.currentTimeMillis()) ? saved.goneIds() : GoneIds.NONE;
         ForcedRecovery last = saved.recovery();
-        ForcedRecovery next = isFinal && saved.problem().isEmpty()
+        long end = events.readableEnd(saved);
+ ForcedRecovery next = isFinal && saved.problem().isEmpty() && end == saved.nextPosition()
                 ? last
-                : last.thenRestored(last.epoch() + epochStep, events.readableEnd(saved), gone);
+                : last.thenRestored(last.epoch() + epochStep, end, gone);
         hasCut.compareAndSet(false, next.awaitsReset());
         return next;
     }

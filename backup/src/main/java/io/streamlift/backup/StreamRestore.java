@@ -64,6 +64,14 @@ final class StreamRestore {
         if (saved.hasOnlyExpired() && state.nextPosition() < saved.firstPosition()) {
             stream.store(saved.firstPosition() - 1, EventBlock.expiredStandIn(), 0);
         }
+        // Only a new record can be given a cut, and a tail that came early has created this one.
+        if (existed
+                && state.nextPosition() == 0
+                && saved.nextPosition() > 0
+                && state.record().recovery().epoch() == 0
+                && wanted.recovery().awaitsReset()) {
+            throw new BackupException("its events are restored, but it had been created already and so has no cut. Nothing will stop a subscriber from beyond position " + saved.nextPosition() + ", so move them all back");
+        }
     }
 
     private void requireSameRecord() {

@@ -74,6 +74,23 @@ class AfterRestoreTest {
         }
     }
 
+    @Test
+    void aSalvageThatDamageCutsShortGetsACut() throws Exception {
+        try (TestCluster old = new TestCluster("before-damaged-salvage", 1)) {
+            fill(old, "s", 2, 10);
+            old.local.process("node-1").stop();
+            Cli.run("backup salvage " + dir + " " + old.local.process("node-1").dataDir()).succeeded();
+        }
+        Files.delete(dir.resolve("part-1-of-1/000001/000000.data"));
+
+        try (TestCluster fresh = new TestCluster("after-damaged-salvage", 1)) {
+            fresh.cli("backup restore " + dir).failedSaying("is missing");
+            fill(fresh, "s", 3, 10);
+
+            assertThat(resume(fresh, "1")).isEqualTo("410");
+        }
+    }
+
     private static int recoveryEpoch(TestCluster cluster) {
         return cluster.blocking.describe("s").record().recovery().epoch();
     }

@@ -245,6 +245,17 @@ class BackupTest {
     }
 
     @Test
+    void aStreamThatATailHasCreatedIsFilledAndNamedForItsMissingCut() {
+        fill(source, "tailed/1", 2, 50);
+        backUp("tailed/");
+        target.blocking.subscribe("tailed/1", 0).close();
+
+        restore("").failedSaying("has no cut");
+
+        assertThat(eventsOf(target, "tailed/1")).isEqualTo(eventsOf(source, "tailed/1"));
+    }
+
+    @Test
     void youngEventsAreNotTakenForThoseThatHaveExpiredInTheirPlace() {
         List.of(source, target)
                 .forEach(cluster ->
