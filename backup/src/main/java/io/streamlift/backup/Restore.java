@@ -97,7 +97,7 @@ public final class Restore {
         GoneIds gone = saved.goneIds().isCurrentAt(System.currentTimeMillis()) ? saved.goneIds() : GoneIds.NONE;
         ForcedRecovery last = saved.recovery();
         long end = events.readableEnd(saved);
- ForcedRecovery next = isFinal && saved.problem().isEmpty() && end == saved.nextPosition()
+        ForcedRecovery next = isFinal && saved.problem().isEmpty() && end == saved.nextPosition()
                 ? last
                 : last.thenRestored(last.epoch() + epochStep, end, gone);
         hasCut.compareAndSet(false, next.awaitsReset());

@@ -70,7 +70,9 @@ final class StreamRestore {
                 && saved.nextPosition() > 0
                 && state.record().recovery().epoch() == 0
                 && wanted.recovery().awaitsReset()) {
-            throw new BackupException("its events are restored, but it had been created already and so has no cut. Nothing will stop a subscriber from beyond position " + saved.nextPosition() + ", so move them all back");
+            throw new BackupException(
+                    "its events are restored, but it had been created already and so has no cut. Nothing will stop a subscriber from beyond position "
+                            + saved.nextPosition() + ", so move them all back");
         }
     }
 

@@ -79,7 +79,8 @@ class AfterRestoreTest {
         try (TestCluster old = new TestCluster("before-damaged-salvage", 1)) {
             fill(old, "s", 2, 10);
             old.local.process("node-1").stop();
-            Cli.run("backup salvage " + dir + " " + old.local.process("node-1").dataDir()).succeeded();
+            Cli.run("backup salvage " + dir + " " + old.local.process("node-1").dataDir())
+                    .succeeded();
         }
         Files.delete(dir.resolve("part-1-of-1/000001/000000.data"));
 
