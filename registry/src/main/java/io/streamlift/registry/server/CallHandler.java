@@ -30,7 +30,6 @@ final class CallHandler extends FrameHandler {
     private static final int MAX_OPEN = 4096;
     private static final long GREETING_SECONDS = 10;
 
-    private final Function<Call, CompletableFuture<Answer>> service;
     private final @Nullable Tls own;
     private final TableListings listings;
     private final Runnable evict;
@@ -49,7 +48,6 @@ final class CallHandler extends FrameHandler {
             Budget memory) {
         this.own = own;
         listings = new TableListings(channel, service);
-        this.service = service;
         evict = () -> channel.eventLoop().execute(() -> {
             complain(channel, "this member needs the room for other callers");
             var _ = channel.close();

@@ -270,19 +270,19 @@ class ManyStreamsTest {
 
     @Test
     void aReadFromATimeThatLiesAheadIsRightWhileEventsComeAndGo() {
-        Token token = reader("ahead/");
-        cluster.appendToEach(List.of("ahead/a"));
-        cluster.client.retention("ahead/a").limit(0, 1).join();
+        Token token = reader("racing/");
+        cluster.appendToEach(List.of("racing/a"));
+        cluster.client.retention("racing/a").limit(0, 1).join();
         AtomicBoolean done = new AtomicBoolean();
         var posting = CompletableFuture.runAsync(
                 () -> {
                     while (!done.get()) {
-                        cluster.appendToEach(List.of("ahead/a"));
+                        cluster.appendToEach(List.of("racing/a"));
                     }
                 },
                 Thread.ofVirtual()::start);
 
-        String read = "GET /v1/streams/ahead%2Fa/events?from_time=2999-01-01T00:00:00Z";
+        String read = "GET /v1/streams/racing%2Fa/events?from_time=2999-01-01T00:00:00Z";
         try {
             for (int round = 0; round < 100; round++) {
                 assertThat(positions(read, token)).isEmpty();
