@@ -322,6 +322,11 @@ public final class SimNode implements CopyHolder {
         };
     }
 
+    /** Its later starts are without {@code --replace-lost-disk}. */
+    public void useDefaultOptions() {
+        replacesLostDisk = false;
+    }
+
     /** Cuts the power, and puts an empty disk in. */
     public void wipeDisk() {
         crash();
@@ -342,7 +347,7 @@ public final class SimNode implements CopyHolder {
         crash();
         world.note(this, "has its volume unmounted");
         Backup volume = disk.backUp();
-        replacesLostDisk = false;
+        useDefaultOptions();
         disk.replaceWith(new MemoryDisk());
         return () -> {
             crash();
