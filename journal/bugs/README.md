@@ -302,3 +302,91 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A node that its host stalled had a hot stream's appends refused](window-cut-for-stalls.md)
 - [A returning node was handed all its tails at once](tails-handed-back-at-once.md)
 - [A relay outran the direct path to a node that had restarted](relay-outruns-the-direct-path.md)
+- [Adding a field to metadata lifted the stream's limits](adding-a-metadata-field-lifts-the-limits.md)
+- [A backup built on generations that had been called unneeded](backup-builds-on-unneeded-generations.md)
+- [A backup forgot a stream that it could not read](backup-forgets-an-unreadable-stream.md)
+- [A backup or an export held a state that its stream never had](backup-of-a-changing-stream.md)
+- [A backup on the machine with the slow clock expired young events](backup-on-the-slow-machine.md)
+- [gRPC appends waited for another stream's dead node](batch-append-waits-for-a-dead-stream.md)
+- [Callers stayed on a node that was cut off](callers-stay-on-a-cut-off-node.md)
+- [A change of authority locked running clients out](change-of-authority-locks-clients-out.md)
+- [A change that named the present epoch met a conflict with an older one](conflict-names-an-older-epoch.md)
+- [A conflict of defaults turned down a valid change](conflict-of-defaults-rejects-a-valid-change.md)
+- [A node in a crash loop was never repaired around](crash-loop-is-never-repaired.md)
+- [A crash waited for a long-dead node that was not its witness](crash-waits-for-a-node-that-is-no-witness.md)
+- [One fault in a file cost a whole backup](damage-stops-a-whole-restore.md)
+- [A member that had diverged came to lead during the rolling upgrade](diverged-member-leads-during-the-upgrade.md)
+- [Expired events returned or stayed after the upgrade, and reads were refused](doubts-after-the-upgrade.md)
+- [One cut link kept a drain from ending](drain-never-ends-beside-a-cut-link.md)
+- [Each restart delayed expiry by up to half a second](each-restart-delays-expiry.md)
+- [Evicted gRPC reads kept their pages in memory](evicted-reads-keep-their-pages.md)
+- [Evidence that a disk is old was not used](evidence-of-an-old-disk-is-unused.md)
+- [An expired event can show again after a forced recovery](expired-event-returns-after-a-recovery.md)
+- [An export from nodes of 70ac8b2b was slow](export-crawls-on-released-nodes.md)
+- [An export replaced a symbolic link](export-replaces-a-link.md)
+- [Firefox forgot where a tail from the end began](firefox-forgets-the-opening-id.md)
+- [Damage at the first kept event was never mended](first-kept-chunk-is-never-mended.md)
+- [The first release's tails were told "lost" for nothing](first-releases-tails-are-told-lost.md)
+- [One full follower swamped its leaders](full-follower-swamps-its-leaders.md)
+- [A full leader kept a stream that it was moving](full-leader-keeps-a-moving-stream.md)
+- [A full witness froze a crashed node's streams](full-witness-never-lets-events-go.md)
+- [The example gateway posted twice, or denied a stored post](gateway-posts-twice-or-denies-a-post.md)
+- [A burst of heads got appends refused](heads-get-appends-refused.md)
+- [An id that a set gave was called lost](id-beyond-the-end-is-called-lost.md)
+- [An import marked binary data as JSON, and blamed a zone that was there](import-misreads-other-systems-lines.md)
+- [A restore or an import skipped events at positions that were hidden](import-skips-hidden-positions.md)
+- [Imported events outlive their age limit where times fall (open)](imported-events-outlive-their-age.md)
+- [A small append overtook a large one in a BatchAppend](large-batch-append-is-overtaken.md)
+- [A late retry was called invalid](late-retry-is-called-invalid.md)
+- [A long copy onto a slow disk started over for ever](long-copy-starts-over.md)
+- [Tails with long names crashed a node within their bound](long-names-overfill-a-set.md)
+- [A command exited with 0 though its output was lost](lost-output-exits-0.md)
+- [The Node.js client saw every revision of metadata as 0](metadata-revision-is-always-0.md)
+- [A subscription to metadata skipped revisions](metadata-subscription-skips-revisions.md)
+- [A move kept a full member](move-keeps-a-full-member.md)
+- [A node did not start on a disk without inodes](no-start-without-inodes.md)
+- [One start on an old copy condemns the true disk (open)](old-copy-condemns-the-true-disk.md)
+- [Deletions and the first release's metadata streams disagreed](old-metadata-stream-and-deletions.md)
+- [One append of a BatchAppend failed its neighbours](one-batch-append-fails-its-neighbours.md)
+- [One fast machine expired young events](one-fast-machine-expires-early.md)
+- [The admin of one prefix kept the operator from making any change](prefix-admin-passes-every-ticket.md)
+- [A reader that kept up was evicted with stalled ones](prompt-reader-evicted-with-stalled-ones.md)
+- [The Python client could not recognise two errors](python-client-misses-two-errors.md)
+- [`streamlift read` exited 0 when a deletion had cut it short](read-cut-short-exits-0.md)
+- [A read from a time gave earlier events, or left later ones out](read-from-a-time.md)
+- [A read of a hot stream never ended](read-of-a-hot-stream-never-ends.md)
+- [A token that may only read ran a registry member out of memory](read-token-crashes-the-registry.md)
+- [A node was ready before it had caught up](ready-before-it-has-caught-up.md)
+- [A rebalance emptied a node that was restarting](rebalance-empties-a-restarting-node.md)
+- [A recovery beside nodes that were cut off forked a stream](recovery-beside-cut-off-nodes.md)
+- [A recovery gave up more than it showed](recovery-gives-up-more-than-it-shows.md)
+- [Registry members diverged after an upgrade](registry-members-diverge.md)
+- [Removing the registry's leader deadlocked it](removed-leader-deadlocks.md)
+- [Replication ran nodes out of memory](replication-ran-nodes-out-of-memory.md)
+- [A restore or an import took another stream for its own](restore-changes-another-stream.md)
+- [A restore expired young events](restore-expires-young-events.md)
+- [A restored stream forgot that it was restored](restored-stream-forgets-its-past.md)
+- [An expired certificate opened new connections](resumed-session-outlives-its-certificate.md)
+- [A forced retirement froze streams that the operator had vouched for](retirement-freezes-vouched-streams.md)
+- [A retirement without force froze a dead node's streams](retirement-gives-up-a-spare-witness.md)
+- [A retry after a restore brought a deleted event back](retry-after-a-restore-revives-an-event.md)
+- [A retry was stored beside its imported event](retry-beside-its-imported-event.md)
+- [A rollout of limits ended early, stalled, or passed streams over](rollout-ends-early-or-never.md)
+- [A rollout of limits expired the first release's metadata](rollout-expires-old-metadata.md)
+- [A salvage claimed too much, and saved too little](salvage-exits-0-with-less.md)
+- [A salvage trusted a copy from before a deletion, and asked for a disk that had been replaced](salvage-misjudges-directories.md)
+- [Setting the same limits looped at a released leader](same-limits-loop-on-a-released-leader.md)
+- [A node loaded a certificate that its peers could not use](server-loads-an-unusable-certificate.md)
+- [Short streams escaped a wave's cap](short-streams-escape-the-cap.md)
+- [A slow tail was sent events that had expired](slow-tail-is-sent-expired-events.md)
+- [A failed mount beside `--replace-lost-disk` makes streams lost (open)](standing-order-to-replace-a-disk.md)
+- [Streams were placed on a node that refused appends](streams-are-placed-on-a-full-node.md)
+- [Readers of tails held each other up in five ways](tail-readers-hold-each-other-up.md)
+- [Test classes shared their cores and their ports](test-classes-share-cores-and-ports.md)
+- [Transfers bounded requests, and not bytes](transfers-count-requests.md)
+- [Two old members of the registry proved each other](two-old-members-prove-each-other.md)
+- [Removing the default of `café/` answered 200 and left it](unescaped-query-names-another-prefix.md)
+- [A verified backup could not be restored](verified-backup-cannot-be-restored.md)
+- [A vouch covered a later start](vouch-covers-a-later-start.md)
+- [Waits that remain beside a full disk or a cut link](waits-that-remain.md)
+- [The HTTP description lacked a wave's state](wave-state-missing-from-openapi.md)

@@ -15,3 +15,5 @@ An early event without the flag rules out all before it, and flagged events are 
 **Tests.** `ManyStreamsTest.aReadFromATimeLeavesNothingOutWhereTimesFall` and `aReadFromATimeThatLiesAheadIsRightWhileEventsComeAndGo`.
 
 **Cost.** After one stamp from the future, every event is flagged until that time has come. A search that must read very many of them is refused at its deadline.
+
+**A fault of the fix.** An outside test found the search refused among 250 events of 1 MB, since it read the last 256 whole whatever their size. It now goes on halving until the rest fits a page.

@@ -37,6 +37,9 @@ final class TimeLookup {
 
     private boolean timesFall;
 
+    /** {@link #FEW}, or as many as fill a page if that is fewer. */
+    private int few = FEW;
+
     TimeLookup(Steps steps, StreamName stream, long timeMillis) {
         this.steps = steps;
         this.stream = stream;
@@ -64,11 +67,11 @@ final class TimeLookup {
     private void forward() {
         if (low >= highExclusive) {
             found.complete(Optional.empty());
-        } else if (leapLimit - low > FEW) {
+        } else if (leapLimit - low > few) {
             long middle = (low + leapLimit) >>> 1;
             read(middle, 1, false, page -> leap(middle, page));
         } else {
-            read(low, timesFall ? Limits.MAX_READ_EVENTS : FEW + 1, false, this::scanForward);
+            read(low, timesFall ? Limits.MAX_READ_EVENTS : few + 1, false, this::scanForward);
         }
     }
 
@@ -116,7 +119,7 @@ final class TimeLookup {
             found.complete(Optional.ofNullable(best));
             return;
         }
-        boolean scans = timesFall || highExclusive - low <= FEW;
+        boolean scans = timesFall || highExclusive - low <= few;
         long next = scans ? highExclusive : (low + highExclusive) >>> 1;
         int count = scans ? (int) Math.min(highExclusive - low, Limits.MAX_READ_EVENTS) : 1;
         read(next - 1, count, true, below -> narrowBackward(below, next));
@@ -132,7 +135,12 @@ final class TimeLookup {
         CompletableFuture<?> unused = steps.client()
                 .transfer(stream)
                 .page(from, limit, backward)
-                .thenAccept(then)
+                .thenAccept(page -> {
+                    if (limit > 1 && page.events().sizeBytes() > Limits.PAGE_BYTES / 2) {
+                        few = Math.min(few, page.events().count());
+                    }
+                    then.accept(page);
+                })
                 .exceptionally(failure -> {
                     found.completeExceptionally(Steps.causeOf(failure));
                     return null;
