@@ -9,13 +9,13 @@
 **The attempt** is [a patch](../variants/true-disk-after-an-old-copy.patch). A longer disk that has never run unverified takes the copy's place, and the copy's reports are taken back.
 For replicated streams that is a rollback after heartbeats that never arrived, so the disk inherits no farewell, comparison or fence, and no vouch covers it until it is proven.
 
-**What passed with it.** The original case and seven earlier cases of old disks and vouches, on real processes. The patch's own tests. `witnesses.pml` with two witnesses and up to five boots.
+**What passed with it.** The original case and seven earlier cases of old disks and vouches, on real processes. The patch's own tests. `witnesses.pml` with two witnesses and up to five boots, and with three witnesses and three boots.
 
 **Why it is not applied.** It relaxes the rule that no disk starts behind a report, and the simulator's check of that rule. No outside test has tried to break it.
 
 **What remains.**
 
-- It has met no random seeds, and the model's runs with three witnesses did not finish. No model covers its replicated side.
+- It has met no random seeds, and not every run of the model. No model covers its replicated side.
 - The true disk is still refused if a decision may rely on the copy, such as a promotion, a retirement, or a witness dropping an event that it has handed back. A lookup of a stream at factor 1 sends the same request as a hand-back, so it counts too.
 
 **Wrong guesses.** Making the start count as unclean was not enough, since the copy's farewell is read in a second place.
