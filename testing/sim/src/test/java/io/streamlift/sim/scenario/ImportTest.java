@@ -76,7 +76,9 @@ class ImportTest {
                 .isInstanceOf(Response.WrongPosition.class);
         Response.Page page = read(cluster, STREAM);
         assertThat(page.firstPosition()).isEqualTo(FIRST);
-        assertThat(page.events().bytes()).isEqualTo(EventBlock.concat(imported).bytes());
+        EventBlock expected = EventBlock.concat(imported);
+        expected.flagOutOfOrder(0);
+        assertThat(page.events().bytes()).isEqualTo(expected.bytes());
     }
 
     @Test
