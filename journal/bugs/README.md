@@ -390,3 +390,5 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A vouch covered a later start](vouch-covers-a-later-start.md)
 - [Waits that remain beside a full disk or a cut link](waits-that-remain.md)
 - [The HTTP description lacked a wave's state](wave-state-missing-from-openapi.md)
+- [An admin command blamed a node that had answered every time](last-attempt-hides-the-reason.md)
+- [Three fixes refuse more than they need to (open)](fixes-that-refuse-too-much.md)

@@ -31,6 +31,9 @@ final class AdminCall extends NodeCall {
     /** The answer to the present attempt, if its node is too old to be asked. */
     private @Nullable RegistryReply standIn;
 
+    /** Why it was last put off. */
+    private @Nullable String reason;
+
     AdminCall(AdminRequest request, long deadlineMillis, Consumer<Response> caller) {
         super(NodeList.NOBODY, id -> new Request.Administer(id, request), deadlineMillis, caller);
         this.request = request;
@@ -62,6 +65,12 @@ final class AdminCall extends NodeCall {
         return PATIENCE_MILLIS;
     }
 
+    /** The reason that it was last given, if the deadline left its present attempt too little time for silence to mean anything. */
+    @Nullable
+    String reasonThatStands() {
+        return deadlineMillis - sentMillis < PATIENCE_MILLIS ? reason : null;
+    }
+
     /** Had an earlier attempt of a retirement taken effect, its ticket would bring that answer again. It is often told to wait first. */
     private boolean isRemembered() {
         return request.unwrapped() instanceof AdminRequest.Retire;
@@ -76,6 +85,7 @@ final class AdminCall extends NodeCall {
         dispatcher.noteRegistryAnswer(link.node, !(administered.reply() instanceof RegistryReply.Unavailable));
         if (administered.reply() instanceof RegistryReply.Unavailable unavailable) {
             inDoubt = true;
+            reason = unavailable.reason();
             dispatcher.retryAfterPause(this, unavailable.reason());
         } else if (standIn != null) {
             finish(new Response.Administered(administered.id(), standIn));

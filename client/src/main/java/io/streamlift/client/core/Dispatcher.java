@@ -147,7 +147,8 @@ final class Dispatcher {
             chooser.noteRegistryAnswer(node, false);
         }
         ResponseHandler.passOver(call, node);
-        pause(call, links.nameOf(node) + " did not answer", true);
+        String earlier = call instanceof AdminCall admin ? admin.reasonThatStands() : null;
+        pause(call, earlier != null ? earlier : links.nameOf(node) + " did not answer", true);
     }
 
     /** The call has not been sent to this node, which is slow. If no other can serve it, it comes back as a retry. */

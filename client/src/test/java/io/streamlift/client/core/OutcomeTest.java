@@ -88,6 +88,21 @@ class OutcomeTest {
     }
 
     @Test
+    void anAttemptThatTheDeadlineCutsShortDoesNotHideWhyTheRequestWasPutOff() {
+        Iterator<RegistryReply> replies = List.<RegistryReply>of(new RegistryReply.Unavailable("the reason"))
+                .iterator();
+        for (int id = 1; id <= 3; id++) {
+            cluster.node(id).script = request ->
+                    replies.hasNext() ? List.of(new Response.Administered(request.id(), replies.next())) : List.of();
+        }
+        List<Response> answers = new ArrayList<>();
+
+        cluster.client.administer(new AdminRequest.RevokeToken(1), 8_000, answers::add);
+
+        assertThat(((Response.Failure) cluster.await(answers)).message()).contains("the reason");
+    }
+
+    @Test
     void anAdminChangeIsRepeatedUnderTheTicketThatItWasGiven() {
         Ticket ticket = new Ticket(7, 7, 0, 3);
         List<AdminRequest> sent = new ArrayList<>();
