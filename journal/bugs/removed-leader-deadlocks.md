@@ -13,3 +13,5 @@ The first attempt had it step down, and leave the removal to the next leader. Wi
 **Test.** `RemovedLeaderTest`.
 
 **Cost.** Commands wait for two more commits, before the election that they waited for anyway.
+
+**Afterwards.** A removed leader now stops itself within two seconds. `RoutineTest` failed once because that came before its own kill, and now expects those words of the two members that it removes.

@@ -71,6 +71,9 @@ class RoutineTest {
                 LocalProcess leader = cluster.local
                         .registryLeader()
                         .orElse(cluster.local.registry().getFirst());
+                // A member that has been removed stops by itself, and may do so before it is killed.
+                String removed = "is not a member of this registry";
+                cluster.expectHalt(leader, removed);
                 cluster.json("registry remove " + leader.name());
                 leader.kill();
                 List<LocalProcess> rest = cluster.local.registry().stream()
@@ -79,6 +82,7 @@ class RoutineTest {
                 awaitMembers(cluster, "extra", rest.get(0).name(), rest.get(1).name());
                 cluster.cli("registry remove nobody").failedSaying("no registry member");
 
+                cluster.expectHalt(rest.get(0), removed);
                 var replacing = CompletableFuture.supplyAsync(
                         () -> cluster.cli("registry replace " + rest.get(0).name() + " heir"));
                 eventually(
