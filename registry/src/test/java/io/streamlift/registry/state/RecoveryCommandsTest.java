@@ -49,7 +49,7 @@ class RecoveryCommandsTest {
     @Test
     void oneInALogOfTheFirstReleaseIsStillMadeAtOnce() {
         scene.create(1, "s");
-        scene.retireStopped(1);
+        scene.retire(1);
         scene.ask(LOSING_IDS);
 
         Registry replayed = new Registry(new MemoryStore());
