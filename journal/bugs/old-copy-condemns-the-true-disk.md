@@ -1,24 +1,25 @@
-# One start on an old copy condemns the true disk (open)
+# One start on an old copy condemned the true disk
 
 **Found by** an outside test of the admitted faults, at 70ac8b2b.
 
-**How it shows.** A node starts once on an old copy while its witnesses are down. Its true disk is then refused as old, and its streams at factor 1 need a forced retirement and a recovery.
+**How it showed.** A node started once on an old copy while its witnesses were down. Its true disk was then refused as old, and its streams at factor 1 needed a forced retirement and a recovery.
 
-**Cause.** The copy's heartbeats raise the boot and position that the registry holds against every later start.
+**Cause.** The copy's heartbeats raised the boot number that the registry holds against every later start.
 
-**The attempt** is [a patch](../variants/true-disk-after-an-old-copy.patch). A longer disk that has never run unverified takes the copy's place, and the copy's reports are taken back.
-For replicated streams that is a rollback after heartbeats that never arrived, so the disk inherits no farewell, comparison or fence, and no vouch covers it until it is proven.
+**Fix.** The boots of an unverified copy do not count against a longer disk, as long as the copy has reported no position beyond the one that it started at (`DiskVerification.bootToReach`).
+No disk starts behind a reported position, so the simulator's check of that is unchanged. Three rules go with it:
 
-**What passed with it.** The original case and seven earlier cases of old disks and vouches, on real processes. The patch's own tests. `witnesses.pml` with two witnesses and up to five boots, and with three witnesses and three boots.
+- The longer disk does not inherit the copy's farewell, and so has to prove its replicas.
+- A disk that is known to be old may change no record. Its last half second would otherwise report a position.
+- A node does not let a witness drop events that lie beyond its disk's end (`HandBackReceiver`). Without this rule, a second and longer copy served the stream without its last acknowledged event, in the simulator and in the model. Events from before the last admitted boot no longer keep a witness from counting, since they may lie beyond the end of a sound disk.
 
-**Why it is not applied.** It relaxes the rule that no disk starts behind a report, and the simulator's check of that rule. No outside test has tried to break it.
+**The attempt that was dropped** is [a patch](../variants/true-disk-after-an-old-copy.patch) that also took back the positions which the copy had reported, and left it to the peers to restore what it had acknowledged.
+By reading, it loses events in two ways. Two members of a stream can each run on a copy, acknowledge an append together, and each go back. And the report that lets a witness drop its events can share a request with creations, which the patch took back.
 
-**What remains.**
+**Wrong guess.** That attempt took it that a copy's journal always grows. It grows only when a replica changes or the node witnesses for another, and a copy whose peers are down does neither, unless a stream is created on it.
 
-- It has met no random seeds, and not every run of the model. No model covers its replicated side.
-- The true disk is still refused if a decision may rely on the copy, such as a promotion, a retirement, or a witness dropping an event that it has handed back. A lookup of a stream at factor 1 sends the same request as a hand-back, so it counts too.
+**What remains.** A copy that has reported a write still makes the true disk old. Each disk may then have acknowledged events that the other lacks, so the streams are recovered from both.
 
-**Wrong guesses.** Making the start count as unclean was not enough, since the copy's farewell is read in a second place.
-The model was expected to fail without the rule on hand-backs, and held. The loss that the rule prevents seems to take two different old copies, and the model has one.
+**Tests.** `TrueDiskAfterCopyTest`, and `witnesses.pml`, which now has two different old copies. `FrozenStreamIssues.theTrueDiskServesAfterAnOldCopyHasAcknowledgedAWrite` is expected to fail.
 
-**Test.** `FrozenStreamIssues.theTrueDiskServesAfterOneStartOnAnOldCopyWithoutWitnesses`, which is expected to fail.
+**Cost.** None in speed or formats. It waits for the third cluster version.

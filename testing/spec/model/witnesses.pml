@@ -22,6 +22,9 @@
 #ifndef RESTORES           /* whether the same copy may be put back more than once */
 #define RESTORES 0
 #endif
+#ifndef COPIES             /* how many different old copies of the owner's disk there may be: 1 or 2 */
+#define COPIES 1
+#endif
 #ifndef HARMED             /* how many of the witnesses may lose their files, or be retired */
 #define HARMED 1
 #endif
@@ -49,6 +52,8 @@
 #define REGISTRY_BEFORE_FLUSH 17
 #define RESTARTED_WITNESS_SUFFICES 18
 #define VOUCH_COVERS_ENDED_PROCESS 19
+#define RELEASED_BY_SHORT_DISK 20
+#define FOLLOWS_GROWN_COPY 21
 #ifndef BREAK
 #define BREAK 0
 #endif
@@ -57,10 +62,10 @@ typedef Disk { byte boot; byte position; byte events; bit restored }
 typedef Mark { byte boot; byte position }
 
 /* The owner. Its machine's memory is left out: a snapshot may put that back too, so that it agrees with any disk. */
-Disk disk, shelf;
+Disk disk, shelf, secondCopy;
 hidden Disk spare;
 bit running, asking, copied, swapped;
-byte answered, acknowledged;
+byte answered, acknowledged, startPosition;
 bit unflushed;
 
 /* The witnesses whose events this process has taken back, and those of them of which the registry has since had a report. */
@@ -93,10 +98,14 @@ Mark found;
 #define lacksTestified(d) (testimony > 0 && (d.boot < witnessedBoot || d.position < testimony - 1))
 #define isLonger \
   ((disk.boot <= witnessedBoot || BREAK == COMPARES_GROWN_JOURNAL) && (disk.boot > found.boot || disk.position > found.position))
-#define isSuperseded (disk.boot > reported.boot && disk.boot <= supersededBoot && BREAK != SUPERSEDED_COPY_STARTS)
+#define followsIdleCopy (unverified && isLonger && (reported.position == found.position || BREAK == FOLLOWS_GROWN_COPY))
+#define reachedBoot (followsIdleCopy -> found.boot : reported.boot)
+#define isSuperseded (disk.boot > reachedBoot && disk.boot <= supersededBoot && BREAK != SUPERSEDED_COPY_STARTS)
 #define isOld \
-  (disk.boot < reported.boot || disk.position < reported.position \
+  (disk.boot < reachedBoot || disk.position < reported.position \
    || isSuperseded || (unverified && (isLonger -> lacksTestified(disk) : lacksTestified(found))))
+#define reaches(w) (file[w].position <= startPosition || BREAK == RELEASED_BY_SHORT_DISK)
+#define mustHandBack(w) (held[w] && !(unverified && file[w].boot < witnessedBoot))
 #define serves (running && (!unverified || BREAK == SERVES_UNVERIFIED))
 #define mayReport (running && !(unverified && lacksTestified(found)) && (!unflushed || BREAK == HEARTBEAT_BEFORE_FLUSH))
 #define needsTestimony (!farewell || (unverified && BREAK != FAREWELL_ENDS_DOUBT))
@@ -105,11 +114,11 @@ inline copy(to, from) { to.boot = from.boot; to.position = from.position; to.eve
 
 inline admit() {
   unverified = false; closed = false; testified = 0; forgot = 0; restarted = 0;
-  witnessedBoot = 0; testimony = 0;  found.boot = 0; found.position = 0
+  witnessedBoot = 0; testimony = 0;  found.boot = 0; found.position = 0; startPosition = 0
 }
 
 inline stop() {
-  running = false; asking = false; answered = 0; unflushed = false; taken = 0; releasable = 0;
+  running = false; asking = false; answered = 0; unflushed = false; taken = 0; releasable = 0; startPosition = 0;
   askerVouched = askerVouched && BREAK == VOUCH_OUTLIVES_BOOT
 }
 
@@ -143,13 +152,13 @@ inline issueBoot() {
           : disk.position + (unflushed && BREAK == POSITION_AHEAD_OF_FLUSH)); \
        file[w].boot = boot; held[w] = (unflushed && BREAK != CARRIES_NO_EVENT -> disk.events + 1 : 0); \
        answered = answered | 1 << w; printf("> %d witnesses\n", w) } \
-  :: d_step { running && unverified && held[w] && !has(taken, w) -> \
+  :: d_step { running && unverified && held[w] && !has(taken, w) && reaches(w) -> \
        if :: held[w] == disk.events + 1 && file[w].boot == witnessedBoot -> disk.events++; disk.position++ :: else fi; \
        taken = taken | 1 << w; printf("> %d hands its event back\n", w) } \
   :: d_step { running && held[w] && file[w].boot < boot && (!unverified || has((BREAK == RELEASED_UNREPORTED -> taken : releasable), w)) -> \
        held[w] = 0; printf("> %d is told to drop its event\n", w) } \
   :: d_step { closed && !has(testified | retired, w) -> \
-       testified = testified | ((!has(forgot, w) || BREAK == LOST_FILE_AGREES) && (!held[w] || BREAK == HOLDER_COUNTS)) << w; \
+       testified = testified | ((!has(forgot, w) || BREAK == LOST_FILE_AGREES) && (!mustHandBack(w) || BREAK == HOLDER_COUNTS)) << w; \
        if \
        :: unverified && file[w].boot == witnessedBoot -> testimony = max(testimony, file[w].position + 1) \
        :: !unverified && file[w].boot == boot -> reported.boot = boot; reported.position = max(reported.position, file[w].position) \
@@ -184,10 +193,14 @@ init {
   :: d_step { !copied -> copy(shelf, disk); shelf.restored = true; copied = true; printf("> the disk is copied\n") }
   :: d_step { copied && !running && !asking ->
        copy(spare, disk); copy(disk, shelf); copy(shelf, spare); shelf.restored = true; swapped = true; printf("> the disks are swapped\n") }
+  :: d_step { COPIES > 1 && copied && !swapped && secondCopy.boot == 0 ->
+       copy(secondCopy, disk); secondCopy.restored = true; printf("> the disk is copied again\n") }
+  :: d_step { secondCopy.boot > 0 && !running && !asking -> copy(disk, secondCopy); swapped = true; printf("> the disk is overwritten by the second copy\n") }
   :: d_step { RESTORES && copied && !running && !asking -> copy(disk, shelf); swapped = true; printf("> the disk is overwritten by the copy\n") }
 
   :: d_step { !running && !asking && !isOld && boot < BOOTS -> asking = true; closed = closed || needsTestimony; printf("> it asks to start\n") }
-  :: d_step { asking && !isOld -> issueBoot(); disk.boot = boot; running = true; printf("> boot %d\n", boot) }
+  :: d_step { asking && !isOld -> issueBoot(); disk.boot = boot; running = true; startPosition = (unverified -> disk.position : 0);
+       printf("> boot %d\n", boot) }
   :: d_step { asking && !isOld -> issueBoot(); printf("> boot %d is issued, and never begins\n", boot) }
   :: d_step { !disk.restored || (!running && !asking) ->
        vouchedBoot = (running -> boot : vouchedBoot); askerVouched = asking || BREAK == VOUCH_COVERS_ENDED_PROCESS; printf("> the operator vouches\n") }

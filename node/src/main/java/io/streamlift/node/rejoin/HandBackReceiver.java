@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  *   this boot                                for a position that covers them
  *   an earlier one, and the disk is admitted at once
  *   an earlier one, and it awaits testimony  once the disk has them, and the registry would call any copy from before that old
+ *   the same, but beyond the disk's end      not for this disk, since a longer one may follow it and need them
  * </pre>
  *
  * Modelled in testing/spec/model/witnesses.pml.
@@ -30,12 +31,14 @@ public final class HandBackReceiver {
     private final Shards shards;
     private final ShardContext home;
     private final Runnable taken;
+    private final long startPosition;
 
     /** {@code taken} is told when a witness is free to testify. */
     public HandBackReceiver(Shards shards, Runnable taken) {
         this.shards = shards;
         this.taken = taken;
         home = shards.home();
+        startPosition = home.journal.durablePosition();
     }
 
     public void receive(int witness, WitnessStatement statement) {
@@ -46,10 +49,10 @@ public final class HandBackReceiver {
         if (boot == home.membership.boot()) {
             ShardContext shard = shards.get(statement.shard() % shards.count()).context();
             shard.host.execute(() -> shard.witnessClient.restate(witness, statement.serial()));
-        } else if (home.membership.disk() == DiskStanding.AWAITS_WITNESSES) {
-            takeBack(witness, statement);
-        } else {
+        } else if (home.membership.disk() != DiskStanding.AWAITS_WITNESSES) {
             release(witness, statement);
+        } else if (statement.disk().position() <= startPosition) {
+            takeBack(witness, statement);
         }
     }
 

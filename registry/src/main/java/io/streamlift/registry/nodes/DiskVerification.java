@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  *                -> too few do -> booted unverified -> enough testify, or the operator vouches -> admitted
  * admitted by a vouch -> the missing witnesses testify when they return
  *   from any of them: a witness names a later position -> old: the process stops, and the disk never starts again under that id
+ *   booted unverified, and has reported no write -> a longer copy starts -> that one is verified in its place
  * </pre>
  *
  * {@link Testimonies} says whose word is enough. Modelled in testing/spec/model/witnesses.pml.
@@ -79,17 +80,33 @@ final class DiskVerification {
     }
 
     /** What shows that the disk which asks to start is old, or null if nothing does. */
-    static @Nullable String whyOld(NodeEntry node, Boot boot) {
+    @Nullable
+    String whyOld(NodeEntry node, Boot boot) {
         DiskWatermark disk = diskOf(node, boot);
         UnverifiedDisk unverified = node.disk.unverified;
-        boolean superseded = disk.boot() > node.witnessedBoot && disk.boot() <= node.disk.supersededBoot;
-        if (disk.boot() < node.witnessedBoot || disk.position() < node.witnessedPosition || superseded) {
+        int reachedBoot = bootToReach(node, disk);
+        boolean superseded = disk.boot() > reachedBoot && disk.boot() <= node.disk.supersededBoot;
+        if (disk.boot() < reachedBoot || disk.position() < node.witnessedPosition || superseded) {
             return describeOld(node, disk, node.witnessedBoot, node.witnessedPosition)
                     + (unverified == null && !superseded
                             ? ""
                             : ". Another copy of it has run since; keep both for `streamlift stream recover`");
         }
         return whyOld(node, unverified == null ? null : unverified.startedOn(disk));
+    }
+
+    /**
+     * The boots of an unverified copy do not count against a longer disk, as long as its journal has not been reported to grow. The
+     * longer one then has all that was ever reported, and differs from any crashed disk only in its boot number.
+     */
+    private int bootToReach(NodeEntry node, DiskWatermark disk) {
+        UnverifiedDisk copy = node.disk.unverified;
+        return tables.globals.hasThirdVersion()
+                        && copy != null
+                        && copy.isSupersededBy(disk)
+                        && node.witnessedPosition == copy.found().position()
+                ? copy.found().boot()
+                : node.witnessedBoot;
     }
 
     /** What has shown, since the node booted, that its disk is old, or null if nothing has. */
@@ -402,10 +419,15 @@ final class DiskVerification {
             return;
         }
         DiskEvidence evidence = nodes.edit(node.id()).disk;
-        evidence.holders = testimony.holdsEvents()
+        // Events from before the last admitted boot are settled, and the disk need not be long enough for them.
+        boolean isSettled = tables.globals.hasThirdVersion()
+                && evidence.unverified != null
+                && disk.boot() < evidence.unverified.witnessedBoot();
+        boolean mustHandBack = testimony.holdsEvents() && !isSettled;
+        evidence.holders = mustHandBack
                 ? evidence.holders.union(NodeList.of(member))
                 : evidence.holders.filter(id -> id != member);
-        if (Testimonies.canTestify(nodes.get(member), node) && !testimony.holdsEvents()) {
+        if (Testimonies.canTestify(nodes.get(member), node) && !mustHandBack) {
             node.testified = node.testified.union(NodeList.of(member));
         }
         if (evidence.unverified != null) {

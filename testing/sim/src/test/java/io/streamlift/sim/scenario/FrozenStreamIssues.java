@@ -33,27 +33,10 @@ class FrozenStreamIssues {
     }
 
     @Test
-    void theTrueDiskServesAfterOneStartOnAnOldCopyWithoutWitnesses() {
-        SimNode a = cluster.node("a");
-        a.useDefaultOptions();
-        stream.appendAndAwaitAck("first");
-        cluster.runFor(ofSeconds(3));
-        cluster.registry().stop();
-        var old = a.backUp();
-        stream.appendAndAwaitAck("second");
-        stream.appendAndAwaitAck("third");
-        var trueDisk = a.backUp();
-        cluster.nodes().forEach(SimNode::crash);
-        cluster.registry().start();
-        a.restore(old);
-        a.start();
-        cluster.runFor(ofSeconds(10));
-
-        a.restore(trueDisk);
-        cluster.nodes().forEach(SimNode::start);
-        cluster.runFor(ofSeconds(15));
-
-        assertThat(stream.tryReadAll()).as("a read").isPresent();
+    void theTrueDiskServesAfterAnOldCopyHasAcknowledgedAWrite() {
+        assertThat(new TrueDiskAfterCopyTest().startTheTrueDiskAfterAWrite().tryReadAll())
+                .as("a read")
+                .isPresent();
     }
 
     @Test
