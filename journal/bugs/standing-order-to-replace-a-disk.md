@@ -1,18 +1,25 @@
-# A failed mount beside `--replace-lost-disk` makes streams lost (open)
+# A failed mount beside `--replace-lost-disk` left streams lost
 
 **Found by** an outside test of the admitted faults, at 70ac8b2b.
 
-**How it shows.** A node with that option starts once without its volume. With the true disk back, its streams at factor 1 are "lost" until they are recovered from the directory that is set aside.
+**How it showed.** A node with that option started once without its volume. With the true disk back, its streams at factor 1 were "lost" until an operator recovered them from the directory that was set aside.
 
 **Cause.** The option does not say which disk it gives up, and a retirement is final.
 
-**Designs that were weighed.** None was built.
-
-| design | why not |
+| design | verdict |
 |---|---|
 | The option names the id that it gives up | The bare option is released and documented, and must go on working. |
-| It counts only if the last start was without it | Local clusters always pass it, and a second lost disk would be refused. |
+| It counts only if the last start was without it | The failing start may be the first with it. Local clusters always pass it, and a second lost disk would be refused. |
 | The retirement is undone | Peers have proven themselves without that id, and the stand-in may have taken streams. See [the first bug of this kind](unmounted-volume-retires-its-node.md). |
-| The node recovers its streams by itself from a directory that reaches its farewell | The likeliest fix, since nothing would be given up. But only the command line can drive a recovery today. |
+| The node recovers its streams by itself, where that gives nothing up | Chosen. |
 
-**Test.** `FrozenStreamIssues.aNodeThatMayReplaceItsDiskServesAgainOnceItsVolumeIsMounted`, which is expected to fail.
+**Fix.** Once it serves, a node asks the registry about the directory that it last set aside (`RecoveryCommands.checkReturned`). That must reach the farewell of a proven node, which a stand-in has retired.
+The node then runs the command's own recovery on that id's streams at factor 1 or 2 (`ReturnedDisk`). It accepts no damage and no empty stream, and it confirms the reset of subscribers, since no position changes its event.
+
+**What remains.** After a crash, the true disk cannot be told from a copy that lacks its last flush: witnesses drop the events of a node that is retired. The operator must then order the recovery.
+So it is for streams that were created on the stand-in, whose directory the mount hides.
+
+**Tests.** `ReturnedDiskTest` and `ReturnedDiskCheckTest`. The fault run's `unmounted_volume` now waits for these recoveries, and excuses no loss by them.
+`FrozenStreamIssues.aCrashedNodeThatMayReplaceItsDiskServesAgainOnceItsVolumeIsMounted` is expected to fail.
+
+**Cost.** One new query, which waits for the third cluster version. The recovery reads the old journal in the node's heap, and needs room for a second copy of the streams.

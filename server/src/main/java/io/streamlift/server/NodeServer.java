@@ -55,6 +55,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -220,6 +221,12 @@ public final class NodeServer {
             }
         });
         var _ = serving.thenRun(() -> awaitProof(PROOF_PATIENCE_MILLIS, thread::start));
+    }
+
+    /** Once the node serves, runs the task on a thread of its own. The client has every right, and must not be closed. */
+    public void onceServing(String name, Consumer<Supplier<StreamliftClient>> task) {
+        var _ = serving.thenRun(
+                () -> Thread.ofPlatform().name(name).daemon().start(() -> task.accept(this::ownClient)));
     }
 
     /** Batches count the work of a follower too. */

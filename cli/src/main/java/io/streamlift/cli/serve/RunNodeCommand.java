@@ -1,5 +1,6 @@
 package io.streamlift.cli.serve;
 
+import io.streamlift.cli.stream.ReturnedDisk;
 import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.tls.Tls;
 import io.streamlift.server.NodeOptions;
@@ -131,6 +132,7 @@ public final class RunNodeCommand implements Callable<Integer> {
         if (!noWarmUp) {
             server.warmUp(giveWay -> MutedLog.during(() -> Rehearsal.play(giveWay)));
         }
+        server.onceServing("returned-disk", client -> ReturnedDisk.recoverFrom(options.dataDir, client));
         server.start();
         ServerOptions.untilSignalled(server::stop);
         return 0;

@@ -1,6 +1,5 @@
 package io.streamlift.cli.stream;
 
-import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.client.BlockingClient;
 import io.streamlift.node.recovery.LiveCopy;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /** Finds and reads the surviving copies of lost streams, on running nodes and in old directories. Any thread may use it. */
 final class CopyFinder {
@@ -61,15 +61,15 @@ final class CopyFinder {
     private final Session session;
     private final ClusterStatus status;
     private final List<OldDirectory> directories;
-    private final Output output;
+    private final Consumer<String> warnings;
     private final Map<Integer, Long> witnessedPositions = new ConcurrentHashMap<>();
     private final Set<Integer> warnedOf = ConcurrentHashMap.newKeySet();
 
-    CopyFinder(Session session, ClusterStatus status, List<OldDirectory> directories, Output output) {
+    CopyFinder(Session session, ClusterStatus status, List<OldDirectory> directories, Consumer<String> warnings) {
         this.session = session;
         this.status = status;
         this.directories = directories;
-        this.output = output;
+        this.warnings = warnings;
     }
 
     Found find(StreamEntry stream) {
@@ -133,7 +133,7 @@ final class CopyFinder {
                         BlockingClient.await(session.client().readCopy(info.id(), stream.stream(), Long.MAX_VALUE));
                 holders = LiveCopy.isLeftOver(part, stream.record()) ? holders.union(NodeList.of(info.id())) : holders;
             } else if (warnedOf.add(info.id())) {
-                output.warn(
+                warnings.accept(
                         info.name() + " is down, and still has " + node.toDrop()
                                 + " copies of streams that have left it. Start it, or give its directory with --from-dir, if it may have one that is lost.");
             }
@@ -161,10 +161,10 @@ final class CopyFinder {
             String about =
                     "The copy of " + stream.stream() + " " + copy.holder().where();
             if (plan.abandoned().contains(copy)) {
-                output.warn(about + " is not used: it holds a history that an earlier recovery gave up.");
+                warnings.accept(about + " is not used: it holds a history that an earlier recovery gave up.");
             } else if (copy.hidden() == RecoveryPlan.Hidden.STATE
                     || !copy.intact().equals(copy.last())) {
-                output.warn(about + " is damaged.");
+                warnings.accept(about + " is damaged.");
             }
         }
         return plan;

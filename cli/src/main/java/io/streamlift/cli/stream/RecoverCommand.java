@@ -144,7 +144,7 @@ final class RecoverCommand implements Callable<Integer> {
         return new StreamRecoverer(
                 session,
                 status,
-                new CopyFinder(session, status, directories, output),
+                new CopyFinder(session, status, directories, output::warn),
                 new RecoveryPolicy(allowEmpty || emptyOn != null, onDamage, onCount),
                 emptyOn,
                 accepted);

@@ -249,6 +249,12 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** How far the journal of the node with this id is known to have come. Answered {@code WitnessedPosition}. */
     record GetWitnessedPosition(int node) implements AdminRequest {}
 
+    /**
+     * Answered {@code Done} if a directory that ends there has all that its node ever wrote, and that node was retired only because
+     * another directory stood in for it for a while. Otherwise it is rejected.
+     */
+    record CheckReturnedDisk(DiskWatermark disk) implements AdminRequest {}
+
     /** The streams whose last recovery {@linkplain ForcedRecovery#awaitsReset awaits a reset}. Answered {@code Streams}, in name order. */
     record ListAwaitingReset(@Nullable StreamName after, int limit) implements AdminRequest {}
 

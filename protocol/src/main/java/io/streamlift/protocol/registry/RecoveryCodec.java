@@ -51,6 +51,11 @@ final class RecoveryCodec {
                 GetWitnessedPosition.class,
                 in -> new GetWitnessedPosition(in.fixed32()),
                 (get, out) -> out.fixed32(get.node()));
+        codec.add(
+                165,
+                AdminRequest.CheckReturnedDisk.class,
+                in -> new AdminRequest.CheckReturnedDisk(DiskWatermark.read(in)),
+                (check, out) -> check.disk().write(out));
     }
 
     private static void writeChecked(CheckedRecovery checked, WireWriter out) {

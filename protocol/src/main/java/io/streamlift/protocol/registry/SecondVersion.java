@@ -25,6 +25,9 @@ public final class SecondVersion {
         if (request instanceof AdminRequest.CountPastMoves) {
             return new RegistryReply.PastMoves(Map.of());
         }
+        if (request instanceof AdminRequest.CheckReturnedDisk) {
+            return refusalOf("a recovery with no command");
+        }
         if (request.unwrapped() instanceof SetRetentionDefault set
                 && set.action() == SetRetentionDefault.Action.SET_FOR_ALL) {
             return refusalOf("giving limits to existing streams");

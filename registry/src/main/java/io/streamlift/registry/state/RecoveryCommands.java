@@ -11,6 +11,7 @@ import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest.ConfirmReset;
 import io.streamlift.protocol.registry.AdminRequest.ListAwaitingReset;
 import io.streamlift.protocol.registry.AdminRequest.Recover;
+import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.NodeRequest.CheckedRecovery;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Records;
@@ -167,6 +168,26 @@ final class RecoveryCommands {
     RegistryReply witnessedPosition(int node) {
         require(nodes.exists(node), "no node has that id");
         return new RegistryReply.WitnessedPosition(nodes.get(node).witnessedPosition);
+    }
+
+    /** Only a farewell shows where a journal ended, and only that of a disk which was in no doubt shows that it had forgotten nothing. */
+    RegistryReply checkReturned(DiskWatermark disk) {
+        require(nodes.exists(disk.node()), "no node has that id");
+        NodeEntry node = nodes.get(disk.node());
+        require(
+                node.isRetired()
+                        && nodes.all().stream()
+                                .anyMatch(standIn -> standIn.seat == node.seat
+                                        && standIn.id() > node.id()
+                                        && standIn.joinedViewVersion < node.retiredViewVersion
+                                        && standIn.isRetired()),
+                "no other directory has stood in for it");
+        require(node.farewell, "its node did not stop cleanly, so nothing shows that it has the last events");
+        require(disk.boot() == node.boot && disk.position() >= node.witnessedPosition, "it is an old copy");
+        require(
+                !node.awaitsTestimony() && node.disk.owed.isEmpty() && node.compared && node.health.isProven(),
+                "its node had crashed before, and was not verified when it stopped");
+        return new RegistryReply.Done("it has all that its node wrote");
     }
 
     RegistryReply waitOf(StreamName stream) {

@@ -64,6 +64,13 @@ public final class Population {
         return shortened;
     }
 
+    /** It serves again, with all that it had. Returns how many events it is known to have. */
+    public long recoveredWhole(String name) {
+        Stream stream = requireNonNull(byName.get(name));
+        stream.recoveredWhole();
+        return stream.length();
+    }
+
     public String steadyPrefix() {
         return prefixOf(MOVING_GROUPS);
     }

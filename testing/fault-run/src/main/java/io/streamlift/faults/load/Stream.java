@@ -47,6 +47,10 @@ public final class Stream {
         lost = false;
     }
 
+    void recoveredWhole() {
+        lost = false;
+    }
+
     void learn(Outcome outcome, long atLeast) {
         length.accumulateAndGet(atLeast, Math::max);
         if (outcome == Outcome.LOST) {

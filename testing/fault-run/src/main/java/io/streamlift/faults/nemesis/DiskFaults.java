@@ -104,6 +104,25 @@ final class DiskFaults {
         }
         Operator.within(
                 Duration.ofSeconds(12), () -> nodes.stream().allMatch(node -> !node.isRunning() || node.isServing()));
+        List<LocalProcess> joined =
+                nodes.stream().filter(LocalProcess::isRunning).toList();
+        if (!replace || joined.isEmpty()) {
+            mount(nodes);
+            return;
+        }
+        List<LocalProcess> refused =
+                nodes.stream().filter(node -> !joined.contains(node)).toList();
+        mount(refused);
+        refused.forEach(stage::launch);
+        stage.load.waves().holdDuring(() -> {
+            mount(joined);
+            salvage.awaitOwnRecoveries(joined, () -> {
+                var _ = stage.heal(this::retireIfRefused);
+            });
+        });
+    }
+
+    private void mount(List<LocalProcess> nodes) throws InterruptedException, IOException {
         for (LocalProcess node : nodes) {
             stage.stop(node);
         }

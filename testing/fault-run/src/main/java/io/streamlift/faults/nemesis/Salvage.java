@@ -2,7 +2,9 @@ package io.streamlift.faults.nemesis;
 
 import io.streamlift.faults.history.Entry;
 import io.streamlift.faults.history.Promise;
+import io.streamlift.faults.load.Operator;
 import io.streamlift.faults.load.Population;
+import io.streamlift.faults.load.Waves;
 import io.streamlift.local.FileTrees;
 import io.streamlift.local.LocalProcess;
 import io.streamlift.protocol.cluster.NodeInfo;
@@ -15,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,6 +36,9 @@ import tools.jackson.databind.json.JsonMapper;
 final class Salvage {
     /** The share of its streams that a run gives up for good, to see that a lost stream stays lost. */
     private static final double SPARE = 0.08;
+
+    /** A stream with a short age limit is recovered only four minutes after its loss. */
+    private static final Duration OWN_RECOVERY_PATIENCE = Duration.ofMinutes(7);
 
     private static final JsonMapper JSON = new JsonMapper();
 
@@ -72,6 +78,38 @@ final class Salvage {
                 .count();
         ClusterStatus status = stage.operator.status();
         return alone + status.lost() + shortened < SPARE * status.streams();
+    }
+
+    /** Starts nodes whose volumes are back, and records what they recover by themselves. None of that may lack an event. */
+    void awaitOwnRecoveries(List<LocalProcess> nodes, Waves.Procedure start) throws InterruptedException, IOException {
+        Map<LocalProcess, Long> logBytes = new HashMap<>();
+        nodes.forEach(node -> logBytes.put(node, node.log().toFile().length()));
+        Map<String, NodeList> recovered = lostStreams();
+        long began = stage.recorder.now();
+        start.run();
+        boolean ended = Operator.within(
+                OWN_RECOVERY_PATIENCE,
+                () -> stage.operator.status().lost() == 0
+                        || logBytes.entrySet().stream()
+                                .map(each -> DiskFaults.logSince(each.getKey(), each.getValue()))
+                                .allMatch(log -> log.contains("and 0 are left") || log.contains("is left for")));
+        stage.recorder.expect(Promise.RECOVERY, ended, nodes + " end their own recoveries");
+        recovered.keySet().removeAll(lostStreams().keySet());
+        stage.say(nodes + " have recovered " + recovered.size() + " streams by themselves");
+        recovered.forEach((stream, quorum) -> {
+            long length = stage.load.population().recoveredWhole(stream);
+            List<Integer> ids = quorum.stream().boxed().toList();
+            stage.recorder.add(new Entry.Recovery(stream, began, stage.recorder.now(), ids, true, length, ""));
+        });
+    }
+
+    private Map<String, NodeList> lostStreams() throws InterruptedException {
+        Map<String, NodeList> lost = new HashMap<>();
+        for (StreamEntry entry : stage.operator.streamsThatAre(StreamCondition.LOST)) {
+            lost.put(entry.stream().toString(), entry.record().quorum());
+        }
+        lost.keySet().removeIf(stream -> !stage.load.population().owns(stream));
+        return lost;
     }
 
     /** If a node has been retired since the last time, checks the list of lost streams and recovers what it can. */
@@ -115,11 +153,7 @@ final class Salvage {
 
     private void recover(List<Path> copies, boolean allowEmpty) throws InterruptedException, IOException {
         Population population = stage.load.population();
-        Map<String, NodeList> lost = new HashMap<>();
-        for (StreamEntry entry : stage.operator.streamsThatAre(StreamCondition.LOST)) {
-            lost.put(entry.stream().toString(), entry.record().quorum());
-        }
-        lost.keySet().removeIf(stream -> !population.owns(stream));
+        Map<String, NodeList> lost = lostStreams();
         if (lost.isEmpty()) {
             return;
         }

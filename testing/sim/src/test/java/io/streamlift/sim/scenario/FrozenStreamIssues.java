@@ -40,11 +40,10 @@ class FrozenStreamIssues {
     }
 
     @Test
-    void aNodeThatMayReplaceItsDiskServesAgainOnceItsVolumeIsMounted() {
+    void aCrashedNodeThatMayReplaceItsDiskServesAgainOnceItsVolumeIsMounted() {
         stream.appendAndAwaitAck("first");
         SimNode a = cluster.node("a");
-        a.stop();
-        cluster.runUntil(() -> !a.isRunning());
+        a.crash();
         var volume = a.backUp();
         a.wipeDisk();
         a.start();

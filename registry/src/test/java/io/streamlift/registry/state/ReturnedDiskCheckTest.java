@@ -1,0 +1,68 @@
+package io.streamlift.registry.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.AdminRequest.CheckReturnedDisk;
+import io.streamlift.protocol.registry.DiskWatermark;
+import io.streamlift.protocol.registry.RegistryReply;
+import org.junit.jupiter.api.Test;
+
+/** Which directories of a retired id its machine may recover from with no command. The true one ends at position 10 of boot 1. */
+class ReturnedDiskCheckTest {
+    private static final CheckReturnedDisk TRUE_DISK = new CheckReturnedDisk(new DiskWatermark(1, 1, 10));
+
+    private final Scene scene = new Scene(3);
+
+    ReturnedDiskCheckTest() {
+        scene.create(1, "s");
+        scene.node(1).position = 10;
+        scene.pass(1_000);
+    }
+
+    @Test
+    void onlyOneThatReachesTheFarewell() {
+        sayFarewell(true);
+        startWithoutTheVolumeAndThenWithIt();
+
+        assertThat(scene.ask(TRUE_DISK)).isInstanceOf(RegistryReply.Done.class);
+        assertThat(scene.rejection(new CheckReturnedDisk(new DiskWatermark(1, 1, 9))))
+                .contains("old copy");
+        assertThat(scene.rejection(new CheckReturnedDisk(new DiskWatermark(1, 0, 10))))
+                .contains("old copy");
+    }
+
+    @Test
+    void noneAfterACrash() {
+        startWithoutTheVolumeAndThenWithIt();
+
+        assertThat(scene.rejection(TRUE_DISK)).contains("did not stop cleanly");
+    }
+
+    @Test
+    void noneOfANodeThatStoppedUnproven() {
+        sayFarewell(false);
+        startWithoutTheVolumeAndThenWithIt();
+
+        assertThat(scene.rejection(TRUE_DISK)).contains("not verified");
+    }
+
+    @Test
+    void noneOfANodeThatTheOperatorRetired() {
+        sayFarewell(true);
+        scene.retire(1);
+        startWithoutTheVolumeAndThenWithIt();
+
+        assertThat(scene.rejection(TRUE_DISK)).contains("stood in");
+    }
+
+    private void sayFarewell(boolean compared) {
+        scene.ask(scene.heartbeatOf(scene.node(1), NodeList.EMPTY, true, compared));
+    }
+
+    private void startWithoutTheVolumeAndThenWithIt() {
+        scene.kill(1);
+        scene.kill(scene.add("n1", "z0").id);
+        scene.add("n1", "z0");
+    }
+}
