@@ -73,3 +73,14 @@ A fifth came in seed 3094480. The operator wiped a disk 4 ms after it had asked 
 that number had not moved for 8 s. In the first 8 s, 24,664 elections failed. With one attempt a second, all served within 3 s and no election failed. So the status was true, but callers that do not back off can stall a mass failover.
 Both survivors are told to take over in each round, and most of the 96,000 requests a second are refused as overload. A task then waited 0.2 to 0.7 s in a loop's queue, behind up to 41,000 others that were nearly all requests about to be refused.
 An election passes through such a queue about eight times, and is given up after 1.2 s. A real node stops reading its clients' sockets at 1 MiB and one read for each connection, and the simulator has no such bound. It has [since been fixed in part](bugs/eager-callers-stall-a-failover.md).
+
+## Checks that the review of the second release made strict again
+
+| check | what had been relaxed | now |
+|---|---|---|
+| The promises' episodes | They ran `cluster vouch`, and then judged promises 28 and 30 as held. | Needing the vouch is reported as broken, with the words "held only after a vouch". |
+| The fault run's `UnmeasuredTime` | Harm to any node excused every stream's late expiry. | The record says which nodes were hindered, and where each stream with an age limit was. A timed run excuses only harm to its own nodes. |
+| `LateAbortTest` | Three tests were skipped if their set-up drifted, and two asserted nothing if a read failed. | The set-up is asserted, the damage must have been met, and a read gives exactly the true events or fails. |
+| `ChangeInDoubtTest` | A pause of 20 ms stepped around a stale answer. | The pause is gone. |
+| `NodeJs.runIsolated` | It skipped the test of the pods without root. | It never skips in continuous integration. |
+| `SeedsTest` | No seed had to reach a hand-back or the history channel. | Both are required. |

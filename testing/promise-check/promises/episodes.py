@@ -205,7 +205,8 @@ class Operator:
                 c.file.close()
 
     async def vouch(self, promise, *words, advised=False):
-        """Says that no disk has been restored, which the episode must know to be true."""
+        """Says that no disk has been restored, which the episode must know to be true. The promise is broken, since it needed a command."""
+        self.finding(promise, False, "it held only after a vouch")
         if advised:
             self.finding(promise, "cluster vouch" in (await self.c.status()).get("vouch_advice", ""), "streams wait for a vouch, and the status does not name the command")
         code, lines = await self.c.command("cluster", "vouch", *words)

@@ -205,7 +205,7 @@ async def power_cut_that_two_do_not_survive(o):
 
     async def asking():
         return all("Waiting for the registry" in node.last_words() for node in o.others(*dead))
-    await c.until(asking, 60)
+    o.finding(28, not await c.until(asking, 60), "it held only after a vouch")
     await o.vouch_for_members(*o.others(*dead, among=c.members))
     o.finding(28, all(await gather(*(node.serving(5) for node in o.others(*dead)))), "the nodes did not start within 5 s of a vouch")
     with o.must_serve(28, *dead):

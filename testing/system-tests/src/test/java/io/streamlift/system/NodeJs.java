@@ -20,6 +20,8 @@ final class NodeJs {
     private static final Path LOCK_FILE = HOME.resolve("package-lock.json");
     private static final Path INSTALLED = HOME.resolve("node_modules/.installed-from.json");
 
+    private static final boolean MAY_NOT_SKIP = System.getenv("CI") != null;
+
     /** Debian's packages, where they are not named after their programs. */
     private static final Map<String, String> PACKAGES = Map.of("promtool", "prometheus");
 
@@ -33,7 +35,7 @@ final class NodeJs {
     /** Skips the test on a machine without the program, unless that is continuous integration. */
     static void require(String program) {
         assumeTrue(
-                System.getenv("CI") != null
+                MAY_NOT_SKIP
                         || Arrays.stream(System.getenv("PATH").split(":", -1))
                                 .anyMatch(dir -> Files.isExecutable(Path.of(dir, program))),
                 "it needs %s (apt-get install %s)".formatted(program, PACKAGES.getOrDefault(program, program)));
@@ -61,10 +63,11 @@ final class NodeJs {
     static void runIsolated(String script, Map<String, String> environment) throws IOException, InterruptedException {
         String isolated = "exec unshare --net --pid --fork --kill-child --mount-proc ";
         assumeTrue(
-                new ProcessBuilder("sh", "-c", isolated + "ip link add trial type bridge")
-                                .start()
-                                .waitFor()
-                        == 0,
+                MAY_NOT_SKIP
+                        || new ProcessBuilder("sh", "-c", isolated + "ip link add trial type bridge")
+                                        .start()
+                                        .waitFor()
+                                == 0,
                 "this test needs root on Linux, and iproute2");
         run(List.of("sh", "-c", isolated + "node " + script), environment);
     }

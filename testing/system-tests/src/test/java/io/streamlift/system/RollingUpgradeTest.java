@@ -25,14 +25,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Gatherers;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Follows the runbook in docs/operations/upgrades.md between the jars of the last release and this build. The
- * whole cluster goes forward, back and forward, and is finalized, under load and during one wave.
+ * whole cluster goes forward, back and forward, and is finalized, under load and during one wave. Each test is one
+ * step, and goes on where the one before it ended.
  */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RollingUpgradeTest {
     private static final Build NEWER = Build.own();
     private static final int FROM = ClusterVersion.SECOND;
@@ -44,46 +53,79 @@ class RollingUpgradeTest {
     private static final List<String> MOVING = TestCluster.names("moving/", 2_000);
     private static final int MOVING_EVENT_BYTES = 20_000;
 
-    @Test
-    void aClusterRollsForwardAndBackWithNoFailedRequestUntilItIsFinalized(@TempDir Path scratch) throws Exception {
-        Build older = Release.SECOND.build(scratch);
+    @TempDir
+    static Path scratch;
+
+    private static Build older;
+    private static TestCluster cluster;
+    private static LocalProcess member;
+    private static LocalProcess node;
+    private static long wave;
+    private static SteadyLoad load;
+
+    @BeforeAll
+    static void start() throws Exception {
+        older = Release.SECOND.build(scratch);
         ClusterOptions options =
                 ClusterOptions.of(3).withLoops(2).withHeapMib(512).withFaults();
-        try (TestCluster cluster =
-                new TestCluster("rolling-upgrade", LocalCluster.start(scratch.resolve("cluster"), options, older))) {
-            LocalProcess member = cluster.local.registry().getLast();
-            LocalProcess node = cluster.local.nodes().getLast();
-            long wave = startSlowWave(cluster);
-            cluster.cli("settings --default-factor 3").succeeded();
-            try (var _ = new SteadyLoad(cluster, TestCluster.names("chat/", 30))) {
-                roll(cluster, wave, allBut(node, cluster), NEWER);
-                cluster.cli("cluster finalize").failedSaying("not been reported by " + node.name() + ".");
-                assertThat(cluster.cli("node list").succeeded().out())
-                        .contains("at version " + FROM + ". 5 of 6 servers");
-                restart(cluster, node, NEWER);
+        cluster = new TestCluster("rolling-upgrade", LocalCluster.start(scratch.resolve("cluster"), options, older));
+        member = cluster.local.registry().getLast();
+        node = cluster.local.nodes().getLast();
+        wave = startSlowWave();
+        cluster.cli("settings --default-factor 3").succeeded();
+        load = new SteadyLoad(cluster, TestCluster.names("chat/", 30));
+    }
 
-                roll(cluster, wave, cluster.local.processes().reversed(), older);
+    @AfterEach
+    void noRequestHasFailed() throws ExecutionException {
+        load.requireNoFailure();
+    }
 
-                roll(cluster, wave, allBut(member, cluster), NEWER);
-                cluster.cli("cluster finalize").failedSaying("not been reported by " + member.name() + ".");
-                restart(cluster, member, NEWER);
-
-                follow(cluster, "cluster versions", node);
-                follow(cluster, "cluster finalize", node);
-                finish(cluster, wave);
-
-                assertThat(cluster.json("cluster versions").get("cluster").asInt())
-                        .isEqualTo(FROM + 1);
-                assertThat(statusByHttp(node))
-                        .contains(
-                                "\"cluster_version\":" + (FROM + 1), "\"versions\":[" + FROM + "," + (FROM + 1) + "]");
-                refusesToGoBack(cluster, node, older);
-                refusesToGoBack(cluster, member, older);
-            }
+    @AfterAll
+    static void stop() throws ExecutionException {
+        try (var _ = cluster) {
+            load.close();
         }
     }
 
-    private static long startSlowWave(TestCluster cluster) {
+    @Test
+    @Order(1)
+    void itRollsForwardAndIsNotFinalizedWhileANodeIsOlder() throws Exception {
+        roll(allBut(node), NEWER);
+        cluster.cli("cluster finalize").failedSaying("not been reported by " + node.name() + ".");
+        assertThat(cluster.cli("node list").succeeded().out()).contains("at version " + FROM + ". 5 of 6 servers");
+        restart(node, NEWER);
+    }
+
+    @Test
+    @Order(2)
+    void itRollsBack() throws Exception {
+        roll(cluster.local.processes().reversed(), older);
+    }
+
+    @Test
+    @Order(3)
+    void itRollsForwardAgainAndIsNotFinalizedWhileAMemberIsOlder() throws Exception {
+        roll(allBut(member), NEWER);
+        cluster.cli("cluster finalize").failedSaying("not been reported by " + member.name() + ".");
+        restart(member, NEWER);
+    }
+
+    @Test
+    @Order(4)
+    void onceItIsFinalizedThereIsNoWayBack() throws Exception {
+        follow("cluster versions", node);
+        follow("cluster finalize", node);
+        finishWave();
+
+        assertThat(cluster.json("cluster versions").get("cluster").asInt()).isEqualTo(FROM + 1);
+        assertThat(statusByHttp())
+                .contains("\"cluster_version\":" + (FROM + 1), "\"versions\":[" + FROM + "," + (FROM + 1) + "]");
+        refusesToGoBack(node);
+        refusesToGoBack(member);
+    }
+
+    private static long startSlowWave() {
         MOVING.stream()
                 .map(stream -> cluster.client.waitingForRoom().append(stream, List.of(eventOf(stream))))
                 .toList()
@@ -92,14 +134,14 @@ class RollingUpgradeTest {
         return cluster.client.admin().startWave(spec).join().id();
     }
 
-    private static void finish(TestCluster cluster, long wave) throws InterruptedException {
-        assertThat(upgraded(cluster, wave)).as("the wave outlasts the upgrade").isLessThan(MOVING.size());
+    private static void finishWave() throws InterruptedException {
+        assertThat(upgraded()).as("the wave outlasts the upgrade").isLessThan(MOVING.size());
         cluster.cli("wave cap " + wave + " 0").succeeded();
-        eventually("the wave ends", () -> upgraded(cluster, wave) == MOVING.size());
-        readsWhole(cluster);
+        eventually("the wave ends", () -> upgraded() == MOVING.size());
+        readsWhole();
     }
 
-    private static void readsWhole(TestCluster cluster) {
+    private static void readsWhole() {
         MOVING.stream()
                 .gather(Gatherers.mapConcurrent(64, stream -> Map.entry(stream, cluster.blocking.read(stream, 0, 2))))
                 .forEach(read -> assertThat(read.getValue())
@@ -113,31 +155,30 @@ class RollingUpgradeTest {
         return new Event(UUID.randomUUID(), "test", new byte[0], data, false);
     }
 
-    private static long upgraded(TestCluster cluster, long wave) {
+    private static long upgraded() {
         return cluster.client.admin().wave(wave).join().upgraded();
     }
 
-    private static List<LocalProcess> allBut(LocalProcess left, TestCluster cluster) {
+    private static List<LocalProcess> allBut(LocalProcess left) {
         return cluster.local.processes().stream()
                 .filter(each -> !each.equals(left))
                 .toList();
     }
 
     /** The wave must go on, and that build must serve all that either has stored. */
-    private static void roll(TestCluster cluster, long wave, List<LocalProcess> processes, Build build)
-            throws Exception {
-        long before = upgraded(cluster, wave);
+    private static void roll(List<LocalProcess> processes, Build build) throws Exception {
+        long before = upgraded();
         for (LocalProcess process : processes) {
-            restart(cluster, process, build);
+            restart(process, build);
         }
-        eventually("the wave has gone on", () -> upgraded(cluster, wave) > before);
-        readsWhole(cluster);
+        eventually("the wave has gone on", () -> upgraded() > before);
+        readsWhole();
         assertThat(cluster.status().nodes()).as("no disk has been set aside").hasSize(3);
     }
 
-    private static void refusesToGoBack(TestCluster cluster, LocalProcess process, Build older) throws Exception {
+    private static void refusesToGoBack(LocalProcess process) throws Exception {
         cluster.expectHalt(process, REFUSAL);
-        awaitSafeToRestart(cluster, process);
+        awaitSafeToRestart(process);
         process.kill();
         process.use(older);
         assertThatThrownBy(process::start).isInstanceOf(IllegalStateException.class);
@@ -149,7 +190,7 @@ class RollingUpgradeTest {
         assertThat(cluster.status().nodes()).as("no disk has been set aside").hasSize(3);
     }
 
-    private static void awaitSafeToRestart(TestCluster cluster, LocalProcess process) throws InterruptedException {
+    private static void awaitSafeToRestart(LocalProcess process) throws InterruptedException {
         eventually(
                 "every member is up",
                 () -> cluster.status().members().stream().allMatch(ClusterStatus.MemberStatus::up));
@@ -163,8 +204,8 @@ class RollingUpgradeTest {
     }
 
     /** The way back begins with a crash, so that the older build has the newer one's journal to replay. */
-    private static void restart(TestCluster cluster, LocalProcess process, Build build) throws Exception {
-        awaitSafeToRestart(cluster, process);
+    private static void restart(LocalProcess process, Build build) throws Exception {
+        awaitSafeToRestart(process);
         if (!build.equals(NEWER)) {
             process.kill();
         } else {
@@ -174,18 +215,18 @@ class RollingUpgradeTest {
         process.start();
         eventually("the cluster is healthy", () -> cluster.status().isHealthy());
         if (build.equals(NEWER)) {
-            follow(cluster, cluster.local.nodes().contains(process) ? "node list" : "registry members", process);
+            follow(cluster.local.nodes().contains(process) ? "node list" : "registry members", process);
         }
     }
 
-    private static void follow(TestCluster cluster, String command, LocalProcess process) throws IOException {
+    private static void follow(String command, LocalProcess process) throws IOException {
         Runbook.run(
                 "upgrades.md",
                 line -> line.contains(command),
                 Map.of("10.0.1.1:7400", cluster.local.nodes().getFirst().address(), "NAME", process.name()));
     }
 
-    private static String statusByHttp(LocalProcess node) throws IOException, InterruptedException {
+    private static String statusByHttp() throws IOException, InterruptedException {
         try (HttpClient http = HttpClient.newHttpClient()) {
             return http.send(
                             HttpRequest.newBuilder(URI.create(node.http() + "/v1/cluster"))

@@ -30,16 +30,20 @@ final class SteadyLoad implements AutoCloseable {
                 .toList();
     }
 
-    @Override
-    public void close() throws ExecutionException {
-        closed = true;
-        threads.close();
+    void requireNoFailure() throws ExecutionException {
         for (Future<Integer> writer : writers) {
             if (writer.state() == Future.State.FAILED) {
                 throw new ExecutionException(writer.exceptionNow());
             }
-            assertThat(writer.resultNow()).isPositive();
         }
+    }
+
+    @Override
+    public void close() throws ExecutionException {
+        closed = true;
+        threads.close();
+        requireNoFailure();
+        assertThat(writers).extracting(Future::resultNow).allMatch(appends -> appends > 0);
     }
 
     private int use(String stream) throws InterruptedException {

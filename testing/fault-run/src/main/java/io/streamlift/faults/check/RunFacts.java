@@ -29,9 +29,15 @@ record RunFacts(
                 run.all(Began.class).stream().anyMatch(Began::timed),
                 !run.all(Entry.Extended.class).isEmpty(),
                 run.all(Harm.class),
-                new UnmeasuredTime(episodes, spans.values(), run.all(Entry.Downtime.class)),
+                new UnmeasuredTime(
+                        episodes, spans.values(), run.all(Entry.Downtime.class), run.all(Entry.Hindered.class)),
                 spans,
                 episodes);
+    }
+
+    /** On a machine that is too busy for a timed run, one node's restart holds up the others too. */
+    UnmeasuredTime unmeasuredOf(History stream) {
+        return timed ? unmeasured.of(stream.all(Entry.Placed.class)) : unmeasured;
     }
 
     /** Disks are harmed one at a time, with a repair between, so a quorum of three or more has no excuse. */

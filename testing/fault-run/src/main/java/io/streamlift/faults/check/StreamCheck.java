@@ -133,7 +133,7 @@ final class StreamCheck {
                 RetentionChecks.withoutEmptyConflicts(forks.isEmpty() ? history : history.until(forks.getFirst()));
         Sequence sequence = new Sequence(branch, false, findings);
         new AppendChecks(sequence, findings).run();
-        RetentionChecks retention = new RetentionChecks(branch, sequence, run.unmeasured(), findings);
+        RetentionChecks retention = new RetentionChecks(branch, sequence, run.unmeasuredOf(branch), findings);
         retention.run();
         if (forks.isEmpty()) {
             new TailChecks(sequence, findings, run, retention.floor()::mayBeGoneAt).run(history);

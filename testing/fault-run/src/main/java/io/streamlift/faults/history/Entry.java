@@ -140,6 +140,9 @@ public sealed interface Entry {
         }
     }
 
+    /** At some moment in this time the stream was in this epoch, and on these nodes or on its way to them. */
+    record Placed(String stream, long start, long end, int epoch, List<String> nodes) implements OfStream {}
+
     /** What a status says of a stream. */
     enum Claim {
         SERVES,
@@ -168,6 +171,9 @@ public sealed interface Entry {
 
     /** From now on some node is down, or else every node serves again and every lost stream has been seen to. */
     record Downtime(long end, boolean begins) implements Entry {}
+
+    /** From now on and until the next {@link Downtime} ends, these processes may be down, paused, slow or cut off. */
+    record Hindered(long end, List<String> nodes) implements Entry {}
 
     /** A time with no fault, if it is calm, or else with a single one that steady streams must ride out. */
     record Span(long start, long end, boolean calm) implements Entry {}

@@ -23,7 +23,7 @@ public final class Extensions implements AutoCloseable {
             throws InterruptedException {
         recorder.add(new Entry.Extended(recorder.now()));
         this.random = new SplittableRandom(~seed);
-        this.trimming = new Trimming(recorder, clients, population, population.seats() / STREAMS_SHARE);
+        this.trimming = new Trimming(recorder, operator, clients, population, population.seats() / STREAMS_SHARE);
         this.intruders = clients.isSecured() ? new Intruders(recorder, operator, clients, population) : null;
     }
 

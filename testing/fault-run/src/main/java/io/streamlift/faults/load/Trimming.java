@@ -5,9 +5,13 @@ import io.streamlift.faults.history.Entry;
 import io.streamlift.faults.history.Entry.Append;
 import io.streamlift.faults.history.Promise;
 import io.streamlift.faults.history.Recorder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -22,15 +26,18 @@ import java.util.stream.IntStream;
  */
 final class Trimming {
     private static final int MAX_SCENES = 10_000;
+    private static final int PLACEMENT_PERIOD_MILLIS = 500;
     private static final int GROUPS = Population.MOVING_GROUPS + 1;
 
     private final Recorder recorder;
+    private final Operator operator;
     private final Clients clients;
     private final Population population;
     private final Tasks scenes;
     private final AtomicReferenceArray<Stream> seats;
     private final Queue<Stream> all = new ConcurrentLinkedQueue<>();
     private final AtomicLong created = new AtomicLong();
+    private final Set<Stream> limitedByAge = ConcurrentHashMap.newKeySet();
 
     /** What is done to a stream. A change in doubt with no condition leaves the checks the most room, so most have none. */
     private enum Style {
@@ -39,8 +46,9 @@ final class Trimming {
         ANYTHING
     }
 
-    Trimming(Recorder recorder, Clients clients, Population population, int size) {
+    Trimming(Recorder recorder, Operator operator, Clients clients, Population population, int size) {
         this.recorder = recorder;
+        this.operator = operator;
         this.clients = clients;
         this.population = population;
         this.scenes = new Tasks(recorder, MAX_SCENES);
@@ -54,6 +62,24 @@ final class Trimming {
 
     void start(int perSecond, SplittableRandom seeds) {
         scenes.offer(() -> scenes.pace(perSecond, seeds, scenes, this::play));
+        scenes.offer(() -> {
+            while (scenes.rest(PLACEMENT_PERIOD_MILLIS)) {
+                limitedByAge.removeIf(Stream::isOver);
+                Operator.once(CompletableFuture.allOf(
+                                limitedByAge.stream().map(this::recordPlacement).toArray(CompletableFuture<?>[]::new))
+                        .thenApply(_ -> true));
+            }
+        });
+    }
+
+    /** Only a fault of a stream's own nodes excuses a late expiry. */
+    private CompletableFuture<Void> recordPlacement(Stream stream) {
+        long start = recorder.now();
+        return operator.client().describe(stream.name()).thenAccept(info -> {
+            List<String> nodes = new ArrayList<>(info.nodes());
+            nodes.addAll(info.next());
+            recorder.add(new Entry.Placed(stream.name(), start, recorder.now(), info.epoch(), nodes));
+        });
     }
 
     /**
@@ -135,6 +161,9 @@ final class Trimming {
                 Thread.sleep(own.nextInt(20));
                 append(stream, own);
             });
+        }
+        if (change.kind() == Change.Kind.LIMIT && change.seconds() != Change.UNLIMITED) {
+            limitedByAge.add(stream);
         }
         ask(stream, change, random);
         clients.read(clients.any(random), stream, 0, 5, false);

@@ -69,8 +69,7 @@ final class Ambushes {
             case 0 -> stage.kill(List.of(node));
             case 1 -> stage.pause(node);
             default -> {
-                stage.say("cut " + node + " from the nodes");
-                stage.cluster.faults().cutFromNodes(node);
+                stage.cutFromNodes(node);
             }
         }
     }

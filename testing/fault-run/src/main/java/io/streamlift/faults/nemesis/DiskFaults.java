@@ -133,8 +133,7 @@ final class DiskFaults {
      */
     void slightlyOld(SplittableRandom random) throws InterruptedException, IOException {
         List<LocalProcess> quorum = Stage.some(stage.busyQuorum(), 3, random);
-        stage.say("cut " + quorum.get(1) + " from the nodes");
-        stage.cluster.faults().cutFromNodes(quorum.get(1));
+        stage.cutFromNodes(quorum.get(1));
         Thread.sleep(2_500);
         // A heartbeat follows a pause at once and gives the rollback away, unless the registry cannot hear it.
         boolean unheard = random.nextInt(4) > 0;
@@ -156,8 +155,8 @@ final class DiskFaults {
         stage.cluster.faults().cutFromRegistry(victim);
         for (LocalProcess other : stage.cluster.nodes()) {
             if (!other.equals(victim) && !other.equals(peer)) {
-                stage.cluster.faults().cutOneWay(victim, other);
-                stage.cluster.faults().cutOneWay(other, victim);
+                stage.cutOneWay(victim, other);
+                stage.cutOneWay(other, victim);
             }
         }
     }
@@ -431,6 +430,7 @@ final class DiskFaults {
     /** Returns a time before which the process did nothing that the copy lacks. */
     private long copyWhilePaused(LocalProcess process, Path copy) throws IOException {
         DiskTools.delete(copy);
+        stage.noteHindered(List.of(process));
         process.pause();
         process.copyDataTo(copy);
         long copied = recorder.now();

@@ -146,8 +146,7 @@ final class Maintenance {
             int kind = random.nextInt(3);
             stage.cutPower(kind == 0 ? two.subList(0, 1) : two);
             if (kind == 0) {
-                stage.say("cut " + two.getLast() + " from the nodes");
-                stage.cluster.faults().cutFromNodes(two.getLast());
+                stage.cutFromNodes(two.getLast());
             } else if (kind == 1) {
                 stage.start(two.getLast());
             }

@@ -211,7 +211,7 @@ public final class Nemesis {
         List<LocalProcess> peers = Stage.some(others, 1 + random.nextInt(others.size()), random);
         boolean outward = random.nextBoolean();
         stage.say("lose what " + (outward ? node + " sends to " + peers : peers + " send to " + node));
-        peers.forEach(peer -> cluster.faults().cutOneWay(outward ? node : peer, outward ? peer : node));
+        peers.forEach(peer -> stage.cutOneWay(outward ? node : peer, outward ? peer : node));
     }
 
     private void split(SplittableRandom random) {
@@ -219,8 +219,8 @@ public final class Nemesis {
         stage.say("split " + side + " from the other nodes");
         for (LocalProcess other : cluster.nodes()) {
             if (!side.contains(other)) {
-                side.forEach(node -> cluster.faults().cutOneWay(node, other));
-                side.forEach(node -> cluster.faults().cutOneWay(other, node));
+                side.forEach(node -> stage.cutOneWay(node, other));
+                side.forEach(node -> stage.cutOneWay(other, node));
             }
         }
     }
@@ -238,6 +238,7 @@ public final class Nemesis {
     private void slowDisk(LocalProcess node, SplittableRandom random) {
         double mibPerSecond = Stage.one(List.of(0.02, 0.1, 0.5), random);
         stage.say("slow the disk of " + node + " to " + mibPerSecond + " MiB/s");
+        stage.noteHindered(List.of(node));
         cluster.faults().slowDisk(node, mibPerSecond);
     }
 

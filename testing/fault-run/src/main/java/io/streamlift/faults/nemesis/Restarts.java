@@ -51,8 +51,7 @@ final class Restarts {
         } else if (random.nextBoolean()) {
             stage.pause(peer);
         } else {
-            stage.say("cut " + peer + " from the nodes");
-            stage.cluster.faults().cutFromNodes(peer);
+            stage.cutFromNodes(peer);
         }
         int id = operator.idOf(node.name());
         if (Operator.asSoonAs(Duration.ofSeconds(6), () -> operator.isSafeToRestart(node.name()))) {

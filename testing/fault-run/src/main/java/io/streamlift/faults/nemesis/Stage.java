@@ -125,12 +125,30 @@ final class Stage {
 
     void pause(LocalProcess process) {
         say("pause " + process);
+        noteHindered(List.of(process));
         process.pause();
     }
 
     void partition(LocalProcess node) {
         say("cut " + node + " from the nodes and the registry");
+        noteHindered(List.of(node));
         cluster.faults().partition(node);
+    }
+
+    void cutFromNodes(LocalProcess node) {
+        say("cut " + node + " from the nodes");
+        noteHindered(List.of(node));
+        cluster.faults().cutFromNodes(node);
+    }
+
+    void cutOneWay(LocalProcess from, LocalProcess to) {
+        noteHindered(List.of(from, to));
+        cluster.faults().cutOneWay(from, to);
+    }
+
+    void noteHindered(List<LocalProcess> processes) {
+        recorder.add(new Entry.Hindered(
+                recorder.now(), processes.stream().map(LocalProcess::name).toList()));
     }
 
     /** Starts it without waiting. It has a sound disk, so from now on it must not exit. */
@@ -214,6 +232,7 @@ final class Stage {
     }
 
     private void noteDown(List<LocalProcess> processes) {
+        noteHindered(processes);
         if (!Collections.disjoint(processes, cluster.nodes())) {
             recorder.add(new Entry.Downtime(recorder.now(), true));
         }

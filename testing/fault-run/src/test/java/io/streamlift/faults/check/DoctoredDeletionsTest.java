@@ -231,6 +231,25 @@ class DoctoredDeletionsTest {
     }
 
     @Test
+    void harmToOtherNodesExcusesNoLateExpiry() {
+        breaks(SHOWN, lateWhilePaused("other", 2));
+        passes(ended(lateWhilePaused("own", 2), 3));
+        passes(ended(lateWhilePaused("other", 3), 3));
+    }
+
+    /** The stream is seen on the node "own" in epoch 2, and later in the given one. */
+    private Story lateWhilePaused(String node, int laterEpoch) {
+        Story story = story().add(new Entry.Note(SECOND, "episode", "CALM"))
+                .add(new Entry.Note(2 * SECOND, "episode", "PAUSE_NODE"))
+                .add(new Entry.Hindered(2 * SECOND, List.of(node)))
+                .change(limit(UNLIMITED, 5), OK);
+        return story.add(new Entry.Placed(story.stream, SECOND, SECOND, 2, List.of("own")))
+                .add(new Entry.Placed(story.stream, 9 * SECOND, 9 * SECOND, laterEpoch, List.of("own")))
+                .pass(10 * SECOND)
+                .read(0, 0, 1, 2);
+    }
+
+    @Test
     void aSecondCopyDoesNotCountTowardsALimit() {
         Supplier<Story> once = () -> story().add(new Entry.WrongClock(0, 100 * SECOND, 60 * SECOND))
                 .change(limit(2, UNLIMITED), OK)

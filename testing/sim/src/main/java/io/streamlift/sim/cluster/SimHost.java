@@ -80,6 +80,7 @@ final class SimHost implements Host {
     /** The wait for the other thread keeps the frames' order, and lets those of the first connection overtake them. */
     @Override
     public void sendHistory(NodeInfo peer, int bytes, Function<WireWriter, byte[]> frame) {
+        cluster.count("history_frames");
         historyFrames.add(() -> send(peer, frame.apply(new WireWriter())));
         loop.schedule(
                 bytes % HISTORY_SPREAD_MILLIS, () -> historyFrames.remove().run());

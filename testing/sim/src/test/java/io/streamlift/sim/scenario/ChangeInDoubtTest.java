@@ -281,8 +281,6 @@ class ChangeInDoubtTest {
         cluster.registry().answerNextChangeAfter(ofMillis(500));
         var first = askTheLeaderForACount(epoch, 7);
         cluster.runUntil(() -> stream.record().retention().maxCount() == 7);
-        // Until then the leader's lookup may be stale, and it would answer the second change with the last record.
-        cluster.runFor(ofMillis(20));
         var _ = askTheLeaderForACount(epoch + 1, 5);
         cluster.runFor(ofMillis(380));
 

@@ -2,7 +2,6 @@ package io.streamlift.sim.scenario;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RecordChange;
@@ -13,8 +12,8 @@ import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Wire;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -41,17 +40,14 @@ class LateAbortTest {
     void aCopyThatHasLeftMendsNothingWithEventsThatTheOwnerForgot() {
         rollBackPastAJointAppend("old".repeat(10_000), true);
         cluster.runFor(ofSeconds(5));
-        var outcome = cluster.await(stream.append("new".repeat(10_000)));
+        stream.appendAndAwaitAck("new".repeat(10_000));
         cluster.runFor(ofSeconds(15));
         for (int flips = 0; flips < 10; flips++) {
             a.rotHistory();
         }
         cluster.runFor(ofSeconds(90));
 
-        stream.tryReadAll()
-                .ifPresent(events -> assertThat(events.stream().map(text -> text.substring(0, 3)))
-                        .as("a read after an append that ended %s", outcome)
-                        .contains("new"));
+        requireNoMendWithTheForgottenEvent();
     }
 
     @Test
@@ -68,9 +64,13 @@ class LateAbortTest {
         }
         cluster.runFor(ofSeconds(90));
 
-        stream.tryReadAll()
-                .ifPresent(events -> assertThat(events.stream().map(text -> text.substring(0, 3)))
-                        .contains("new"));
+        requireNoMendWithTheForgottenEvent();
+    }
+
+    /** A read fails while damage that no true copy can mend is in its way. */
+    private void requireNoMendWithTheForgottenEvent() {
+        assertThat(stream.tryReadAll()).isIn(Optional.empty(), Optional.of(List.of("before", "new".repeat(10_000))));
+        assertThat(cluster.counters().get("history_damaged_total")).isPositive();
     }
 
     private void rollBackPastAJointAppend(String text, boolean witnessesAreOld) {
@@ -97,8 +97,8 @@ class LateAbortTest {
         stream.appendAndAwaitAck(text);
         stream.appendAndAwaitAck("and one more");
         cluster.runFor(ofSeconds(2));
-        assumeTrue(
-                Stream.of("a", "b", "c").allMatch(node -> stream.inspectOn(node).end() == 3));
+        assertThat(List.of("a", "b", "c"))
+                .allMatch(node -> stream.inspectOn(node).end() == 3);
         a.restore(old);
         if (witnessesAreOld) {
             putBacks.forEach(Runnable::run);

@@ -37,6 +37,8 @@ class SeedsTest {
                         "replicas_evicted",
                         "pieces_from_history",
                         "history_mended",
+                        "sim_history_frames",
+                        "events_taken_back",
                         "sim_freed_copy_checks",
                         "sim_late_answers",
                         "sim_relayed_requests",
