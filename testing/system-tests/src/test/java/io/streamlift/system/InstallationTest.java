@@ -19,6 +19,10 @@ class InstallationTest {
                 .contains("./docs/operations/install.md", "./examples/chat-gateway/gateway.js")
                 .doesNotContain("streamlift-fault-run", "grpc-netty", "./journal");
         assertThat(installed.bash("! bin/streamlift faults run")).contains("not part of an installation");
+        assertThat(installed.bash(
+                        "touch mark; ! bin/streamlift append s {} --dir none 2>/dev/null; find lib -newer mark"))
+                .as("what a command wrote beside its jars, where a full disk could change its exit code")
+                .isEmpty();
         assertThat(installed.bash("STREAMLIFT_JAVA_OPTS=-XshowSettings:properties bin/streamlift bench --secure"
                         + " --streams 500 --nodes 3 --rate 100 --seconds 1 --dir ."))
                 .contains("java.home = " + home.toRealPath().resolve("runtime"), "passed true");
