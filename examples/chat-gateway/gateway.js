@@ -34,15 +34,16 @@ const routes = {
 
   async "GET /channels/NAME/live"({ stream, request, response }) {
     const last = request.headers["last-event-id"];
-    if (last !== undefined && !/^(-1|\d+)$/.test(last)) throw malformed("Last-Event-ID must be a position");
-    await channels.watch(stream, last === undefined ? undefined : Number(last) + 1, response);
+    if (last !== undefined && !/^(-1|\d{1,15})(@\d{1,10})?$/.test(last)) throw malformed("Last-Event-ID must be an id as it came");
+    await channels.watch(stream, last, response);
   },
 
-  // Takes, for each channel, the position of the first message that the user has not read.
+  // Takes, for each channel, the position of the first message that the user has not read. A count that cannot be known is null.
   async "POST /unread"({ request }) {
     const firstUnread = Object.entries(await bodyOf(request));
     const heads = await cluster.heads(firstUnread.map(([channel]) => PREFIX + channel));
-    const count = (head, from) => (head.error ? null : Math.max(0, head.next_position - Math.max(from, head.first_position)));
+    const count = (head, from) =>
+      head.error || from > head.next_position ? null : head.next_position - Math.max(from, head.first_position);
     return Object.fromEntries(firstUnread.map(([channel, from], index) => [channel, count(heads[index], from)]));
   },
 };

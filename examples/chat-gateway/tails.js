@@ -19,9 +19,12 @@ export class Tails {
     this.#run();
   }
 
-  /** Follows a stream from its end. The listener has `onOpen(position)`, `onEvent(event)` and `onFailure(error)`. */
-  follow(stream, listener) {
-    this.#wanted.set(stream, { listener, after: undefined });
+  /**
+   * Follows a stream from after an id, or else from its end. The listener has `onOpen(id)`, which each new connection calls,
+   * `onEvent(event, id)` and `onFailure(error)`.
+   */
+  follow(stream, listener, after) {
+    this.#wanted.set(stream, { listener, after });
     this.#connection?.reconcile(stream);
   }
 
@@ -114,10 +117,9 @@ class Connection {
       }
       setTimeout(() => this.reconcile(stream), isWanted ? RETRY_MILLIS : 0);
     } else if (isWanted) {
-      const isFirst = tail.after === undefined;
       tail.after = id;
-      if (event === "message") tail.listener.onEvent(body);
-      else if (isFirst) tail.listener.onOpen(Number.parseInt(id) + 1);
+      if (event === "message") tail.listener.onEvent(body, id);
+      else tail.listener.onOpen(id);
     }
   }
 

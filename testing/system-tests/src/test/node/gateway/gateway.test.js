@@ -1,21 +1,15 @@
 // The example in examples/chat-gateway, as its users see it. It kills the node that the gateway uses.
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { json } from "node:stream/consumers";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { eventually, gauge, http, nodes, range } from "../kurrent/cluster.js";
+import { startGateway } from "./start.js";
 
-const script = new URL("../../../../../../examples/chat-gateway/gateway.js", import.meta.url).pathname;
 const gateway = await startGateway(nodes.map((node) => node.http));
 after(gateway.stop);
-
-async function startGateway(addresses) {
-  const child = spawn("node", [script, "0", ...addresses], { stdio: ["ignore", "pipe", "inherit"] });
-  return { http: String((await once(child.stdout, "data"))[0]).trim(), stop: () => child.kill() };
-}
 
 /** Posts through a gateway whose only node gives these answers in turn. For a status of 0 it breaks the connection. */
 async function postAgainst(answers, message) {

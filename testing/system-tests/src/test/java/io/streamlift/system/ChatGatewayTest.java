@@ -1,7 +1,10 @@
 package io.streamlift.system;
 
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The example gateway against real processes. */
 class ChatGatewayTest {
@@ -11,13 +14,30 @@ class ChatGatewayTest {
         try (TestCluster cluster = new TestCluster("chat-gateway", 4)) {
             cluster.cli("stream defaults --prefix channel/ --max-age 90d --existing")
                     .succeeded();
-            NodeJs.run(
-                    "gateway/gateway.test.js",
-                    Map.of(
-                            "CLUSTER",
-                            Cli.run("cluster status --json --dir " + cluster.local.dir())
-                                    .json()
-                                    .toString()));
+            run("gateway/gateway.test.js", cluster);
         }
+    }
+
+    @Test
+    void itsWatchersAreToldWhatARestoreHasTaken(@TempDir Path backup) throws Exception {
+        NodeJs.install();
+        try (TestCluster old = new TestCluster("chat-gateway-saved", 1)) {
+            old.appendToEach(List.of("channel/a"));
+            old.cli("backup create " + backup).succeeded();
+        }
+        try (TestCluster fresh = new TestCluster("chat-gateway-restored", 1)) {
+            fresh.cli("backup restore " + backup).succeeded();
+            run("gateway/restored.test.js", fresh);
+        }
+    }
+
+    private static void run(String script, TestCluster cluster) throws Exception {
+        NodeJs.run(
+                script,
+                Map.of(
+                        "CLUSTER",
+                        Cli.run("cluster status --json --dir " + cluster.local.dir())
+                                .json()
+                                .toString()));
     }
 }
