@@ -151,6 +151,10 @@ class Stream:
         """Deletions that had been asked for by then can have taken the positions below this."""
         return max([self.fixed_reach.before(time), *(self.longest(min(time, until)) - kept for began, until, kept in self.open_ended if began < time)])
 
+    def may_be_gone(self, position, time):
+        """A deletion can have taken it by then, and no later read shows it."""
+        return self.reach(time) > position and not any(event[0] <= position for read in self.reads if read["r"] == "ok" and read["t0"] > time for event in read["ev"])
+
     def true_end(self, promise, end, entry, t1=None):
         self.hold(promise, end >= self.length.before(entry["t0"]), "an answer shows the stream shorter than an earlier one did", entry, {"known_length": self.length.before(entry["t0"])})
         self.hold(promise, end <= self.longest(t1 or entry["t1"]), "an answer shows a length that the stream did not have by then", entry)
@@ -182,7 +186,7 @@ class Stream:
                 else:
                     self.verdict.tested[7] += 1
                     if base is not None and expected is not None and e["r"] == "unknown" and e["t0"] > self.length.first_above(base):
-                        self.hold(9, PLACE_IS_GONE not in e.get("why", "") or self.reach(e["t1"]) > base, "the retry of an append that nobody had deleted was not recognised", e, attempts[0])
+                        self.hold(9, PLACE_IS_GONE not in e.get("why", "") or self.may_be_gone(base, e["t1"]), "the retry of an append that was still stored was not recognised", e, attempts[0])
         winners = collections.defaultdict(dict)
         for e in self.appends:
             if e["r"] == "ok" and e["exp"] is not None:
