@@ -22,4 +22,4 @@ So it is for streams that were created on the stand-in, whose directory the moun
 **Tests.** `ReturnedDiskTest` and `ReturnedDiskCheckTest`. The fault run's `unmounted_volume` now waits for these recoveries, and excuses no loss by them.
 `FrozenStreamIssues.aCrashedNodeThatMayReplaceItsDiskServesAgainOnceItsVolumeIsMounted` is expected to fail.
 
-**Cost.** One new query, which waits for the third cluster version. The recovery reads the old journal in the node's heap, and needs room for a second copy of the streams.
+**Cost.** One new query, which waits for the third cluster version. The recovery reads the old journal in the node's heap, and needs room for a second copy of the streams. The HTTP port says "starting" until it ends, for at most 10 s.

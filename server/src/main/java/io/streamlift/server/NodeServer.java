@@ -73,6 +73,7 @@ public final class NodeServer {
     private static final int TAIL_WINDOW_BYTES = 128 << 10;
 
     private static final long PROOF_PATIENCE_MILLIS = 30_000;
+    private static final long LAST_STEP_PATIENCE_MILLIS = 10_000;
     private static final long PROOF_CHECK_MILLIS = 500;
     private static final long TOKEN_CHECK_MILLIS = 100;
 
@@ -92,6 +93,7 @@ public final class NodeServer {
     private final HttpApi http;
     private final Node node;
     private final CompletableFuture<Endpoint> serving = new CompletableFuture<>();
+    private volatile boolean inLastStep;
     private volatile boolean stopping;
     private @Nullable StreamliftClient ownClient;
 
@@ -223,10 +225,19 @@ public final class NodeServer {
         var _ = serving.thenRun(() -> awaitProof(PROOF_PATIENCE_MILLIS, thread::start));
     }
 
-    /** Once the node serves, runs the task on a thread of its own. The client has every right, and must not be closed. */
-    public void onceServing(String name, Consumer<Supplier<StreamliftClient>> task) {
-        var _ = serving.thenRun(
-                () -> Thread.ofPlatform().name(name).daemon().start(() -> task.accept(this::ownClient)));
+    /**
+     * Adds a last step to the start, which runs on a thread of its own once the native port serves. The HTTP port says that the node is
+     * starting until the step ends, or for {@link #LAST_STEP_PATIENCE_MILLIS}. The client has every right, and must not be closed.
+     */
+    public void endStartWith(Consumer<Supplier<StreamliftClient>> step) {
+        inLastStep = true;
+        var _ = serving.thenRun(() -> {
+            acceptor.schedule(LAST_STEP_PATIENCE_MILLIS, () -> inLastStep = false);
+            Thread.ofPlatform().name("start").daemon().start(() -> {
+                step.accept(this::ownClient);
+                inLastStep = false;
+            });
+        });
     }
 
     /** Batches count the work of a follower too. */
@@ -283,7 +294,7 @@ public final class NodeServer {
     }
 
     private boolean isServing() {
-        return serving.isDone() && !stopping;
+        return serving.isDone() && !inLastStep && !stopping;
     }
 
     /** Made on first use, so that a node whose HTTP API is unused keeps no connections for it. */

@@ -132,7 +132,7 @@ public final class RunNodeCommand implements Callable<Integer> {
         if (!noWarmUp) {
             server.warmUp(giveWay -> MutedLog.during(() -> Rehearsal.play(giveWay)));
         }
-        server.onceServing("returned-disk", client -> ReturnedDisk.recoverFrom(options.dataDir, client));
+        server.endStartWith(client -> ReturnedDisk.recoverFrom(options.dataDir, client));
         server.start();
         ServerOptions.untilSignalled(server::stop);
         return 0;

@@ -11,7 +11,6 @@ import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.Identity;
 import io.streamlift.storage.disk.SetAsideDirectory;
 import java.nio.file.Path;
@@ -65,8 +64,7 @@ public final class ReturnedDisk {
         try {
             return !SetAsideDirectory.holdsStore(path) || attempt();
         } catch (RuntimeException e) {
-            boolean isFinal = e instanceof DamagedException
-                    || (e instanceof StreamliftException refusal && refusal.code() == ErrorCode.INVALID);
+            boolean isFinal = !(e instanceof StreamliftException failure) || failure.code() == ErrorCode.INVALID;
             if (isFinal) {
                 LOG.info("{} is left for `streamlift stream recover`: {}", path, e.getMessage());
             } else {
@@ -77,19 +75,17 @@ public final class ReturnedDisk {
     }
 
     private boolean attempt() {
-        ClusterStatus status = session.status();
-        if (status.lost() == 0) {
-            return true;
-        }
-        Identity identity;
-        try (SetAsideDirectory files = SetAsideDirectory.open(path)) {
-            identity = files.identity();
-        }
-        if (identity == null || !status.cluster().equals(identity.cluster())) {
+        Identity identity = SetAsideDirectory.identityOf(path);
+        if (identity == null) {
             return true;
         }
         // Reading the journal takes time and memory, so all else is checked first.
         requireWhole(identity, Long.MAX_VALUE);
+        ClusterStatus status = session.status();
+        ClusterStatus.NodeStatus old = status.nodes().get(identity.node() - 1);
+        if (status.lost() == 0 || old.replicas() == 0) {
+            return true;
+        }
         try (OldDirectory directory = new OldDirectory(path, status.cluster(), LOG::warn)) {
             requireWhole(identity, directory.journalEnd());
             // The copy has the stream's end, so a limit on the count hides what it hid before.

@@ -68,6 +68,11 @@ public final class SetAsideDirectory implements AutoCloseable {
         return Files.isDirectory(directory) && SealedStore.isIn(new DiskFolder(directory, false));
     }
 
+    /** As {@link #identity}, without opening the store. */
+    public static @Nullable Identity identityOf(Path directory) {
+        return IdentityFile.load(new DiskFolder(directory, false));
+    }
+
     public static SetAsideDirectory open(Path directory) {
         return open(new DiskFolder(directory, false), Geometry.STANDARD);
     }
