@@ -23,6 +23,10 @@ inline nothingCanBeLost() {
   fi
 }
 
+/* Until its mark commits, a leader names an end only if that is both its commit point and the end of its log. */
+#define commitPointOf(n) (disk[n].commit -> positionOf(disk[n].log.at[disk[n].commit - 1]) : 0)
+#define endBeforeMark(b) (broken(READS_BEFORE_TAIL) -> commitPointOf(ballot[b].owner) : positionOf(last(ballot[b].log)))
+
 /* P2: a leader that is behind cannot confirm a read. */
 inline noReadIsStale() {
   for (k : 1 .. BALLOTS) {
@@ -30,6 +34,11 @@ inline noReadIsStale() {
     :: ballot[k].commit && ballot[k].commit < committed.length ->
        round(k);
        carries(k, broken(READS_IGNORE_NEEDS), false, broken(JOINT_READS_LOCALLY));
+       assert(!carried)
+    :: ballot[k].live && ballot[k].mark && !ballot[k].commit && !isJoint(k) && quorum[epochOf(k)] != bit(ballot[k].owner) &&
+       endBeforeMark(k) < positionOf(last(committed)) ->
+       round(k);
+       carries(k, false, false, false);
        assert(!carried)
     :: else
     fi

@@ -244,7 +244,7 @@ final class OpenRow {
         if (inSync) {
             shard.rows.markInSync(row);
         }
-        if (unnoticedBytes >= LeaderTerm.NOTICE_BYTES) {
+        if (LeaderTerm.owesNotice(shard, quorum, unnoticedBytes)) {
             Entry notice = entryOf(EventBlock.EMPTY);
             send(notice, new Receipt(notice));
         }

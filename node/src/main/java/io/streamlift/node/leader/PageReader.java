@@ -1,5 +1,6 @@
 package io.streamlift.node.leader;
 
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.node.call.Call;
 import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.replica.Replica;
@@ -48,6 +49,22 @@ final class PageReader {
                 call.answer(new Response.Page(call.id(), first, events));
             }
         });
+    }
+
+    /** Whether the page is the same, whichever of the events beyond the commit point turn out to be committed. */
+    static boolean isSettled(Replica replica, Request.Read read, Expiry expiry) {
+        long committed = replica.log().committed().position();
+        Retention retention = replica.record().retention();
+        if (committed == replica.log().last().position()) {
+            return true;
+        }
+        if (retention.maxCount() != Retention.UNLIMITED || read.from() == Request.END || read.from() >= committed) {
+            return false;
+        }
+        // An empty page would name the end.
+        return read.backward()
+                ? read.from() >= expiry.firstKept()
+                : Math.max(read.from(), expiry.firstKept()) + read.limit() <= committed;
     }
 
     /** Reads at least one committed event of a range for a call, or else answers the call with the reason. */

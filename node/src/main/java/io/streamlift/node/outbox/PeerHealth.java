@@ -58,9 +58,11 @@ public final class PeerHealth {
 
     /** Whether peers whose disks are full keep the quorum from having a majority that could take a new event. */
     public boolean lackRoom(NodeList quorum) {
-        return fullPeers > 0
-                && quorum.first(this::isFull) != NodeList.NOBODY
-                && !quorum.majority(node -> peers.isAlive(node) && !isFull(node));
+        return hasFullPeer(quorum) && !quorum.majority(node -> peers.isAlive(node) && !isFull(node));
+    }
+
+    public boolean hasFullPeer(NodeList quorum) {
+        return fullPeers > 0 && quorum.first(this::isFull) != NodeList.NOBODY;
     }
 
     /** Whether the node is a peer that is alive, and has said that its disk has no room for appends. */

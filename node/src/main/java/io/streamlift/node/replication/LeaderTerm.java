@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LeaderTerm {
     /** A member that has this much uncommitted is told the commit point, so that it can seal it. */
-    public static final int NOTICE_BYTES = 2 << 10;
+    private static final int NOTICE_BYTES = 2 << 10;
 
     /** Told whenever the commit point, the confirmed round or a member's progress may have risen. */
     public interface Listener {
@@ -131,6 +131,14 @@ public final class LeaderTerm {
             member.held = held[term.members.voters.indexOf(member.node)];
         }
         return term;
+    }
+
+    /**
+     * Whether a member that has been sent so many bytes is told of their commit, though no entry follows. Beside a full member it always
+     * is, since it could not commit them anew if it had to take over.
+     */
+    public static boolean owesNotice(ShardContext shard, NodeList quorum, long unnoticedBytes) {
+        return unnoticedBytes >= NOTICE_BYTES || (unnoticedBytes > 0 && shard.peers.health.hasFullPeer(quorum));
     }
 
     /** Takes note that this node's own copy counts up to there. */

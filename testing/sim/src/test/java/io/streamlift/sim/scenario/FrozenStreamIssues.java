@@ -126,20 +126,11 @@ class FrozenStreamIssues {
     }
 
     @Test
-    void aStreamIsReadWhileTwoMembersAreUpThoughOneOfThemIsFullAndBehind() {
-        replicate();
-        cluster.node("c").disk().setCapacity(cluster.node("c").disk().usedBytes());
-        for (int i = 0; i < 30; i++) {
-            stream.appendAndAwaitAck("x".repeat(50_000));
-            cluster.runFor(ofSeconds(1));
-        }
+    void theLastEventIsReadBesideAFullMemberThoughItsLeaderRestartedJustAfterIt() {
+        var scenario = new FullAndBehindTest();
+        scenario.loseTheCommitPoint();
 
-        cluster.node("b").crash();
-        cluster.node("a").killProcess();
-        cluster.node("a").start();
-        cluster.runFor(ofSeconds(10));
-
-        assertThat(stream.tryReadAll()).as("a read").isPresent();
+        assertThat(scenario.read(Request.END, 1, true)).as("a read").isPresent();
     }
 
     @Test
