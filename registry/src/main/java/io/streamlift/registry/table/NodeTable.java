@@ -94,7 +94,7 @@ public final class NodeTable {
     }
 
     /** Whether the node is up, and not cut off from the cluster or from a majority of that quorum. */
-    private boolean isInTouchWith(NodeList quorum, int id) {
+    public boolean isInTouchWith(NodeList quorum, int id) {
         NodeEntry node = get(id);
         return node.isConnected()
                 && (node.health.cut() == PeerCut.NONE
@@ -157,11 +157,11 @@ public final class NodeTable {
         return isOverdueIn(NodeList.EMPTY, id);
     }
 
-    /** The same, or has for so long been cut off from a majority of that quorum, too full to keep up with it, or in a crash loop. */
+    /** The same, or has for so long been cut off from a majority of that quorum, too full to keep up with it, or in a crash loop beside other members. */
     public boolean isOverdueIn(NodeList quorum, int id) {
         NodeEntry node = get(id);
         return node.isRetired()
-                || (quorum.contains(id) && node.restarts.isLoop())
+                || (quorum.size() > 1 && quorum.contains(id) && node.restarts.isLoop())
                 || ((!isInTouchWith(quorum, id) || isFullAndBehindIn(quorum, id))
                         && globals.nowMillis - node.downMillis >= globals.graceMillis);
     }

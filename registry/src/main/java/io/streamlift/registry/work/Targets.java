@@ -55,14 +55,18 @@ final class Targets {
         return usable.filter(id -> nodes.cutFrom(id).isEmpty())
                 .union(usable.filter(id -> nodes.cutFrom(id).count(quorum::contains) == 0))
                 .union(usable)
+                .union(NodeList.of(first))
                 .get(0);
     }
 
+    /** A member in a crash loop comes last. It still counts, since it can give its streams away between crashes. */
     private int firstUsable(NodeList quorum) {
-        IntPredicate usable = id -> nodes.isUsableIn(quorum, id);
-        return quorum.majority(usable) && !nodes.needsRecovery(quorum) && !nodes.awaitsTestimony(quorum)
-                ? quorum.first(usable)
-                : NodeList.NOBODY;
+        IntPredicate inTouch = id -> nodes.isInTouchWith(quorum, id);
+        if (!quorum.majority(inTouch) || nodes.needsRecovery(quorum) || nodes.awaitsTestimony(quorum)) {
+            return NodeList.NOBODY;
+        }
+        int steady = quorum.first(id -> nodes.isUsableIn(quorum, id));
+        return steady != NodeList.NOBODY ? steady : quorum.first(inTouch);
     }
 
     boolean needsRepair(Shape shape) {

@@ -64,6 +64,23 @@ class MovesEndTest {
     }
 
     @Test
+    void aNodeInACrashLoopGivesUpTheStreamsThatCannotMoveWithoutIt() {
+        SimStream pair = cluster.createStreamOn("a");
+        pair.moveAndAwaitSettled("a", "b");
+        stream.appendAndAwaitAck("first");
+        crashLoop(cluster.node("a"), 50);
+        cluster.runFor(ofSeconds(8));
+        assertThat(pair.quorum()).as("after repair").hasSize(2).doesNotContain("a");
+        assertThat(stream.quorum()).as("with no order").containsExactly("a");
+
+        long drain = start(new AdminRequest.Drain(new UUID(1, 1), "a", 0));
+        cluster.runFor(ofSeconds(8));
+
+        assertThat(stream.quorum()).as(cluster.wave(drain).obstacle()).doesNotContain("a");
+        cluster.healAndVerify();
+    }
+
+    @Test
     void aRebalanceLeavesANodeThatIsRestartingItsShare() {
         SimNode restarting = cluster.node("d");
         restarting.stop();
