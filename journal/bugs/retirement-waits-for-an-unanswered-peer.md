@@ -10,6 +10,10 @@ It succeeds once the link is mended, or once that peer is stopped or wholly cut 
 **An attempt that failed.** Force was made to count such a peer as down. The retirement then went through, but a peer that is down may have crashed, so every stream that the two shared had to be recovered by hand, though a majority of its disks was sound.
 That is worse than waiting, so it was taken out.
 
-**Fix.** The peer now gets its answers [through another node](../relaying.md). The retirement still waits if no node can relay for it; stopping it ends that wait.
+**Fix.** The peer now gets its answers [through another node](../relaying.md).
 
-**Test.** `PartialCutTest.aDeadNodeIsRetiredByForceWhileItsPeerGetsNoAnswersFromTheRegistry`.
+If no node can relay for it, force goes by the peer's last heartbeat (`SoleCopies.isPassedOver`). The probe only guards against a crash that the registry has yet to notice, and a forced retirement already has a rule for that:
+a peer that restarts uncleanly before it has reported on the retirement needs the retired disk. So its streams wait only if it really crashes. This applies from the third cluster version.
+Without force the retirement still waits, since that promises that no stream will need the disk.
+
+**Test.** `PartialCutTest.aDeadNodeIsRetiredByForceWhileItsPeerGetsNoAnswersFromTheRegistry`, and the two tests after it.

@@ -65,6 +65,7 @@ public final class SoleCopies {
     private final NodeTable nodes;
     private final NodeEntry node;
     private final long probe;
+    private final boolean byForce;
     private final Set<Integer> unvouched = new TreeSet<>();
     private final Set<Integer> partners = new TreeSet<>();
 
@@ -72,7 +73,8 @@ public final class SoleCopies {
     private final Set<NodeList> lostElsewhere = new HashSet<>();
 
     /** That probe was begun after the request was first made: see {@link RetirementCheck}. */
-    public SoleCopies(Tables tables, NodeEntry node, long probe) {
+    public SoleCopies(Tables tables, NodeEntry node, long probe, boolean byForce) {
+        this.byForce = byForce;
         this.node = node;
         nodes = tables.nodes;
         this.probe = probe;
@@ -222,7 +224,7 @@ public final class SoleCopies {
     private void addIfWitnessed(NodeList quorum, long streams) {
         NodeEntry owner = nodes.get(quorum.get(0));
         if (quorum.size() == 1 && DiskVerification.hingesOn(nodes, owner, node.id(), _ -> false)) {
-            boolean replacesIt = replacesWitnesses(owner);
+            boolean replacesIt = replacesWitnesses(owner) && !isPassedOver(owner);
             witnessed += replacesIt ? 0 : streams;
             witnessPending |= replacesIt;
         } else if (quorum.size() == 1 && nodes.hasThirdVersion() && Testimonies.mayBeAsked(node, owner)) {
@@ -252,11 +254,19 @@ public final class SoleCopies {
         return peer.isUp() && !peer.shunned.contains(node.id());
     }
 
+    /**
+     * No probe reaches a peer that gets no answers, so force goes by its last report. If it has crashed since, or does so before it
+     * hears of the retirement, its next boot makes it need the retired disk: see {@link RetirementCheck#part}.
+     */
+    private boolean isPassedOver(NodeEntry peer) {
+        return byForce && nodes.hasThirdVersion() && peer.isUnanswered();
+    }
+
     /** Nodes that fail together all look up and proven for some seconds, and longer if their heartbeats are late. */
     boolean hasReported(NodeEntry peer) {
         // The audit lags behind the comparison, and finds the replicas that it has left in doubt.
         return !peer.isUp()
-                || (peer.health.probe() >= probe
+                || ((peer.health.probe() >= probe || isPassedOver(peer))
                         && peer.health.audited()
                         && !peer.health.uncompared().contains(node.id()));
     }

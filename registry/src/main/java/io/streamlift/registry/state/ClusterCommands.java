@@ -55,7 +55,7 @@ final class ClusterCommands {
             return new Done(retired);
         }
         String asker = "ticket " + firstTicket;
-        SoleCopies dependents = new SoleCopies(tables, node, departures.probeFor(node, asker));
+        SoleCopies dependents = new SoleCopies(tables, node, departures.probeFor(node, asker), request.force());
         if (!request.force()) {
             requireHarmless(node, dependents);
         }

@@ -116,6 +116,44 @@ class PartialCutTest {
     }
 
     @Test
+    void itIsRetiredByForceThoughNoNodeCanRelayThoseAnswers() {
+        retireCBesideAPeerThatHearsNobody();
+
+        cluster.network().heal();
+        cluster.runFor(ofSeconds(10));
+
+        stream.appendAndAwaitAck("second");
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void thatPeerStillNeedsTheRetiredDiskIfItCrashesBeforeItHasHeard() {
+        retireCBesideAPeerThatHearsNobody();
+
+        a.crash();
+        cluster.network().heal();
+        a.start();
+        cluster.runFor(ofSeconds(15));
+
+        assertThat(stream.needsRecovery()).isTrue();
+        assertThat(stream.tryReadAll()).isEmpty();
+    }
+
+    private void retireCBesideAPeerThatHearsNobody() {
+        replicate();
+        cluster.createStreamOn("a").appendAndAwaitAck("witnessed by c");
+        cluster.registry().endpoint().to(a.endpoint()).cut(Wire.Cut.DROPS);
+        List.of("b", "d")
+                .forEach(name -> cluster.cut(a.endpoint(), cluster.node(name).endpoint()));
+        cluster.node("c").crash();
+        cluster.runFor(ofSeconds(15));
+
+        cluster.node("c").retireKeepingDisk();
+
+        assertThat(cluster.registry().view().isRetired(cluster.node("c").id())).isTrue();
+    }
+
+    @Test
     void aSoleOwnerThatHasLostTheRegistryAndItsWitnessesServesBesideALivePeer() {
         stream.appendAndAwaitAck("first");
         cluster.runFor(ofSeconds(5));
