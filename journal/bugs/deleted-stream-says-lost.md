@@ -6,7 +6,7 @@
 
 **Cause.** A node looked only at the quorum in the record that it had just been given, and not at its retention.
 
-**Fix.** "Deleted" goes first (`PendingLookups.answerStopped`). The registry counts streams by their nodes alone, so its statuses still count this one as lost until it is recovered.
+**Fix.** "Deleted" goes first (`PendingLookups.answerStopped`). That the statuses still counted it as lost was [fixed later](deleted-stream-counts-as-lost.md).
 
 **Test.** `RetentionTest.aStreamThatIsDeletedForGoodSaysSoOnceItsNodeIsRetired`.
 

@@ -5,6 +5,7 @@ import io.streamlift.cli.stream.CopyFinder.Found;
 import io.streamlift.cli.stream.CopyFinder.Holder;
 import io.streamlift.client.BlockingClient;
 import io.streamlift.client.Kept;
+import io.streamlift.client.StreamInfo;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.node.recovery.RecoveryPlan;
 import io.streamlift.node.recovery.RecoveryPlan.Copy;
@@ -64,6 +65,33 @@ final class StreamRecoverer {
     }
 
     Attempt recover(StreamEntry stream) {
+        try {
+            return attempt(stream);
+        } catch (StreamliftException e) {
+            if (!stream.record().retention().deleted()) {
+                throw e;
+            }
+            // A node recovers such a stream by itself, and may have been first.
+            StreamInfo now =
+                    session.client().blocking().describe(stream.stream().toString());
+            if (now.record().recovery().epoch() <= stream.record().epoch()) {
+                throw e;
+            }
+            long end = now.record().retention().firstPosition();
+            return new Attempt(
+                    new RecoveryResult(
+                            stream.stream().toString(),
+                            true,
+                            now.nodes().getFirst(),
+                            end,
+                            0,
+                            "it is deleted for good",
+                            List.of()),
+                    0);
+        }
+    }
+
+    private Attempt attempt(StreamEntry stream) {
         List<ReplicaReport> replicas =
                 ReplicaReport.inspectAll(session.client(), status, stream).join();
         String obstacle = obstacleToReading(stream, replicas);

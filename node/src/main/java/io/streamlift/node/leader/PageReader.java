@@ -1,6 +1,5 @@
 package io.streamlift.node.leader;
 
-import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.node.call.Call;
 import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.replica.Replica;
@@ -11,6 +10,7 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.stream.EventBlock;
 import java.util.function.Consumer;
 

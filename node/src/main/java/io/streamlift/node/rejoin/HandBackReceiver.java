@@ -30,15 +30,24 @@ import java.util.concurrent.atomic.AtomicBoolean;
 public final class HandBackReceiver {
     private final Shards shards;
     private final ShardContext home;
+    private final HandBackRelay relay;
     private final Runnable taken;
     private final long startPosition;
 
     /** {@code taken} is told when a witness is free to testify. */
-    public HandBackReceiver(Shards shards, Runnable taken) {
+    public HandBackReceiver(Shards shards, HandBackRelay relay, Runnable taken) {
+        this.relay = relay;
         this.shards = shards;
         this.taken = taken;
         home = shards.home();
         startPosition = home.journal.durablePosition();
+    }
+
+    /** To be called with each heartbeat. */
+    public void tick() {
+        if (home.membership.disk() == DiskStanding.AWAITS_WITNESSES) {
+            relay.fetch();
+        }
     }
 
     public void receive(int witness, WitnessStatement statement) {
@@ -92,5 +101,8 @@ public final class HandBackReceiver {
 
     private void release(int witness, WitnessStatement statement) {
         home.peers.send(witness, new PeerMessage.TakenBack(statement.withoutEvents()));
+        if (!home.peers.answers(witness)) {
+            relay.post(witness, statement.withoutEvents());
+        }
     }
 }

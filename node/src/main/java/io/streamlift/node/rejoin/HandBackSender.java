@@ -2,6 +2,8 @@ package io.streamlift.node.rejoin;
 
 import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.node.replica.ShardContext;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.registry.WitnessSet;
 import io.streamlift.storage.NodeStorage;
 import io.streamlift.storage.WitnessStatement;
 import java.util.HashMap;
@@ -20,14 +22,17 @@ public final class HandBackSender {
 
     private final ShardContext home;
     private final NodeStorage storage;
+    private final HandBackRelay relay;
     private final Runnable dropped;
     private final Map<Integer, Long> offeredMillis = new HashMap<>();
     private List<WitnessStatement> lastSeen;
     private List<WitnessStatement> stale = List.of();
+    private List<WitnessSet.Closing> inquiries = List.of();
     private boolean checking;
 
     /** {@code dropped} is told when events have gone, since this node's testimony may then count. */
-    public HandBackSender(ShardContext home, NodeStorage storage, Runnable dropped) {
+    public HandBackSender(ShardContext home, NodeStorage storage, HandBackRelay relay, Runnable dropped) {
+        this.relay = relay;
         this.home = home;
         this.storage = storage;
         this.dropped = dropped;
@@ -35,8 +40,9 @@ public final class HandBackSender {
         lastSeen = storage.heldEvents();
     }
 
-    /** To be called with each heartbeat. */
-    public void tick() {
+    /** To be called with each heartbeat, with the panels whose owners wait for this node's testimony. */
+    public void tick(List<WitnessSet.Closing> inquiries) {
+        this.inquiries = inquiries;
         stale = lastSeen;
         lastSeen = storage.heldEvents();
         if (!checking) {
@@ -78,7 +84,18 @@ public final class HandBackSender {
         } else if (home.peers.answers(owner)) {
             offeredMillis.put(owner, now);
             owed.forEach(statement -> home.peers.send(owner, new PeerMessage.HandBack(statement)));
+        } else if (isWaiting(owner)) {
+            offeredMillis.put(owner, now);
+            owed.forEach(statement -> relay.post(owner, statement));
+            relay.fetch();
         }
+    }
+
+    private boolean isWaiting(int owner) {
+        NodeInfo info = home.membership.view().node(owner);
+        return info != null
+                && info.state() == NodeInfo.State.UP
+                && inquiries.stream().anyMatch(closing -> closing.node() == owner);
     }
 
     private void drop(WitnessStatement statement) {

@@ -117,7 +117,8 @@ class SalvageTest {
             cluster.client.retention("deleted").deleteForGood().join();
 
             for (String directory : List.of("set-aside-1", "set-aside-2")) {
-                setAside(cluster, node, 2);
+                // The node recovers the one that is deleted for good by itself.
+                setAside(cluster, node, 1);
                 cluster.cli("stream recover --all --accept-data-loss --from-dir "
                                 + node.dataDir().resolve(directory))
                         .succeeded();

@@ -67,6 +67,8 @@ final class Operator {
     boolean recoverSome() {
         List<SimStream> chosen = cluster.streams().stream()
                 .filter(stream -> stream.isLost() && dice.chance(0.5))
+                // The nodes see to these.
+                .filter(stream -> !stream.record().retention().deleted())
                 .toList();
         for (SimStream stream : chosen) {
             recover(stream);

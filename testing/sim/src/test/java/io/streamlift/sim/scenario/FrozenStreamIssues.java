@@ -10,7 +10,6 @@ import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.known.ExpectedToFail;
-import io.streamlift.sim.world.Wire;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -163,49 +162,12 @@ class FrozenStreamIssues {
     }
 
     @Test
-    void aSoleOwnerGetsItsLastEventsBackFromWitnessesThatReachOnlyTheRegistry() {
-        SimNode a = cluster.node("a");
-        cluster.runFor(ofSeconds(3));
-        stream.appendAndAwaitAck("first");
-        cluster.registry().stop();
-        stream.appendAndAwaitAck("last");
-        a.crash();
-        Stream.of("b", "c", "d")
-                .forEach(name -> cluster.cut(a.endpoint(), cluster.node(name).endpoint()));
-        cluster.registry().start();
-        a.start();
-        cluster.runFor(ofSeconds(20));
-
-        assertThat(stream.tryReadAll()).as("a read").isPresent();
-    }
-
-    @Test
     void aStreamAtFactorOneMovesToANodeThatOnlyItsOwnersPeersReach() {
         cluster.cut(cluster.node("a").endpoint(), cluster.node("b").endpoint());
         stream.moveTo("b");
         cluster.runFor(ofSeconds(30));
 
         assertThat(stream.isSettledOn("b")).as("the move has ended").isTrue();
-    }
-
-    @Test
-    void aDeadNodeIsRetiredThoughNoAnswerOfTheRegistryCanReachItsPeer() {
-        replicate();
-        SimNode a = cluster.node("a");
-        cluster.registry().endpoint().to(a.endpoint()).cut(Wire.Cut.DROPS);
-        Stream.of("b", "d")
-                .forEach(name -> cluster.cut(a.endpoint(), cluster.node(name).endpoint()));
-        cluster.node("c").crash();
-        cluster.runFor(ofSeconds(15));
-
-        for (int i = 0; i < 40; i++) {
-            var _ = cluster.node("c").askToRetire(true);
-            cluster.runFor(ofSeconds(1));
-        }
-
-        assertThat(cluster.registry().view().isRetired(cluster.node("c").id()))
-                .as("it is retired")
-                .isTrue();
     }
 
     private void replicate() {

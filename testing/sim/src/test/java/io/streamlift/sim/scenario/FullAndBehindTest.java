@@ -1,17 +1,17 @@
 package io.streamlift.sim.scenario;
 
-import io.streamlift.protocol.client.Request;
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
-import java.util.List;
-import io.streamlift.protocol.stream.StoredEvent;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A stream is on a, b and c. Then c fills up and falls behind, and one of the others dies before any repair. */
@@ -66,7 +66,7 @@ class FullAndBehindTest {
     }
 
     @Test
-    void appendsAreRefusedUntilThereIsRoom() {
+    void noAppendIsStoredUntilThereIsRoom() {
         a.crash();
         cluster.runFor(ofSeconds(10));
         assertThat(cluster.await(stream.append("on one disk"))).isNotEqualTo(SimClient.Outcome.STORED);

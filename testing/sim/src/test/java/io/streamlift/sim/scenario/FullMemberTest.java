@@ -51,7 +51,7 @@ class FullMemberTest {
         cluster.node("a").killProcess();
         cluster.node("a").start();
         cluster.runFor(ofSeconds(10));
-        assertThat(stream.tryReadAll()).isEmpty();
+        assertThat(cluster.await(stream.append("too soon"))).isEqualTo(SimClient.Outcome.REFUSED);
         assertThat(cluster.registry().status().waiting()).isEqualTo(1);
 
         cluster.node("c").disk().setCapacity(Long.MAX_VALUE);

@@ -223,11 +223,24 @@ class HandBackTest {
     }
 
     @Test
-    void nothingIsServedWhileTheWitnessCannotReachTheOwnerToHandItBack() {
+    void aWitnessThatCannotReachTheOwnerHandsItBackThroughTheRegistry() {
         use(3);
         putBackADiskThatLacksTheLastAppend();
         holders().forEach(holder -> cluster.cut(a.endpoint(), holder.endpoint()));
         a.start();
+        cluster.runFor(ofSeconds(5));
+
+        requireWhole();
+    }
+
+    @Test
+    void nothingIsServedWhileTheWitnessHasNoWayToHandItBack() {
+        use(3);
+        putBackADiskThatLacksTheLastAppend();
+        holders().forEach(holder -> cluster.cut(a.endpoint(), holder.endpoint()));
+        a.start();
+        cluster.runUntil(a::isServing);
+        holders().forEach(holder -> cluster.cut(cluster.registry().endpoint(), holder.endpoint()));
         cluster.runFor(ofSeconds(20));
 
         assertThat(stream.tryReadAll()).isEmpty();
@@ -282,6 +295,8 @@ class HandBackTest {
         a.crash();
         holders().forEach(holder -> cluster.cut(a.endpoint(), holder.endpoint()));
         a.start();
+        cluster.runUntil(a::isServing);
+        holders().forEach(holder -> cluster.cut(cluster.registry().endpoint(), holder.endpoint()));
         cluster.runFor(ofSeconds(10));
         assertThat(stream.tryReadAll()).isEmpty();
 

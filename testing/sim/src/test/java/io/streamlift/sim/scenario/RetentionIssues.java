@@ -56,15 +56,4 @@ class RetentionIssues {
 
         assertThat(answers.getFirst()).isNotInstanceOf(Response.Appended.class);
     }
-
-    @Test
-    void aStreamThatIsDeletedForGoodDoesNotCountAsLost() {
-        stream.appendAndAwaitAck("deleted");
-        stream.retainAndAwait(new RetentionChange(Request.END, null, true));
-
-        cluster.node("a").crash();
-        cluster.node("a").retire();
-
-        assertThat(cluster.registry().status().lost()).isZero();
-    }
 }

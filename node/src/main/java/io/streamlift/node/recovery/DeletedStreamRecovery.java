@@ -1,0 +1,126 @@
+package io.streamlift.node.recovery;
+
+import io.streamlift.node.loop.Countdown;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.shard.Shards;
+import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.registry.StreamCondition;
+import io.streamlift.protocol.registry.StreamEntry;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Recovers the lost streams that are deleted for good, since they have nothing to lose and need no order. After each retirement, the first
+ * node that is up passes over the lost streams and takes those itself, so that a disk holds each deletion again. Repair restores the factor.
+ */
+public final class DeletedStreamRecovery {
+    private static final int PAGE_STREAMS = 256;
+    private static final long PAGE_PAUSE_MILLIS = 20;
+    private static final long FIRST_PAUSE_MILLIS = 1_000;
+    private static final long LONGEST_PAUSE_MILLIS = 600_000;
+
+    private final Shards shards;
+    private final ShardContext home;
+    private long viewVersion;
+    private long retired;
+    private boolean isFirst;
+    private boolean due;
+    private boolean passing;
+    private long pauseMillis;
+    private long nextPassMillis;
+
+    public DeletedStreamRecovery(Shards shards) {
+        this.shards = shards;
+        home = shards.home();
+    }
+
+    /** To be called with each heartbeat. */
+    public void tick() {
+        ClusterView view = home.membership.view();
+        if (view.version() != viewVersion) {
+            take(view);
+        }
+        if (due && isFirst && !passing && home.nowMillis() >= nextPassMillis && home.membership.hasThirdVersion()) {
+            due = false;
+            passing = true;
+            list(null);
+        }
+    }
+
+    private void take(ClusterView view) {
+        viewVersion = view.version();
+        isFirst = view.nodes().stream()
+                .filter(node -> node.state() == NodeInfo.State.UP)
+                .limit(1)
+                .anyMatch(node -> node.id() == home.self());
+        long nowRetired = view.nodes().stream()
+                .filter(node -> node.state() == NodeInfo.State.RETIRED)
+                .count();
+        if (nowRetired > retired) {
+            retired = nowRetired;
+            due = true;
+            pauseMillis = FIRST_PAUSE_MILLIS;
+            nextPassMillis = home.nowMillis();
+        }
+    }
+
+    private void list(@Nullable StreamName after) {
+        home.host.ask(new AdminRequest.ListStreams(StreamCondition.LOST, after, PAGE_STREAMS), reply -> {
+            if (!(reply instanceof RegistryReply.Streams(var streams, var resumeAfter))) {
+                due = true;
+                goOn(null);
+                return;
+            }
+            List<StreamEntry> deleted = streams.stream()
+                    .filter(each -> each.record().retention().deleted())
+                    .toList();
+            Runnable one = Countdown.of(deleted.size() + 1, () -> goOn(resumeAfter));
+            deleted.forEach(each -> recover(each, one));
+            one.run();
+        });
+    }
+
+    private void goOn(@Nullable StreamName resumeAfter) {
+        if (resumeAfter != null) {
+            home.host.schedule(PAGE_PAUSE_MILLIS, () -> list(resumeAfter));
+            return;
+        }
+        passing = false;
+        nextPassMillis = home.nowMillis() + pauseMillis;
+        pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
+    }
+
+    private void recover(StreamEntry lost, Runnable done) {
+        StreamName stream = lost.stream();
+        String name = home.membership.names(NodeList.of(home.self()));
+        AdminRequest.Recover recovery =
+                RecoveryPlan.of(lost.record(), List.of()).request(stream, name, home.self(), home.membership.boot());
+        change(stream, RecoveryCheck.complete(recovery, 0, true), made -> {
+            if (made) {
+                // It has no subscribers.
+                change(stream, new AdminRequest.ConfirmReset(stream, recovery.epoch() + 1), _ -> done.run());
+            } else {
+                due = true;
+                done.run();
+            }
+        });
+    }
+
+    private void change(StreamName stream, RegistryRequest request, Consumer<Boolean> made) {
+        home.host.ask(request, reply -> {
+            if (reply instanceof RegistryReply.Records) {
+                ShardContext shard = shards.get(shards.indexOf(stream)).context();
+                shard.host.execute(() -> shard.registryClient.lookUpFresh(
+                        stream, shard.registryClient.unlessDisplaced(record -> shard.replicas.learn(stream, record))));
+            }
+            made.accept(reply instanceof RegistryReply.Records);
+        });
+    }
+}
