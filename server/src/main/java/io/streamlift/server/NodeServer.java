@@ -325,7 +325,7 @@ public final class NodeServer {
             acceptor.repeat(
                     TOKEN_CHECK_MILLIS, gate.join(new ClientTokenPeers(id, node::view, NodeServer.this::ownClient)));
             port.serve(endpoint);
-            readiness.start(id);
+            readiness.start(id, node::catchUpWithout);
             acceptor.repeat(CutOff.CHECK_MILLIS, () -> node.askReach(http.cutOff()::observe));
             serving.complete(endpoint);
             Warnings warnings = new Warnings(LOG::warn, LOG::info);

@@ -2,9 +2,11 @@ package io.streamlift.server;
 
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryReply.MissedLeaders;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.server.loop.Loop;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -26,23 +28,29 @@ final class ReadinessLatch {
     }
 
     /** Call this once the node has booted, which makes the registry forget what its last process reported. */
-    void start(int node) {
-        ask(node, FIRST_PAUSE_MILLIS);
+    void start(int node, Consumer<MissedLeaders> catchUp) {
+        ask(node, catchUp, FIRST_PAUSE_MILLIS);
     }
 
     boolean isReady() {
         return ready;
     }
 
-    private void ask(int node, long pauseMillis) {
+    private void ask(int node, Consumer<MissedLeaders> catchUp, long pauseMillis) {
         var _ = registry.apply(new NodeRequest.CheckReady(node))
                 .thenAcceptAsync(
                         reply -> {
                             ready = reply instanceof RegistryReply.Done;
+                            if (reply instanceof MissedLeaders missed) {
+                                catchUp.accept(missed);
+                            }
                             if (!ready) {
                                 loop.schedule(
                                         pauseMillis,
-                                        () -> ask(node, Math.min(pauseMillis + pauseMillis / 8, LONGEST_PAUSE_MILLIS)));
+                                        () -> ask(
+                                                node,
+                                                catchUp,
+                                                Math.min(pauseMillis + pauseMillis / 8, LONGEST_PAUSE_MILLIS)));
                             }
                         },
                         loop);

@@ -1,20 +1,15 @@
 package io.streamlift.node.rejoin;
 
-import static java.util.Objects.requireNonNull;
-
 import io.streamlift.node.log.Summary;
 import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.shard.Shard;
 import io.streamlift.node.shard.Shards;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.DiskStanding;
 import io.streamlift.protocol.stream.StreamName;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -22,108 +17,39 @@ import java.util.Set;
  * they share, and only those that differ are left needing a round of their own.
  */
 public final class RejoinCheck {
-    private static final long RESEND_MILLIS = 1_000;
-
-    /** The peer reads its next pages while this node compares the last. */
-    private static final int MAX_PAGES_OPEN = 4;
-
-    private static final class Cursor {
-        PeerMessage.Compare question;
-        long askedMillis = Long.MIN_VALUE / 2;
-        boolean atEnd;
-        int pagesOpen;
-
-        Cursor(PeerMessage.Compare question) {
-            this.question = question;
-        }
-    }
-
-    private final Shards shards;
     private final ShardContext home;
-    private final Map<Integer, Cursor> cursors = new LinkedHashMap<>();
+    private final Comparison comparison;
 
     public RejoinCheck(Shards shards, NodeList peers) {
-        this.shards = shards;
-        this.home = shards.home();
-        peers.stream()
-                .forEach(peer -> cursors.put(peer, new Cursor(new PeerMessage.Compare(home.membership.boot(), null))));
+        home = shards.home();
+        comparison = new Comparison(shards, peers, new Comparison.Listener() {
+            @Override
+            public void differ(Shard shard, List<Summary> theirs, Set<StreamName> unsure, Runnable done) {
+                shard.antiEntropy().compare(theirs, unsure, done);
+            }
+
+            @Override
+            public void finished(int peer) {
+                shards.tell(shard -> shard.context().membership.compared(peer));
+            }
+        });
     }
 
     public boolean isComplete() {
-        return cursors.isEmpty();
+        return comparison.peersLeft() == 0;
     }
 
     boolean isPending(int peer) {
-        return cursors.containsKey(peer);
+        return comparison.isPending(peer);
     }
 
     public void tick() {
-        for (int peer : List.copyOf(cursors.keySet())) {
-            Cursor cursor = requireNonNull(cursors.get(peer));
-            if (home.membership.view().isRetired(peer) || home.membership.disk() == DiskStanding.VOUCHED) {
-                // A page that is open may still leave replicas in doubt, and none may be after the comparison has
-                // ended.
-                if (cursor.pagesOpen == 0) {
-                    finish(peer);
-                }
-            } else if (home.nowMillis() - cursor.askedMillis >= RESEND_MILLIS) {
-                ask(peer, cursor);
-            }
-        }
-        home.stats.set(Stat.PEERS_TO_COMPARE, cursors.size());
+        comparison.tick(
+                peer -> home.membership.view().isRetired(peer) || home.membership.disk() == DiskStanding.VOUCHED);
+        home.stats.set(Stat.PEERS_TO_COMPARE, comparison.peersLeft());
     }
 
     public void take(int peer, PeerMessage.Compared answer) {
-        Cursor cursor = cursors.get(peer);
-        if (cursor == null || cursor.atEnd || !cursor.question.equals(answer.question())) {
-            return;
-        }
-        cursor.pagesOpen++;
-        cursor.atEnd = answer.resumeAfter() == null;
-        cursor.question = new PeerMessage.Compare(home.membership.boot(), answer.resumeAfter());
-        ask(peer, cursor);
-        compare(answer.summaries(), new HashSet<>(answer.unsure()), () -> {
-            if (cursor.pagesOpen-- == MAX_PAGES_OPEN) {
-                ask(peer, cursor);
-            }
-            if (cursor.atEnd && cursor.pagesOpen == 0) {
-                home.stats.count(Stat.PEERS_COMPARED);
-                finish(peer);
-            }
-        });
-    }
-
-    /** Replicas whose sealed state agrees, as nearly all do, are never brought into memory. */
-    private void compare(List<Summary> theirs, Set<StreamName> unsure, Runnable done) {
-        home.storage.loadRising(theirs.stream().map(Summary::stream).toList(), states -> {
-            List<Summary> differing = new ArrayList<>();
-            for (int i = 0; i < states.size(); i++) {
-                Summary other = theirs.get(i);
-                Summary sealed = Summary.of(other.stream(), states.get(i));
-                if (other.castsDoubtOn(sealed)
-                        || unsure.contains(other.stream())
-                        || other.record().epoch() > sealed.record().epoch()) {
-                    differing.add(other);
-                }
-            }
-            List<Summary> rest = theirs.subList(states.size(), theirs.size());
-            shards.share(
-                    differing,
-                    Summary::stream,
-                    (shard, share, one) -> shard.antiEntropy().compare(share, unsure, one),
-                    rest.isEmpty() ? done : () -> compare(rest, unsure, done));
-        });
-    }
-
-    private void ask(int peer, Cursor cursor) {
-        if (!cursor.atEnd && cursor.pagesOpen < MAX_PAGES_OPEN) {
-            cursor.askedMillis = home.nowMillis();
-            home.peers.send(peer, cursor.question);
-        }
-    }
-
-    private void finish(int peer) {
-        cursors.remove(peer);
-        shards.tell(shard -> shard.context().membership.compared(peer));
+        comparison.take(peer, answer);
     }
 }

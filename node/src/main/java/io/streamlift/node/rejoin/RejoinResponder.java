@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** The other side of a {@link RejoinCheck}: tells a restarted peer what this node has of the streams they share. */
+/** The other side of a {@link Comparison}: tells a restarted peer what this node has of the streams they share. */
 public final class RejoinResponder {
     /** Each page costs a round trip through busy loops, and holds this one for a millisecond or two. */
     private static final int STATES_PER_PAGE = 4096;
@@ -44,7 +44,8 @@ public final class RejoinResponder {
             return;
         }
         Sealed last = sealedFor.get(peer);
-        if (last != null && last.peerBoot() >= question.boot()) {
+        // One boot may compare more than once.
+        if (last != null && last.peerBoot() >= question.boot() && question.after() != null) {
             scan(peer, question, last.uncompared());
         } else {
             NodeList uncompared = home.membership.uncompared();

@@ -77,12 +77,20 @@ public record NodeHealth(
     }
 
     public NodeHealth withCut(PeerCut found) {
+        return with(lagging, found);
+    }
+
+    public NodeHealth withCaughtUp(int peer) {
+        return with(lagging.filter(node -> node != peer), cut);
+    }
+
+    private NodeHealth with(NodeList behind, PeerCut found) {
         return new NodeHealth(
                 audited,
                 uncompared,
                 unprovenReplicas,
                 witnesses,
-                lagging,
+                behind,
                 unreachable,
                 fitness,
                 full,

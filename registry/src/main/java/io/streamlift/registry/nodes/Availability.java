@@ -6,12 +6,16 @@ import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.protocol.registry.PeerCut;
 import io.streamlift.protocol.registry.Readiness;
+import io.streamlift.protocol.registry.RegistryReply.MissedLeaders;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.RecordCounts;
 import io.streamlift.registry.table.Shape;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the readiness of nodes and the availability of streams from the nodes' last heartbeats. Made for one query. */
 public final class Availability {
@@ -22,6 +26,9 @@ public final class Availability {
     /** The nodes that lagged in the last report of a peer that is down. Nobody else knows which of their shared streams it led. */
     private final BitSet laggedBehindDownPeer = new BitSet();
 
+    /** Those of them that have started since that report. */
+    private final BitSet startedBehindDownPeer = new BitSet();
+
     public Availability(NodeTable nodes, RecordCounts census) {
         this.nodes = nodes;
         BitSet lastReports = new BitSet();
@@ -30,9 +37,7 @@ public final class Availability {
             if (node.isConnected()) {
                 node.health.unreachable().filter(nodes::exists).stream().forEach(unreachable::set);
                 node.health.lagging().filter(nodes::exists).stream().forEach(lagging::set);
-            } else if (!node.isUp()
-                    && !node.isRetired()
-                    && !node.health.lagging().isEmpty()) {
+            } else if (isDown(node) && !node.health.lagging().isEmpty()) {
                 lastReports.set(node.id());
             }
         }
@@ -48,17 +53,47 @@ public final class Availability {
         quorum.filter(down.health.lagging()::contains).stream().forEach(id -> {
             laggedBehindDownPeer.set(id);
             if (nodes.get(id).bootedMillis >= down.heardMillis) {
-                lagging.set(id);
+                startedBehindDownPeer.set(id);
             }
         });
     }
 
     /** As {@link #of}, for a node that has not been ready since it started. */
     public Readiness ofStarting(int node) {
-        return of(node) == Readiness.READY && laggedBehindDownPeer.get(node) ? Readiness.CATCHING_UP : of(node);
+        return of(node, laggedBehindDownPeer);
     }
 
     public Readiness of(int node) {
+        return of(node, startedBehindDownPeer);
+    }
+
+    /** How a starting node can become ready without the leaders that it lagged behind. Null if that would not be enough, or cannot be done. */
+    public @Nullable MissedLeaders missedLeaders(int node, RecordCounts census, long nowMillis) {
+        if (!laggedBehindDownPeer.get(node) || of(node, new BitSet()) != Readiness.READY) {
+            return null;
+        }
+        IntPredicate missed =
+                id -> isDown(nodes.get(id)) && nodes.get(id).health.lagging().contains(node);
+        List<NodeList> quorums = new ArrayList<>();
+        census.forEach((shape, _) -> {
+            if (shape.quorum().contains(node) && shape.quorum().count(missed) > 0) {
+                quorums.add(shape.quorum());
+            }
+        });
+        // A majority that is down may have acknowledged events which no live member holds.
+        if (quorums.stream()
+                .anyMatch(quorum -> quorum.majority(id -> !nodes.isUp(id)) && !nodes.needsRecovery(quorum))) {
+            return null;
+        }
+        NodeList members = quorums.stream().reduce(NodeList.EMPTY, NodeList::union);
+        return new MissedLeaders(members.filter(missed), members.filter(id -> id != node && nodes.isUp(id)), nowMillis);
+    }
+
+    private static boolean isDown(NodeEntry node) {
+        return !node.isUp() && !node.isRetired();
+    }
+
+    private Readiness of(int node, BitSet behindDownPeer) {
         NodeHealth health = nodes.get(node).health;
         if (!health.isProven() || nodes.get(node).awaitsTestimony()) {
             return Readiness.UNPROVEN;
@@ -69,7 +104,7 @@ public final class Availability {
         if (health.full()) {
             return Readiness.FULL;
         }
-        if (lagging.get(node)) {
+        if (lagging.get(node) || behindDownPeer.get(node)) {
             return Readiness.CATCHING_UP;
         }
         return health.fitness() == Fitness.FIT ? Readiness.READY : Readiness.BACKLOGGED;

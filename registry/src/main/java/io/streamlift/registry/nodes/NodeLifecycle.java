@@ -2,6 +2,8 @@ package io.streamlift.registry.nodes;
 
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.registry.placement.DiskWeights;
 import io.streamlift.registry.placement.HotSlotHistory;
 import io.streamlift.registry.placement.HotSlots;
@@ -44,6 +46,16 @@ public final class NodeLifecycle {
                 markDown(node.id());
             }
         }
+    }
+
+    /** Strikes a node from the last reports of the leaders that it missed. One that has been heard since may have led more events. */
+    public RegistryReply caughtUp(NodeRequest.CaughtUp report) {
+        report.missed().leaders().stream()
+                .filter(id -> nodes.exists(id)
+                        && !nodes.isUp(id)
+                        && nodes.get(id).heardMillis < report.missed().asOfMillis())
+                .forEach(id -> nodes.setHealth(id, nodes.get(id).health.withCaughtUp(report.node())));
+        return new RegistryReply.Done("noted");
     }
 
     /** A deal changes most of the table, which every node must then be sent. So it waits for a pause in the joins, of a millisecond a node. */

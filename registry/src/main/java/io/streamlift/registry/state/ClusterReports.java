@@ -97,9 +97,14 @@ final class ClusterReports {
         return new Unreachable(new Availability(nodes, tables.census).countUnreachable(tables.census));
     }
 
-    Done requireReady(int node) {
+    RegistryReply requireReady(int node) {
         Rejection.require(nodes.exists(node) && nodes.isUp(node), "the node is not up");
-        Readiness readiness = new Availability(nodes, tables.census).ofStarting(node);
+        Availability availability = new Availability(nodes, tables.census);
+        RegistryReply missed = availability.missedLeaders(node, tables.census, tables.globals.nowMillis);
+        if (missed != null && tables.globals.hasThirdVersion()) {
+            return missed;
+        }
+        Readiness readiness = availability.ofStarting(node);
         Rejection.require(readiness == Readiness.READY, "the node is " + readiness);
         return new Done("the node is ready");
     }

@@ -427,6 +427,12 @@ public final class SimNode implements CopyHolder {
         return answer;
     }
 
+    void catchUpWithout(RegistryReply.MissedLeaders missed) {
+        if (isServing()) {
+            requireNonNull(life).node.catchUpWithout(missed);
+        }
+    }
+
     /** The node's counters and gauges in its present life. */
     public Map<String, Long> stats() {
         return life == null ? Map.of() : life.node.stats().snapshot();

@@ -198,7 +198,11 @@ public final class SimRegistry {
 
     /** What {@code /readyz} waits for. */
     public boolean isReady(SimNode node) {
-        return ask(new NodeRequest.CheckReady(node.id())) instanceof RegistryReply.Done;
+        RegistryReply reply = ask(new NodeRequest.CheckReady(node.id()));
+        if (reply instanceof RegistryReply.MissedLeaders missed) {
+            node.catchUpWithout(missed);
+        }
+        return reply instanceof RegistryReply.Done;
     }
 
     /** The true time since the last of these nodes was retired. */

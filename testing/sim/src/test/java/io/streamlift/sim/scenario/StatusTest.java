@@ -18,6 +18,7 @@ import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Wire;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -54,6 +55,56 @@ class StatusTest {
         three.node("a").start();
         three.runUntil(() -> three.registry().isReady(b));
         assertThat(behind.inspectOn("b").end()).isEqualTo(1);
+    }
+
+    @Test
+    void aNodeCatchesUpAndIsReadyWithoutTheLeaderWhoseEventsItMissed() {
+        List<SimStream> streams = new ArrayList<>(replicated(30));
+        b.stop();
+        cluster.runFor(ofSeconds(2));
+        appendToAll(streams);
+        SimStream large = streams.getFirst();
+        Traffic.fill(large, 16_384);
+        cluster.registry().administer(new AdminRequest.SetDefaultFactor(3));
+        for (int i = 0; i < 10; i++) {
+            streams.add(cluster.stream("unheard-of-" + i));
+            streams.getLast().appendAndAwaitAck("missed");
+        }
+        cluster.runFor(ofSeconds(2));
+        a.kill();
+        cluster.runFor(ofSeconds(10));
+
+        c.disk().slowTo(Duration.ofMillis(100));
+        b.start();
+        cluster.runUntil(() -> b.isServing() && cluster.registry().isReady(b));
+
+        assertThat(readinessOf(b)).isEqualTo(Readiness.READY);
+        c.pause();
+        List<Long> ends =
+                streams.stream().map(stream -> stream.inspectOn("b").end()).toList();
+        c.resume();
+        assertThat(ends)
+                .isEqualTo(streams.stream()
+                        .map(stream -> stream.inspectOn("c").end())
+                        .toList());
+    }
+
+    @Test
+    void aNodeIsNotReadyWhileEveryHolderOfWhatItMissedIsDown() {
+        List<SimStream> streams = replicated(3);
+        b.stop();
+        cluster.runFor(ofSeconds(2));
+        appendToAll(streams);
+        a.stop();
+        c.stop();
+        cluster.runFor(ofSeconds(5));
+
+        b.start();
+
+        for (int second = 0; second < 20; second++) {
+            cluster.runFor(ofSeconds(1));
+            assertThat(cluster.registry().isReady(b)).isFalse();
+        }
     }
 
     @Test
