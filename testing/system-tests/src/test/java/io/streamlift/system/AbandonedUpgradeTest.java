@@ -20,10 +20,10 @@ class AbandonedUpgradeTest {
         try (TestCluster cluster =
                 new TestCluster("abandoned-upgrade", LocalCluster.start(scratch.resolve("cluster"), options, older))) {
             LocalProcess node = cluster.local.nodes().getFirst();
-            node.stop();
-            cluster.local.registry().forEach(LocalProcess::stop);
+            cluster.local.processes().reversed().forEach(LocalProcess::stop);
             cluster.local.processes().forEach(process -> process.use(Build.own()));
             cluster.local.start(cluster.local.registry());
+            cluster.local.nodes().getLast().start();
             cluster.local.faults().cutRegistryReplies(node);
             node.launch();
             eventually(
