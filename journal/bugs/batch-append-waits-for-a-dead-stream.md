@@ -6,10 +6,8 @@
 
 **Cause.** A BatchAppend was held back once 4 MiB were unanswered, whatever they waited for. The bytes that a call had not been granted again were also withheld from its connection's window.
 
-**Fix.** A stream that has served nothing for 2 s no longer counts towards flow control. Such streams share a bound of their own. Beyond it the one that stalled first loses its waiting appends, and then its group is given up, which covers many dead streams with one append each. The connection's window is refilled as input arrives.
-
-A shorter wait was rejected, since it would refuse a hot stream's appends during a promotion.
+**Fix.** A stream that has served nothing for 2 s no longer counts towards flow control. That holds while half of the node's memory for gRPC is free. A first version [dropped their appends](bulk-grpc-appends-were-shed.md) instead. The connection's window is refilled as input arrives.
 
 **Tests.** `StalledStreamTest`.
 
-**Cost.** A writer with over 4 MiB outstanding gets timeouts after 2 s of an outage, or 10 s if it has only one stream, where it used to be held until its deadlines. Each newly stalled stream counts for its first 2 s, so more than 2 MiB a second to ever new dead streams still holds a call back.
+**Cost.** A backlog beyond that memory still holds back the whole call. Each newly stalled stream counts for its first 2 s, so more than 2 MiB a second to ever new dead streams still holds a call back.

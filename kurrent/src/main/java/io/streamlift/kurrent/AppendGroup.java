@@ -33,9 +33,7 @@ final class AppendGroup {
     private final Set<UUID> ids = new HashSet<>();
     private long bytes;
     private long begunNanos;
-
-    /** The client's thread reads it before each attempt. */
-    private volatile long deadlineNanos;
+    private long deadlineNanos;
 
     private AppendGroup(Member first) {
         begunNanos = first.draft.begunNanos();
@@ -78,11 +76,6 @@ final class AppendGroup {
 
     long deadlineNanos() {
         return deadlineNanos;
-    }
-
-    /** Lets it end as it would at its deadline: refused, or unknown if an attempt is in doubt. */
-    void giveUp() {
-        deadlineNanos = System.nanoTime();
     }
 
     long bytes() {

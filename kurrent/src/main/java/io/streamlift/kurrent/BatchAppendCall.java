@@ -1,6 +1,5 @@
 package io.streamlift.kurrent;
 
-import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -20,11 +19,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -36,23 +33,18 @@ import org.jspecify.annotations.Nullable;
  * All of one client's appends, for as long as it stays connected. KurrentDB stores those to one stream in the order they were sent,
  * and a retry across a promotion could overtake. So each stream has one {@link AppendGroup} under way, and the next gathers behind it.
  *
- * <p>Flow control can hold back only the whole call. So the appends of a stream that has stalled do not count towards it, and have a
- * bound of their own, beyond which they end before their deadlines.
+ * <p>Flow control can hold back only the whole call. So it reads on past the appends of a stream that has stalled, for as long as the
+ * node has memory to spare. It never drops one to make room, since the next to that stream would then be stored in its place.
  */
 final class BatchAppendCall implements Receiver {
     /** The caller is held back while appends of this size together are whole and unanswered. */
     private static final long MAX_OWED_BYTES = 4 << 20;
 
-    private static final long MAX_STALLED_BYTES = 4 << 20;
-
     /** A stream has stalled once it has served nothing for this long. A promotion or a failover is over sooner. */
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    /** The same in a call that has written to no other stream so far. It is likely a bulk load, which would rather be held back. */
-    private static final long SOLE_STALL_NANOS = TimeUnit.SECONDS.toNanos(10);
-
-    /** How often stalled streams are looked for, while the caller is held back. */
-    private static final long STALL_CHECK_MILLIS = 20;
+    /** How often stalled streams are looked for, while the caller is owed too much. */
+    private static final long STALL_CHECK_MILLIS = 50;
 
     /** The appends that wait behind a stream's group. */
     private static final class Line {
@@ -76,8 +68,8 @@ final class BatchAppendCall implements Receiver {
             this.stream = stream;
         }
 
-        long bytes() {
-            return waitingBytes + (group == null ? 0 : group.bytes());
+        long stalledBytes(long nowNanos) {
+            return group != null && nowNanos - unservedSinceNanos >= STALL_NANOS ? group.bytes() + waitingBytes : 0;
         }
     }
 
@@ -99,14 +91,9 @@ final class BatchAppendCall implements Receiver {
     /** What is owed and waits for another append's parts. Holding the caller back for it would hold those back too. */
     private long blockedBytes;
 
-    /** The lines that have been found stalled, in that order. Each has a group under way. */
-    private final SequencedSet<Line> stalled = new LinkedHashSet<>();
-
-    /** What is owed for those lines. */
+    /** What was owed for stalled streams when they were last looked for. */
     private long stalledBytes;
 
-    private @Nullable Name firstStream;
-    private long stallNanos = SOLE_STALL_NANOS;
     private boolean stallCheckIsDue;
     private boolean sentAll;
 
@@ -141,7 +128,6 @@ final class BatchAppendCall implements Receiver {
         } else if (part.getLast()) {
             completed(append);
         }
-        shedStalled();
         owe(0);
     }
 
@@ -169,11 +155,6 @@ final class BatchAppendCall implements Receiver {
     /** An append takes its place with its first part, since clients send the parts of later ones in between. */
     private void enqueue(Member append) {
         Line line = lines.computeIfAbsent(append.draft().target().getStream(), Line::new);
-        if (firstStream == null) {
-            firstStream = line.stream;
-        } else if (!firstStream.equals(line.stream)) {
-            stallNanos = STALL_NANOS;
-        }
         if (line.group == null && line.waiting.isEmpty() && append.draft().isWhole()) {
             submit(line, AppendGroup.ofOne(append));
         } else {
@@ -204,49 +185,20 @@ final class BatchAppendCall implements Receiver {
     private void countWaiting(Line line, long moreBytes) {
         line.waitingBytes += moreBytes;
         blockedBytes += line.group == null ? moreBytes : 0;
-        stalledBytes += stalled.contains(line) ? moreBytes : 0;
     }
 
     private void setGroup(Line line, @Nullable AppendGroup group) {
-        long bytesBefore = line.bytes();
         line.group = group;
         blockedBytes += group == null ? line.waitingBytes : -line.waitingBytes;
-        stalledBytes += stalled.contains(line) ? line.bytes() - bytesBefore : 0;
     }
 
     private void findStalled() {
         stallCheckIsDue = false;
         long nowNanos = System.nanoTime();
-        for (Line line : lines.values()) {
-            if (line.group != null && nowNanos - line.unservedSinceNanos >= stallNanos && stalled.add(line)) {
-                stalledBytes += line.bytes();
-            }
-        }
-        shedStalled();
+        stalledBytes = lines.values().stream()
+                .mapToLong(line -> line.stalledBytes(nowNanos))
+                .sum();
         owe(0);
-    }
-
-    private void clearStall(Line line) {
-        line.unservedSinceNanos = System.nanoTime();
-        stalledBytes -= stalled.remove(line) ? line.bytes() : 0;
-    }
-
-    /** The stream that stalled first is the least likely to be failing over. It loses its latest appends, so the others keep their turn. */
-    private void shedStalled() {
-        while (stalledBytes > MAX_STALLED_BYTES) {
-            Line line = stalled.getFirst();
-            if (!line.waiting.isEmpty()) {
-                drop(
-                        line,
-                        line.waiting.removeLast(),
-                        Problem.refused("too many appends are waiting for streams that do not answer"));
-            } else if (stalled.size() > 1) {
-                requireNonNull(line.group).giveUp();
-                clearStall(line);
-            } else {
-                return; // The largest append always fits alone.
-            }
-        }
     }
 
     private void stopWaiting(Line line, Member append) {
@@ -266,23 +218,19 @@ final class BatchAppendCall implements Receiver {
         }
     }
 
+    /** One that still lacks a part is answered when that comes. */
     private void expire(Line line, Member append) {
         line.waiting.remove(append);
-        drop(line, append, tooLate());
-        submitIfIdle(line);
-    }
-
-    /** One that still lacks a part is answered when that comes. */
-    private void drop(Line line, Member append, Problem reason) {
         stopWaiting(line, append);
         if (append.draft().isWhole()) {
-            fail(List.of(append), reason);
+            fail(List.of(append), tooLate());
         }
+        submitIfIdle(line);
     }
 
     private void submitIfIdle(Line line) {
         if (line.group == null) {
-            clearStall(line); // It has waited for its caller, and not for the stream.
+            line.unservedSinceNanos = System.nanoTime(); // It has waited for its caller, and not for the stream.
             submitNext(line);
         }
     }
@@ -309,7 +257,7 @@ final class BatchAppendCall implements Receiver {
         Duration left = Duration.ofNanos(group.deadlineNanos() - System.nanoTime());
         CompletableFuture<Streams.Outcome> outcome = left.isPositive()
                 ? group.submit(
-                        streams.within(Optional.of(left)).forChangeIn(call, group.begunNanos(), group::deadlineNanos))
+                        streams.within(Optional.of(left)).forChangeIn(call, group.begunNanos(), group.deadlineNanos()))
                 : CompletableFuture.failedFuture(tooLate());
         CompletableFuture<Runnable> ending = outcome.handle((result, failure) -> () -> {
             Problem problem = failure == null ? null : Problem.from(failure);
@@ -325,7 +273,7 @@ final class BatchAppendCall implements Receiver {
             setGroup(line, null);
             submitNext(line);
             if (problem == null || !problem.isUnserved() || line.group == null) {
-                clearStall(line);
+                line.unservedSinceNanos = System.nanoTime();
             }
         });
         Problem.afterChange(call, ending, Runnable::run);
@@ -397,9 +345,9 @@ final class BatchAppendCall implements Receiver {
             call.finish();
             return;
         }
-        boolean heldBack = owedBytes - blockedBytes - stalledBytes >= MAX_OWED_BYTES;
-        call.setReading(!heldBack);
-        if (heldBack && !stallCheckIsDue && !call.hasEnded()) {
+        long excessBytes = owedBytes - blockedBytes - MAX_OWED_BYTES;
+        call.setReading(excessBytes < 0 || (excessBytes < stalledBytes && call.hasMemoryToSpare()));
+        if ((excessBytes >= 0 || stalledBytes > 0) && !stallCheckIsDue && !call.hasEnded()) {
             stallCheckIsDue = true;
             var _ = call.thread().schedule(this::findStalled, STALL_CHECK_MILLIS, TimeUnit.MILLISECONDS);
         }

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 
 /**
  * KurrentDB's rules for a stream, in terms of the Java client's requests, for one caller. To KurrentDB a stream whose
@@ -56,11 +55,11 @@ record Streams(StreamliftClient client, Pass pass) {
         if (System.nanoTime() - dueNanos >= 0) {
             throw Problem.refused("its deadline passed before it could be started");
         }
-        return forChangeIn(call, call.begunNanos(), () -> dueNanos);
+        return forChangeIn(call, call.begunNanos(), dueNanos);
     }
 
     /** No step of the change, which began to arrive at the first time, is attempted after the second, or once the caller has given up. */
-    Streams forChangeIn(Call call, long begunNanos, LongSupplier dueNanos) {
+    Streams forChangeIn(Call call, long begunNanos, long dueNanos) {
         return new Streams(client.withConsent(call.consentUntil(begunNanos, dueNanos)), pass);
     }
 

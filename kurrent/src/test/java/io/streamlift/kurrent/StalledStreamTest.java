@@ -1,5 +1,7 @@
 package io.streamlift.kurrent;
 
+import java.util.stream.LongStream;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -73,6 +75,37 @@ class StalledStreamTest {
             callOnOneConnection(port, List.of(GrpcFuzzTest.body(appends)));
 
             assertThat(served).succeedsWithin(Duration.ofSeconds(PATIENCE_SECONDS));
+        }
+    }
+
+    /** The larger backlog is more than the node reads ahead. */
+    @ParameterizedTest
+    @ValueSource(ints = {150, 900})
+    void aBacklogOutlastsAShortOutageWholeAndInOrder(int count) throws Exception {
+        long upNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(6);
+        List<Long> stored = Collections.synchronizedList(new ArrayList<>());
+        CompletableFuture<Boolean> reachedTheLast = new CompletableFuture<>();
+        BatchPart[] appends = IntStream.rangeClosed(0, count)
+                .mapToObj(index -> append(index, index == 0 ? "sound" : "bulk"))
+                .toArray(BatchPart[]::new);
+        try (ScriptedNode node = new ScriptedNode(request -> {
+                    Request.Append append = (Request.Append) request;
+                    if (append.stream().equals(StreamName.of("bulk"))) {
+                        if (System.nanoTime() - upNanos < 0) {
+                            return new Response.Failure(request.id(), ErrorCode.REFUSED, "its node is down");
+                        }
+                        append.events().toEvents(0).forEach(each -> stored.add(each.event().id().getLeastSignificantBits()));
+                        if (stored.getLast() == count) {
+                            reachedTheLast.complete(true);
+                        }
+                    }
+                    return new Response.Appended(request.id(), 0, append.events().count());
+                });
+                RawCaller port = new RawCaller(node)) {
+            callOnOneConnection(port, List.of(GrpcFuzzTest.body(appends)));
+
+            assertThat(reachedTheLast).succeedsWithin(Duration.ofSeconds(PATIENCE_SECONDS));
+            assertThat(stored).isEqualTo(LongStream.rangeClosed(1, count).boxed().toList());
         }
     }
 

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One call, as the method that serves it sees it. Once it has ended, whatever is sent to it is dropped. */
@@ -90,11 +89,11 @@ public final class Call {
     }
 
     /** Lets a change be attempted until that time, and only while the caller is known to be waiting for it. */
-    public Consent consentUntil(long changeBegunNanos, LongSupplier dueNanos) {
+    public Consent consentUntil(long changeBegunNanos, long dueNanos) {
         return Standstills.guard(stream.parent(), changeBegunNanos, () -> {
             // In this order, since the thread becomes alert only after it has seen what ended the call.
             boolean alert = watch.isAlert();
-            if (ended || stream.closeFuture().isDone() || System.nanoTime() - dueNanos.getAsLong() >= 0) {
+            if (ended || stream.closeFuture().isDone() || System.nanoTime() - dueNanos >= 0) {
                 return Consent.Answer.WITHDRAWN;
             }
             return alert ? Consent.Answer.GIVEN : Consent.Answer.NOT_KNOWN;
@@ -284,6 +283,11 @@ public final class Call {
     /** Counts bytes that the method keeps for this call against the node's budget. False if that ends the call. */
     public boolean hold(long bytes) {
         return shares.memory().hold(bytes);
+    }
+
+    /** Whether the node's calls together hold so little that this one may keep more than it needs. */
+    public boolean hasMemoryToSpare() {
+        return shares.memory().isBudgetHalfFree();
     }
 
     public void release(long bytes) {

@@ -232,6 +232,10 @@ public final class Budget {
             }
         }
 
+        public boolean isBudgetHalfFree() {
+            return used() <= capacity / 2;
+        }
+
         /** Records progress. It costs one plain write. */
         public void touch() {
             touched = true;
