@@ -5,15 +5,15 @@ After an import with one early time in the middle, a read left out 50 of 100 lat
 
 **Cause.** The search gave a position, which stood for "no such event" too, and the read went on from it whatever had come or gone since. It also halved ranges whose times were not sorted.
 
-**Fix.** `TimeLookup` gives the event, or says that there is none. The leader flags every event whose time is below an earlier one's, as the first release did.
-An early event without the flag rules out all before it, and flagged events are read one by one. So are the last 256 of any search.
+**Fix.** `TimeLookup` gives the event, or says that there is none. It first asks the leader for a zone map of the times (`TimeIndex`), which bounds how far they fall in each of up to 16 ranges. One rule then serves both directions: an event that is short of the time by more than the fall rules out all that come before it.
+Each replica derives the map from its events, and the leader reads what it lacks. So it covers what earlier releases stored, and needs no new message between nodes.
 
-**Not chosen.** Refusing imports whose times fall would break a documented use, and leave the case of a wrong clock. Always reading every event would make long streams unusable.
+**What failed first.** The leader flagged each event whose time was below an earlier one's, and the search read flagged stretches one by one. That took three patches and was still wrong. It missed flagged events that no probe met, and all that 70ac8b2b had stored.
+A flag does not say how far a time fell, so an outside test had every backward read of 400,000 events refused for one that was 1 ms late. The same test found it reading 256 events of 1 MB whole. The flags are gone.
 
-**Still open.** In a longer stream the search can miss events that 70ac8b2b stored out of order, which have no flag. Going backward, it can miss a flagged stretch that no probe meets.
+**Not chosen.** Refusing imports whose times fall would break a documented use, and leave the case of a wrong clock. One fall for the whole stream would turn every search into a scan after one stamp from the future.
 
-**Tests.** `ManyStreamsTest.aReadFromATimeLeavesNothingOutWhereTimesFall` and `aReadFromATimeThatLiesAheadIsRightWhileEventsComeAndGo`.
+**Tests.** `TimeLookupTest`, `TimeRangesTest`, `TimeIndexTest`, and the two cases of `ManyStreamsTest` about times.
 
-**Cost.** After one stamp from the future, every event is flagged until that time has come. A search that must read very many of them is refused at its deadline.
-
-**A fault of the fix.** An outside test found the search refused among 250 events of 1 MB, since it read the last 256 whole whatever their size. It now goes on halving until the rest fits a page.
+**Cost.** A new question and answer in the client protocol, and 20 to 500 bytes at the end of the state of a stream that is long or has been searched. 70ac8b2b ignores those, and a leader of that release is still taken to have sorted times.
+Each replica reads an older history once, when it first leads a search, and searches are refused if that outlasts their deadline. Damaged history that is not yet indexed fails them.

@@ -231,11 +231,10 @@ public final class StreamliftClient implements AutoCloseable {
 
     /**
      * The position of the first event that is kept and has that time or a later one, or else the stream's end. It takes a read for
-     * each doubling of the stream's length. Where times have fallen within the stream, it reads every event.
+     * each doubling of the stream's length. Where times have fallen, it also reads the events that lie within the fall of that time.
      */
     public CompletableFuture<Long> positionAt(String stream, Instant time) {
-        return firstFrom(
-                stream, time, (kept, event) -> event.map(StoredEvent::position).orElse(kept.nextPosition()));
+        return search(stream, time, false, (end, event) -> event.map(StoredEvent::position).orElse(end));
     }
 
     /**
@@ -243,26 +242,23 @@ public final class StreamliftClient implements AutoCloseable {
      * backward the last with that time or an earlier one. Like a read, it fails if there is no such stream.
      */
     public CompletableFuture<Optional<StoredEvent>> eventAt(String stream, Instant time, boolean backward) {
-        if (backward) {
-            return withName(stream, name -> new TimeLookup(new Steps(this), name, time.toEpochMilli()).last());
-        }
-        return firstFrom(stream, time, (kept, event) -> {
-            if (kept.nextPosition() == 0) {
+        return search(stream, time, backward, (end, event) -> {
+            if (end == 0) {
                 throw new StreamliftException(ErrorCode.NO_SUCH_STREAM, "the stream " + stream + " has no events");
             }
             return event;
         });
     }
 
-    private <T> CompletableFuture<T> firstFrom(
-            String stream, Instant time, BiFunction<Kept, Optional<StoredEvent>, T> answer) {
+    private <T> CompletableFuture<T> search(
+            String stream, Instant time, boolean backward, BiFunction<Long, Optional<StoredEvent>, T> answer) {
         Steps steps = new Steps(this);
-        long timeMillis = time.plusNanos(999_999).toEpochMilli();
-        return retention(stream)
-                .get()
-                .thenCompose(kept -> new TimeLookup(steps, StreamName.of(stream), timeMillis)
-                        .first(kept)
-                        .thenApply(event -> answer.apply(kept, event)));
+        long timeMillis = (backward ? time : time.plusNanos(999_999)).toEpochMilli();
+        return withName(stream, name -> transfer(name)
+                .times()
+                .thenCompose(times -> new TimeLookup(steps, name, timeMillis, backward)
+                        .search(times)
+                        .thenApply(event -> answer.apply(times.nextPosition(), event))));
     }
 
     /** Asks the registry where the stream lives. */

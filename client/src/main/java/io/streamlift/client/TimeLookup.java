@@ -6,14 +6,16 @@ import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.stream.TimeRange;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the event at which a read from a time begins. It is a binary search where times rise. Where events are flagged as
- * {@linkplain EventBlock#isOutOfOrder out of order}, they are read one by one.
+ * Finds the event at which a read from a time begins: the first that the read's direction meets whose time is not short of the one
+ * asked for. It takes the leader's {@link TimeRange}s in turn, halves each as far as its fall allows, and scans from there.
  */
 final class TimeLookup {
     /** So many events are read whole instead of being halved. */
@@ -22,111 +24,128 @@ final class TimeLookup {
     private final Steps steps;
     private final StreamName stream;
     private final long timeMillis;
+    private final boolean backward;
     private final CompletableFuture<Optional<StoredEvent>> found = new CompletableFuture<>();
 
-    /** The events that have yet to be ruled out lie between these two. */
-    private long low;
+    /** Those that may hold the event, in the read's direction. The first is being searched. */
+    private final Deque<TimeRange> ranges = new ArrayDeque<>();
 
-    private long highExclusive;
+    /** So many of its events are ruled out, counting in the read's direction. */
+    private long passed;
 
-    /** Going forward, no leap may reach this position. */
-    private long leapLimit;
+    /** Halving can rule out no more than so many. */
+    private long mostToPass;
 
-    /** Going backward, the last event below {@link #low} that is not too late. */
-    private @Nullable StoredEvent best;
-
-    private boolean timesFall;
+    /** Where the events begin that have come since the ranges were given. They are searched at most once. */
+    private long unsearchedFrom;
 
     /** {@link #FEW}, or as many as fill a page if that is fewer. */
     private int few = FEW;
 
-    TimeLookup(Steps steps, StreamName stream, long timeMillis) {
+    TimeLookup(Steps steps, StreamName stream, long timeMillis, boolean backward) {
         this.steps = steps;
         this.stream = stream;
         this.timeMillis = timeMillis;
+        this.backward = backward;
     }
 
-    /** The first of those events that has the time or a later one. */
-    CompletableFuture<Optional<StoredEvent>> first(Kept kept) {
-        low = kept.firstPosition();
-        highExclusive = kept.nextPosition();
-        leapLimit = highExclusive;
-        forward();
+    CompletableFuture<Optional<StoredEvent>> search(Response.Times times) {
+        unsearchedFrom = times.nextPosition();
+        times.ranges().stream()
+                .filter(range -> isFarEnough(backward ? range.earliestMillis() : range.latestMillis()))
+                .forEachOrdered(backward ? ranges::addFirst : ranges::addLast);
+        beginRange();
         return found;
     }
 
-    /** The last event that has the time or an earlier one. */
-    CompletableFuture<Optional<StoredEvent>> last() {
-        read(StreamliftClient.END, FEW, true, page -> {
-            highExclusive = endOf(page);
-            narrowBackward(page, highExclusive);
-        });
-        return found;
+    private boolean isFarEnough(long eventMillis) {
+        return backward ? eventMillis <= timeMillis : eventMillis >= timeMillis;
     }
 
-    private void forward() {
-        if (low >= highExclusive) {
+    private void beginRange() {
+        if (ranges.isEmpty()) {
             found.complete(Optional.empty());
-        } else if (leapLimit - low > few) {
-            long middle = (low + leapLimit) >>> 1;
-            read(middle, 1, false, page -> leap(middle, page));
         } else {
-            read(low, timesFall ? Limits.MAX_READ_EVENTS : few + 1, false, this::scanForward);
+            passed = 0;
+            mostToPass = ranges.element().count() - 1;
+            step();
         }
     }
 
-    /** An early event rules out all before it, unless it is out of order. So does one that has gone. */
-    private void leap(long middle, Response.Page page) {
-        EventBlock events = page.events();
-        boolean gone = events.count() == 0 || page.firstPosition() > middle;
-        if (gone || (events.timeMillis(0) < timeMillis && !events.isOutOfOrder(0))) {
-            low = middle + 1;
+    private void step() {
+        if (passed >= ranges.element().count()) {
+            ranges.remove();
+            beginRange();
+        } else if (mostToPass - passed >= few) {
+            long middle = (passed + mostToPass) >>> 1;
+            read(positionOf(middle), 1, page -> halve(middle, page));
         } else {
-            leapLimit = middle;
+            read(positionOf(passed), passed <= mostToPass ? few : Limits.MAX_READ_EVENTS, this::scan);
         }
-        forward();
     }
 
-    private void scanForward(Response.Page page) {
-        EventBlock events = page.events();
-        for (int index = 0, offset = 0; index < events.count(); index++, offset = events.after(offset)) {
-            if (events.timeMillis(offset) >= timeMillis) {
-                found.complete(Optional.of(eventOf(page, index)));
-                return;
-            }
-            timesFall = events.isOutOfOrder(offset);
+    /** An event that is short of the time by more than the fall rules out all that the read would meet before it. */
+    private void halve(long middle, Response.Page page) {
+        boolean gone = page.events().count() == 0 || page.firstPosition() != positionOf(middle);
+        // The events that have gone are the oldest.
+        if (gone ? !backward : isFarShort(page.events().timeMillis(0))) {
+            passed = middle + 1;
+        } else {
+            mostToPass = middle;
         }
-        low = events.count() == 0 ? highExclusive : endOf(page);
-        leapLimit = timesFall ? low : highExclusive;
-        forward();
+        step();
     }
 
-    /** Takes the events that lie just below that position. */
-    private void narrowBackward(Response.Page page, long belowPosition) {
+    private boolean isFarShort(long eventMillis) {
+        return !isFarEnough(eventMillis)
+                && Math.abs(eventMillis - timeMillis) > ranges.element().fallMillis();
+    }
+
+    private void scan(Response.Page page) {
         EventBlock events = page.events();
-        int last = -1;
+        int hit = -1;
         for (int index = 0, offset = 0; index < events.count(); index++, offset = events.after(offset)) {
-            last = events.timeMillis(offset) <= timeMillis ? index : last;
-            timesFall |= events.isOutOfOrder(offset);
+            hit = isFarEnough(events.timeMillis(offset)) && (backward || hit < 0) ? index : hit;
         }
-        if (last >= 0 || events.count() == 0) {
-            best = last >= 0 ? eventOf(page, last) : best;
-            low = belowPosition;
-        } else if (!timesFall || belowPosition == highExclusive) {
-            highExclusive = page.firstPosition();
+        if (hit >= 0) {
+            found.complete(events.slice(hit, hit + 1).toEvents(page.firstPosition() + hit).stream().findFirst());
+        } else if (events.count() == 0) {
+            overtaken();
+        } else {
+            TimeRange range = ranges.element();
+            few = events.sizeBytes() > Limits.PAGE_BYTES / 2 ? Math.min(few, events.count()) : few;
+            passed = backward
+                    ? range.endExclusive() - page.firstPosition()
+                    : page.firstPosition() + events.count() - range.from();
+            step();
         }
-        if (low >= highExclusive) {
-            found.complete(Optional.ofNullable(best));
+    }
+
+    /** All that was left to search has gone. Going backward, one of the events that have come meanwhile may be the answer. */
+    private void overtaken() {
+        long from = unsearchedFrom;
+        unsearchedFrom = Long.MAX_VALUE;
+        ranges.clear();
+        if (!backward || from == Long.MAX_VALUE) {
+            beginRange();
             return;
         }
-        boolean scans = timesFall || highExclusive - low <= few;
-        long next = scans ? highExclusive : (low + highExclusive) >>> 1;
-        int count = scans ? (int) Math.min(highExclusive - low, Limits.MAX_READ_EVENTS) : 1;
-        read(next - 1, count, true, below -> narrowBackward(below, next));
+        read(StreamliftClient.END, few, page -> {
+            long end = page.firstPosition() + page.events().count();
+            ranges.add(new TimeRange(from, end, 0, Long.MAX_VALUE, Long.MAX_VALUE));
+            mostToPass = 0;
+            scan(page);
+        });
+    }
+
+    /** The position of the event that the read meets after so many others of the range. */
+    private long positionOf(long others) {
+        TimeRange range = ranges.element();
+        return backward ? range.endExclusive() - 1 - others : range.from() + others;
     }
 
     /** Reads one page. A long scan ends when the deadline has passed, since a guess could leave events out. */
-    private void read(long from, int limit, boolean backward, Consumer<Response.Page> then) {
+    private void read(long from, int limit, Consumer<Response.Page> then) {
         if (steps.isOverdue()) {
             found.completeExceptionally(
                     new StreamliftException(ErrorCode.REFUSED, "the search for the time took too long"));
@@ -135,26 +154,10 @@ final class TimeLookup {
         CompletableFuture<?> unused = steps.client()
                 .transfer(stream)
                 .page(from, limit, backward)
-                .thenAccept(page -> {
-                    if (limit > 1 && page.events().sizeBytes() > Limits.PAGE_BYTES / 2) {
-                        few = Math.min(few, page.events().count());
-                    }
-                    then.accept(page);
-                })
+                .thenAccept(then)
                 .exceptionally(failure -> {
                     found.completeExceptionally(Steps.causeOf(failure));
                     return null;
                 });
-    }
-
-    private static long endOf(Response.Page page) {
-        return page.firstPosition() + page.events().count();
-    }
-
-    private static StoredEvent eventOf(Response.Page page, int index) {
-        return page.events()
-                .slice(index, index + 1)
-                .toEvents(page.firstPosition() + index)
-                .get(0);
     }
 }

@@ -49,6 +49,14 @@ public final class Transfer {
         return page(from, (int) Math.min(toExclusive - from, Limits.MAX_READ_EVENTS), false);
     }
 
+    CompletableFuture<Response.Times> times() {
+        return client.call(
+                stream,
+                0,
+                (core, timeout, to) -> core.times(stream, timeout, to),
+                answer -> Answers.expect(Response.Times.class, answer));
+    }
+
     CompletableFuture<Response.Page> page(long from, int limit, boolean backward) {
         return client.call(
                 stream,

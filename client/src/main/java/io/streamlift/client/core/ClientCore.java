@@ -91,6 +91,11 @@ public final class ClientCore {
         dispatcher.dispatch(call);
     }
 
+    /** Answers {@code Times} or {@code Failure}. */
+    public void times(StreamName stream, long timeoutMillis, Consumer<Response> to) {
+        dispatcher.dispatch(new TimesCall(stream, deadline(timeoutMillis), to));
+    }
+
     /** Answers {@code Surveyed} or {@code Failure}. */
     public void survey(StreamName stream, long timeoutMillis, Consumer<Response> to) {
         dispatcher.dispatch(new SurveyCall(stream, deadline(timeoutMillis), to));

@@ -3,7 +3,6 @@ package io.streamlift.client.core;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
-import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.GoneIds;
 import io.streamlift.protocol.stream.StreamName;
@@ -18,17 +17,7 @@ final class SurveyCall extends StreamCall {
 
     @Override
     Request attempt(Link link, long id) {
-        return new Request.Retain(
-                id,
-                stream,
-                route.epoch(),
-                insist,
-                Request.Retain.ONLY_ASK,
-                Request.ANY_POSITION,
-                Retention.EVERYTHING,
-                false,
-                null,
-                Request.Retain.Intent.SURVEYS);
+        return Request.Retain.question(id, stream, route.epoch(), insist, Request.Retain.Intent.SURVEYS);
     }
 
     @Override

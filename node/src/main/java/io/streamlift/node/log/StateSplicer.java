@@ -26,7 +26,7 @@ public final class StateSplicer {
 
     /** It leaves a stream of {@code longBytes} or more to its caller too, which keeps a list of those. */
     public StateSplicer(long longBytes) {
-        this.longBytes = longBytes;
+        this.longBytes = Math.min(longBytes, TimeIndex.EAGER_FROM_BYTES);
     }
 
     /**

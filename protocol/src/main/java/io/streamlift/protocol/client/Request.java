@@ -176,7 +176,9 @@ public sealed interface Request {
             KEEPS_LIMITS,
             SETS_LIMITS,
             /** It only asks, and wants {@code Surveyed} for an answer. A node of the second release answers {@code Retained}. */
-            SURVEYS
+            SURVEYS,
+            /** The same, for {@code Times}. */
+            ASKS_FOR_TIMES
         }
 
         /** As {@code ifEpoch}: change nothing, and create nothing. */
@@ -188,6 +190,10 @@ public sealed interface Request {
         public Retain(
                 long id, StreamName stream, int epoch, boolean insist, int ifEpoch, long expected, Retention wanted) {
             this(id, stream, epoch, insist, ifEpoch, expected, wanted, false, null, Intent.UNSAID);
+        }
+
+        public static Retain question(long id, StreamName stream, int epoch, boolean insist, Intent intent) {
+            return new Retain(id, stream, epoch, insist, ONLY_ASK, ANY_POSITION, Retention.EVERYTHING, false, null, intent);
         }
 
         public int metadataBytes() {

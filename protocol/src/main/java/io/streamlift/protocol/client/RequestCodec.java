@@ -45,10 +45,11 @@ final class RequestCodec {
     private static final int HAS_LAST_EVENT = 128;
     private static final int HAS_USER = 64;
 
-    /** Only a change of retention has these two. */
+    /** Only a change of retention has these three. */
     private static final int KEEPS_LIMITS = 64;
 
     private static final int SETS_LIMITS = 128;
+    private static final int ASKS_FOR_TIMES = 16;
 
     /** Only a subscription has this, and only a read is backward. */
     private static final int HAS_SEEN_EPOCH = BACKWARD;
@@ -202,6 +203,7 @@ final class RequestCodec {
             case KEEPS_LIMITS -> KEEPS_LIMITS;
             case SETS_LIMITS -> SETS_LIMITS;
             case SURVEYS -> KEEPS_LIMITS | SETS_LIMITS;
+            case ASKS_FOR_TIMES -> ASKS_FOR_TIMES;
         };
         writeRouted(kind, retain, flags, retain.expected(), out);
         out.varint(retain.ifEpoch());
@@ -246,7 +248,7 @@ final class RequestCodec {
             boolean exclusive = kind == RETAIN_WITH_METADATA ? in.bool() : kind == RETAIN_EXCLUSIVE;
             StreamMetadata metadata = kind == RETAIN_WITH_METADATA ? StreamMetadata.read(in) : null;
             Intent intent = switch (flags & (KEEPS_LIMITS | SETS_LIMITS)) {
-                case 0 -> Intent.UNSAID;
+                case 0 -> (flags & ASKS_FOR_TIMES) == 0 ? Intent.UNSAID : Intent.ASKS_FOR_TIMES;
                 case KEEPS_LIMITS -> Intent.KEEPS_LIMITS;
                 case SETS_LIMITS -> Intent.SETS_LIMITS;
                 default -> Intent.SURVEYS;

@@ -1,5 +1,6 @@
 package io.streamlift.protocol.client;
 
+import io.streamlift.protocol.stream.TimeRange;
 import io.streamlift.protocol.access.LeaseVoters;
 import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.ClusterView;
@@ -74,6 +75,9 @@ public sealed interface Response {
             List<AgeMark> ages,
             GoneIds goneIds)
             implements Response {}
+
+    /** How the times of a stream lie. The ranges are in order, and cover every event that is kept. */
+    record Times(long id, long nextPosition, List<TimeRange> ranges) implements Response {}
 
     /**
      * Ask elsewhere. Ends a subscription.

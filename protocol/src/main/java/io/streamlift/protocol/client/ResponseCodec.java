@@ -1,5 +1,6 @@
 package io.streamlift.protocol.client;
 
+import io.streamlift.protocol.stream.TimeRange;
 import io.streamlift.protocol.access.LeaseVoters;
 import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.ClusterView;
@@ -36,6 +37,7 @@ final class ResponseCodec {
     private static final int TOKENS_SYNCED = 32;
     private static final int VIEW_CHANGED = 36;
     private static final int SURVEYED = 44;
+    private static final int TIMES = 48;
 
     private static final ErrorCode[] CODES = ErrorCode.values();
 
@@ -121,6 +123,10 @@ final class ResponseCodec {
             out.varint(surveyed.bytes());
             out.list(surveyed.ages(), AgeMark::write);
             surveyed.goneIds().write(out);
+        } else if (response instanceof Response.Times times) {
+            writeHead(TIMES, response, out);
+            out.varint(times.nextPosition());
+            out.list(times.ranges(), TimeRange::write);
         } else if (response instanceof Response.Window window) {
             writeHead(WINDOW, response, out);
             out.varint(window.requests());
@@ -196,6 +202,7 @@ final class ResponseCodec {
                         in.varlong(),
                         in.list(AgeMark::read),
                         GoneIds.read(in));
+            case TIMES -> new Response.Times(id, in.varlong(), in.list(TimeRange::read));
             case WINDOW -> new Response.Window(in.varint(), in.varint(), in.bool());
             case DEFERRED -> new Response.Deferred(id, in.bool());
             case TOKENS_SYNCED ->

@@ -197,7 +197,7 @@ public final class EventBlock {
         return latest;
     }
 
-    /** Whether an earlier event of the stream has a later time. The second release did not set this flag. */
+    /** Whether the first release, which alone sets this flag, found that an earlier event of the stream has a far later time. */
     public boolean isOutOfOrder(int offset) {
         return (Bytes.getInt(bytes, offset + SHAPE) & OUT_OF_ORDER_FLAG) != 0;
     }
@@ -223,17 +223,6 @@ public final class EventBlock {
             int flags = next < bytes.length ? CONTINUED_FLAG : 0;
             Bytes.putLong(bytes, offset + TIME, timeMillis);
             Bytes.putInt(bytes, offset + SHAPE, shape | flags);
-        }
-    }
-
-    /** Flags the events that are {@linkplain #isOutOfOrder out of order}, once they are stamped. It takes the latest time in the stream so far. */
-    public void flagOutOfOrder(long latestMillis) {
-        long latest = latestMillis;
-        for (int offset = 0; offset < bytes.length; offset = after(offset)) {
-            if (timeMillis(offset) < latest) {
-                Bytes.putInt(bytes, offset + SHAPE, Bytes.getInt(bytes, offset + SHAPE) | OUT_OF_ORDER_FLAG);
-            }
-            latest = Math.max(latest, timeMillis(offset));
         }
     }
 

@@ -76,9 +76,7 @@ class ImportTest {
                 .isInstanceOf(Response.WrongPosition.class);
         Response.Page page = read(cluster, STREAM);
         assertThat(page.firstPosition()).isEqualTo(FIRST);
-        EventBlock expected = EventBlock.concat(imported);
-        expected.flagOutOfOrder(0);
-        assertThat(page.events().bytes()).isEqualTo(expected.bytes());
+        assertThat(page.events().bytes()).isEqualTo(EventBlock.concat(imported).bytes());
     }
 
     @Test

@@ -1,0 +1,31 @@
+package io.streamlift.node.leader;
+
+import io.streamlift.node.call.Call;
+import io.streamlift.node.log.TimeIndex;
+import io.streamlift.node.replica.Replica;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.protocol.client.Response;
+
+/** Answers a question for a stream's {@link TimeIndex}, after reading what that lacks. If a call runs out of time, the next goes on from there. */
+final class TimeIndexer {
+    private TimeIndexer() {}
+
+    static void serve(ShardContext shard, Replica replica, Call call, Expiry expiry) {
+        if (!expiry.refusesInDoubt(call)) {
+            fillGaps(shard, replica, call, expiry.firstKept(), replica.log().committed().position());
+        }
+    }
+
+    private static void fillGaps(ShardContext shard, Replica replica, Call call, long first, long end) {
+        TimeIndex times = replica.state().times();
+        long from = times.firstGapFrom(Math.max(first, replica.log().floor()));
+        if (from >= end) {
+            call.answer(new Response.Times(call.id(), end, times.between(first, end).ranges()));
+        } else if (!call.timeOutIfOverdue(shard.nowMillis(), replica.record())) {
+            PageReader.fetch(shard, replica, call, from, times.endOfGapAt(from, end), false, events -> {
+                shard.replicas.indexTimes(replica, from, events);
+                fillGaps(shard, replica, call, first, end);
+            });
+        }
+    }
+}
