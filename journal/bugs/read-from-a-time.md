@@ -11,6 +11,8 @@ Each replica derives the map from its events, and the leader reads what it lacks
 **What failed first.** The leader flagged each event whose time was below an earlier one's, and the search read flagged stretches one by one. That took three patches and was still wrong. It missed flagged events that no probe met, and all that 70ac8b2b had stored.
 A flag does not say how far a time fell, so an outside test had every backward read of 400,000 events refused for one that was 1 ms late. The same test found it reading 256 events of 1 MB whole. The flags are gone.
 
+The map's first version kept the ranges of events that a count had taken. Sixteen of those left no room for a new one, and the leader read the same gap until its stack overflowed. `ManyStreamsTest` caught that.
+
 **Not chosen.** Refusing imports whose times fall would break a documented use, and leave the case of a wrong clock. One fall for the whole stream would turn every search into a scan after one stamp from the future.
 
 **Tests.** `TimeLookupTest`, `TimeRangesTest`, `TimeIndexTest`, and the two cases of `ManyStreamsTest` about times.

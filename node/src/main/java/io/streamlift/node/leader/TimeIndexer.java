@@ -18,12 +18,13 @@ final class TimeIndexer {
 
     private static void fillGaps(ShardContext shard, Replica replica, Call call, long first, long end) {
         TimeIndex times = replica.state().times();
-        long from = times.firstGapFrom(Math.max(first, replica.log().floor()));
+        long firstKept = Math.max(first, replica.log().floor());
+        long from = times.firstGapFrom(firstKept);
         if (from >= end) {
             call.answer(new Response.Times(call.id(), end, times.between(first, end).ranges()));
         } else if (!call.timeOutIfOverdue(shard.nowMillis(), replica.record())) {
             PageReader.fetch(shard, replica, call, from, times.endOfGapAt(from, end), false, events -> {
-                shard.replicas.indexTimes(replica, from, events);
+                shard.replicas.indexTimes(replica, firstKept, from, events);
                 fillGaps(shard, replica, call, first, end);
             });
         }

@@ -1,5 +1,6 @@
 package io.streamlift.sim.scenario;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.core.RetentionChange;
@@ -43,6 +44,21 @@ class TimeRangesTest {
         assertTrueRanges(45, 90);
     }
 
+    @Test
+    void theRangesOfEventsThatACountHasTakenMakeRoom() {
+        stream.retainAndAwait(new RetentionChange(0, new RetentionChange.Limits(0, 1), false));
+        for (long end = 2; end < 80; end += 2) {
+            stream.appendAndAwaitAck("taken", "kept");
+
+            assertThat(times().ranges()).singleElement().returns(end, TimeRange::endExclusive);
+        }
+    }
+
+    private Response.Times times() {
+        return (Response.Times)
+                cluster.client().callUnchecked((core, to) -> core.times(stream.name(), TIMEOUT_MILLIS, to));
+    }
+
     private void appendAroundAWrongClock(String leader, int eventBytes) {
         for (int index = 0; index < 30; index++) {
             cluster.node(leader).skewClock(index == 20 ? Duration.ofHours(-1) : Duration.ZERO);
@@ -51,8 +67,7 @@ class TimeRangesTest {
     }
 
     private void assertTrueRanges(long first, long end) {
-        var times = (Response.Times)
-                cluster.client().callUnchecked((core, to) -> core.times(stream.name(), TIMEOUT_MILLIS, to));
+        Response.Times times = times();
         long covered = first;
         for (TimeRange range : times.ranges()) {
             TimeRange actual = TimeRange.of(range.from(), read(range));
