@@ -6,7 +6,7 @@
 
 **Cause.** A get gave the bytes of the last set, while a set replaces the limits that are in force.
 
-**Fix.** `MetadataRead` lays the limits of the stream's record over the latest revision. A stream without metadata shows them at revision -1, which a set already takes for "no stream".
+**Fix.** `MetadataRead` lays the limits of the stream's record over the latest revision. A stream without metadata shows them at [a revision that no set can get](conditional-set-puts-an-old-limit-back.md).
 
 Two other designs were given up. Showing them at revision 0 would let a set that expects it overwrite a rival's first set, which also gets 0.
 Letting a set keep the limits that it does not name would go on deleting the events of a program that sets `{}` to lift them.

@@ -188,6 +188,20 @@ test("a get gives the revision and the limits that the next set must name", asyn
   assert.equal((await http(nodes[2], limits)).max_count, 5);
 });
 
+test("a limit that is changed over HTTP makes a revision of the metadata", async () => {
+  const limits = "/v1/streams/raised/retention";
+  await client.setStreamMetadata("raised", { maxCount: 5, n: 1 });
+  const body = JSON.stringify({ max_count: 100, expected_epoch: (await http(nodes[2], limits)).epoch });
+  assert.equal((await fetch(nodes[2].http + limits, { method: "PUT", body })).status, 200);
+
+  await assert.rejects(client.setStreamMetadata("raised", { maxCount: 5, n: 2 }, { streamState: 0n }), CONFLICT);
+
+  const subscription = client.subscribeToStream("$$raised", { fromRevision: 0n });
+  const { event } = await new Promise((resolve, reject) => subscription.once("data", resolve).once("error", reject));
+  await subscription.unsubscribe();
+  assert.deepEqual([event.revision, event.data], [1n, { $maxCount: 100, n: 1 }]);
+});
+
 test("metadata comes back as it was set, and its limits are in force when the call returns", async () => {
   assert.equal((await client.getStreamMetadata("limited")).metadata, undefined);
   const metadata = { maxCount: 3, cacheControl: 60, room: { topic: "tea" } };

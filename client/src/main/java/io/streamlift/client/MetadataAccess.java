@@ -1,5 +1,7 @@
 package io.streamlift.client;
 
+import java.nio.charset.StandardCharsets;
+import io.streamlift.protocol.cluster.Retention;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.core.RetentionChange;
@@ -27,6 +29,8 @@ public final class MetadataAccess {
     /** How many of the last sets in {@code name$$} are searched for a retry's id. */
     private static final int OLD_SETS_SEARCHED = 1_000;
 
+    private static final long FIRST_UNSET_REVISION = 1L << 52;
+
     private final StreamliftClient client;
     private final String stream;
     private final Duration sinceUpgrade;
@@ -47,6 +51,19 @@ public final class MetadataAccess {
      */
     public MetadataAccess sinceUpgrade(Duration atLeast) {
         return new MetadataAccess(client, stream, atLeast);
+    }
+
+    /**
+     * The revision at which a stream with those limits, and no metadata, is shown. A set that expects to follow it is made only while both
+     * still hold. It is exact as a JavaScript number, and beyond any real revision.
+     */
+    public static long unsetRevision(Retention limits) {
+        byte[] both = (limits.maxAgeMillis() + " " + limits.maxCount()).getBytes(StandardCharsets.UTF_8);
+        return FIRST_UNSET_REVISION + Math.floorMod(UUID.nameUUIDFromBytes(both).getLeastSignificantBits(), FIRST_UNSET_REVISION);
+    }
+
+    public static boolean isUnsetRevision(long revision) {
+        return revision / FIRST_UNSET_REVISION == 1;
     }
 
     /** Empty if none has been set, or the stream has been deleted for good. */

@@ -88,7 +88,7 @@ final class MetadataSet {
                     return completedFuture(repeatOld(kept, old, old.position() < revision));
                 }
             }
-            return propose(kept.epoch(), revision + 1);
+            return propose(kept, revision + 1);
         });
     }
 
@@ -111,14 +111,15 @@ final class MetadataSet {
                 .exceptionally(unavailable -> List.of());
     }
 
-    private CompletableFuture<Long> propose(int epoch, long nextRevision) {
-        if (!Request.isAsExpected(expected, Retention.EVERYTHING, nextRevision)) {
+    private CompletableFuture<Long> propose(Kept standing, long nextRevision) {
+        boolean isStillUnset = nextRevision == 0 && expected == MetadataAccess.unsetRevision(standing.retention()) + 1;
+        if (!isStillUnset && !Request.isAsExpected(expected, Retention.EVERYTHING, nextRevision)) {
             throw new StreamliftException.WrongPosition(nextRevision);
         }
         var metadata =
                 new StreamMetadata(Math.max(nextRevision, wanted.revision()), wanted.timeMillis(), wanted.event());
         return steps.client()
-                .retain(stream, Request.ANY_POSITION, change.with(metadata).onlyIn(epoch), Answers::toKeptIfMade)
+                .retain(stream, Request.ANY_POSITION, change.with(metadata).onlyIn(standing.epoch()), Answers::toKeptIfMade)
                 .thenApply(kept -> metadata.revision())
                 .exceptionallyCompose(failure -> {
                     boolean unknown = Steps.codeOf(failure) == ErrorCode.UNKNOWN;

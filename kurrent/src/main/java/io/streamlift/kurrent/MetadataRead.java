@@ -1,5 +1,9 @@
 package io.streamlift.kurrent;
 
+import org.jspecify.annotations.Nullable;
+import io.streamlift.protocol.stream.StreamMetadata;
+import io.streamlift.client.MetadataAccess;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.StreamliftClient;
@@ -19,44 +23,54 @@ import java.util.concurrent.CompletableFuture;
  * and a caller that adds a field and sets the rest back must not change them.
  */
 record MetadataRead(StreamliftClient client, String stream, long from, int limit, boolean backward) {
-    /** The revision that shows the limits of a stream without metadata. A set that expects it expects no stream, which is right. */
-    static final long NEVER_SET = -1;
-
-    private static final StoredEvent BLANK = new StoredEvent(
-            NEVER_SET, 0, new Event(new UUID(0, 0), "$metadata", new byte[0], new byte[] {'{', '}'}, true));
+    private static final Event BLANK = new Event(new UUID(0, 0), "$metadata", new byte[0], new byte[] {'{', '}'}, true);
 
     CompletableFuture<List<StoredEvent>> run() {
         return client.metadata(stream)
                 .read(from, limit, backward)
                 .thenCompose(page -> page.isEmpty() && !backward && from > 0
                         ? completedFuture(page)
-                        : limitsInForce().thenCompose(limits -> show(limits, page)));
+                        : limitsInForce(client, stream).thenCompose(limits -> show(limits, page)));
     }
 
-    private CompletableFuture<Retention> limitsInForce() {
+    /** A revision as it was set. One that a change of limits made shows those that are in force. */
+    static CompletableFuture<StoredEvent> forSubscriber(StreamliftClient client, String stream, StoredEvent revision) {
+        return StreamMetadata.isOfNewLimits(revision.event())
+                ? limitsInForce(client, stream).thenApply(limits -> requireNonNullElse(withLimits(revision, limits), revision))
+                : completedFuture(revision);
+    }
+
+    /** Null if it needs no change. */
+    private static @Nullable StoredEvent withLimits(StoredEvent revision, Retention limits) {
+        Event event = revision.event();
+        byte[] data = Metadata.withLimits(event.data(), limits);
+        return data == null || limits.deleted()
+                ? null
+                : new StoredEvent(
+                        revision.position(),
+                        revision.timeMillis(),
+                        new Event(event.id(), event.type(), event.metadata(), data, event.json()));
+    }
+
+    private static CompletableFuture<Retention> limitsInForce(StreamliftClient client, String stream) {
         return client.admin()
                 .send(new AdminRequest.Describe(StreamName.of(stream)), RegistryReply.Records.class)
                 .thenApply(reply -> reply.records().getFirst().retention());
     }
 
     private CompletableFuture<List<StoredEvent>> show(Retention limits, List<StoredEvent> page) {
-        List<StoredEvent> shown = new ArrayList<>(page.isEmpty() ? List.of(BLANK) : page);
+        long unset = MetadataAccess.unsetRevision(limits);
+        List<StoredEvent> shown = new ArrayList<>(page.isEmpty() ? List.of(new StoredEvent(unset, 0, BLANK)) : page);
         int index = backward ? 0 : shown.size() - 1;
         StoredEvent newest = shown.get(index);
-        Event event = newest.event();
-        byte[] data = Metadata.withLimits(event.data(), limits);
-        if (data == null || limits.deleted()) {
+        StoredEvent corrected = withLimits(newest, limits);
+        if (corrected == null) {
             return completedFuture(page);
         }
-        shown.set(
-                index,
-                new StoredEvent(
-                        newest.position(),
-                        newest.timeMillis(),
-                        new Event(event.id(), event.type(), event.metadata(), data, event.json())));
+        shown.set(index, corrected);
         // The limits belong to that revision only if no other has been set since.
         return client.metadata(stream).get().thenCompose(latest -> {
-            long revision = latest.map(StoredEvent::position).orElse(NEVER_SET);
+            long revision = latest.map(StoredEvent::position).orElse(unset);
             if (revision == newest.position()) {
                 return completedFuture(shown);
             }

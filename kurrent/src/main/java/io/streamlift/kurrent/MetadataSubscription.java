@@ -1,5 +1,6 @@
 package io.streamlift.kurrent;
 
+import io.streamlift.client.MetadataAccess;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.kurrent.grpc.Call;
 import io.streamlift.kurrent.schema.ReadRequest;
@@ -28,11 +29,12 @@ final class MetadataSubscription {
     }
 
     void start(ReadRequest.Start start) {
-        long from = start.getPosition() == MetadataRead.NEVER_SET ? 0 : Source.subscribedFrom(start);
+        boolean sawNone = MetadataAccess.isUnsetRevision(start.getPosition());
+        long from = sawNone ? 0 : Source.subscribedFrom(start);
         Problem.orElse(call, streams.kept(source.stream()), kept -> {
             // As for a read, the stream begins at its latest revision. Those before it are only for a subscriber that
             // resumes.
-            nextRevision = from == StreamliftClient.END ? kept.nextPosition() : from == 0 ? kept.firstPosition() : from;
+            nextRevision = from == StreamliftClient.END ? kept.nextPosition() : from == 0 && !sawNone ? kept.firstPosition() : from;
             firstOwed = kept.firstPosition();
             beyondEnd = nextRevision > kept.nextPosition();
             call.send(Source.subscribed());
@@ -57,7 +59,11 @@ final class MetadataSubscription {
         }
         nextRevision = revision.position() + 1;
         beyondEnd = false;
-        call.sendFramed(source.frames(List.of(revision)), this::poll);
+        String owner = Metadata.ownerOf(source.stream());
+        var shown = MetadataRead.forSubscriber(streams.client(), owner, revision).exceptionally(failure -> {
+            throw Problem.about(owner, failure);
+        });
+        Problem.orElse(call, shown, event -> call.sendFramed(source.frames(List.of(event)), this::poll));
     }
 
     private void pause() {

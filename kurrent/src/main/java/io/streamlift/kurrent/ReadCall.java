@@ -1,5 +1,6 @@
 package io.streamlift.kurrent;
 
+import io.streamlift.client.MetadataAccess;
 import io.streamlift.client.Kept;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.kurrent.grpc.Call;
@@ -128,7 +129,8 @@ final class ReadCall {
         if (from == StreamliftClient.END) {
             lastPosition = events.getFirst().position();
         }
-        wanted = events.getLast().position() == MetadataRead.NEVER_SET ? 0 : wanted - events.size();
+        boolean isUnsetMetadata = Metadata.isKeptIn(source.stream()) && MetadataAccess.isUnsetRevision(events.getLast().position());
+        wanted = isUnsetMetadata ? 0 : wanted - events.size();
         from = events.getLast().position() + (backward ? -1 : 1);
         if (isFirst && wanted > 0 && !backward && !Metadata.isKeptIn(source.stream())) {
             // A hot stream never gives an empty page, so the read stops where the stream ends now.

@@ -296,6 +296,18 @@ class MetadataTest {
     }
 
     @Test
+    void aFirstSetDoesNotPutBackALimitThatHasChangedSinceItsGet() {
+        client.retention("s").limit(0, 5).join();
+        long seen = get().orElseThrow().position();
+        client.retention("s").limit(0, 100).join();
+
+        assertThat(set(seen + 1, counting(5)).accepted()).isFalse();
+
+        assertThat(record.retention().maxCount()).isEqualTo(100);
+        assertThat(set(get().orElseThrow().position() + 1, counting(100))).isEqualTo(new Outcome(true, 1));
+    }
+
+    @Test
     void aSubscriptionEndsRatherThanSkipARevisionThatIsNoLongerKept() throws IOException {
         AtomicLong revision = new AtomicLong();
         var query = ReadRequest.Query.newBuilder()

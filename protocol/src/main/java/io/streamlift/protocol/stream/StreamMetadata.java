@@ -1,5 +1,6 @@
 package io.streamlift.protocol.stream;
 
+import java.util.UUID;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
@@ -19,6 +20,9 @@ public record StreamMetadata(long revision, long timeMillis, Event event) {
     public static final int MAX_BYTES = 16 << 10;
 
     public static final String TOO_LARGE = "a stream's metadata takes " + MAX_BYTES + " bytes at most";
+
+    /** The first half of the id of a revision that only a change of limits has made. The second is the revision. */
+    private static final long OF_NEW_LIMITS = 0x246c_696d_6974_7300L;
 
     public static StreamMetadata read(WireReader in) {
         return new StreamMetadata(
@@ -41,6 +45,18 @@ public record StreamMetadata(long revision, long timeMillis, Event event) {
         CRC32C crc = new CRC32C();
         crc.update(encode(out -> writeEvent(event, out)));
         return (int) crc.getValue();
+    }
+
+    /** Whether a change of limits made that revision, and no set. The limits that its data names are then out of date. */
+    public static boolean isOfNewLimits(Event event) {
+        return event.id().getMostSignificantBits() == OF_NEW_LIMITS;
+    }
+
+    /** The revision that follows when the limits are changed in another way. A set that expects this one then cannot put the old ones back. */
+    public StreamMetadata afterNewLimits() {
+        UUID id = new UUID(OF_NEW_LIMITS, revision + 1);
+        return new StreamMetadata(
+                revision + 1, timeMillis, new Event(id, event.type(), event.metadata(), event.data(), event.json()));
     }
 
     public StoredEvent asEvent() {

@@ -60,6 +60,15 @@ public final class MetadataTable {
         }
     }
 
+    /** Raises the revision, if the stream has one, since the record of that epoch has other limits. */
+    public void noteNewLimits(StreamName stream, int epoch) {
+        StreamMetadata latest = latest(stream);
+        if (latest != null) {
+            keepLatest(stream);
+            put(stream, latest.afterNewLimits(), epoch);
+        }
+    }
+
     public @Nullable MetadataReceipt receipt(StreamName stream, UUID id) {
         return meta.get(receiptKey(stream, id), MetadataReceipt::read);
     }

@@ -49,6 +49,21 @@ class StreamMetadataTest {
     }
 
     @Test
+    void limitsThatAreChangedInAnotherWayMakeARevision() {
+        scene.change(1, set(STREAM, 1, metadata(0)));
+        scene.change(1, new RecordChange.Retain(STREAM, 2, LIMITED.from(1)));
+        assertThat(ask(STREAM, 0).latest()).as("after a truncation").isEqualTo(metadata(0));
+
+        scene.change(1, new RecordChange.Retain(STREAM, 3, new Retention(1, 0, 100, false)));
+
+        assertThat(ask(STREAM, 0).latest()).isNotNull().satisfies(latest -> {
+            assertThat(latest.revision()).isOne();
+            assertThat(latest.event().data()).isEqualTo(metadata(0).event().data());
+        });
+        assertThat(ask(STREAM, 0).receipt()).as("for a retry of the set").returns(0L, MetadataReceipt::revision);
+    }
+
+    @Test
     void aDeletionForGoodTakesItsOwnMetadataAndNoNeighbours() {
         StreamName neighbour = StreamName.of("s2");
         scene.create(1, "s2");

@@ -1,0 +1,17 @@
+# A conditional set of metadata put an old limit back
+
+**Found by** an outside test of [the fix that shows limits in a get](adding-a-metadata-field-lifts-the-limits.md), as a lead. The tests below reproduced it.
+
+**How it showed.** A gRPC get showed a count of 5. The count was raised to 100 through another API. A set that expected the get's revision was accepted, and put the count back to 5.
+
+**Cause.** The get showed the limits in force, but its revision counted only sets.
+
+**Fix.** Any other change of limits makes a revision, in the same command of the registry, if the stream has metadata. A stream that has none shows a revision that is a hash of its limits, and its first set checks that against the epoch for which it proposes.
+
+Giving such streams a real revision was rejected: a default's rollout would add rows for millions of streams, and first sets that expect "no stream" would fail. Using the hash for all streams would have needed no registry rule, but revisions would no longer rise.
+
+**Not covered.** Metadata that is still in the first release's `name$$` keeps its revision until its next set. A set that expects "no stream" lifts limits that its caller has not seen, which deletes nothing.
+
+**Tests.** `StreamMetadataTest.limitsThatAreChangedInAnotherWayMakeARevision` and `MetadataTest.aFirstSetDoesNotPutBackALimitThatHasChangedSinceItsGet`.
+
+**Cost.** The registry looks for metadata at each change of limits. The new revisions begin with the third cluster version, and a program that remembers its last revision then meets a conflict after such a change.
