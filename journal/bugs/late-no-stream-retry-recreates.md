@@ -8,13 +8,15 @@
 Answering "unknown" to both would stop every such writer for good, and [keeping every id](promises-that-limits-took-back.md#a-retry-of-a-freed-event) would free no space.
 A retry within two minutes is recognised, and so is one that names a revision.
 
-**Fix.** Not every id is needed. Such an append can only have begun a life of the stream, so each replica keeps the position and a 64-bit digest of the last 16 that did (`Creations`).
+**Fix.** Not every id is needed. Such an append can only have begun a life of the stream, so each replica keeps the position and a 64-bit digest of the last 512 that did (`Creations`).
 The first is noted only when its event is freed, so a stream that keeps everything pays nothing. The digest covers the data too, since an application that derives ids from its entity may create the stream again under the same id.
 The retry ends "unknown" and not "stored", because the same bytes may be meant as a new append. The list also lets a rival be told of a conflict, which replaced a search of up to 32 deleted positions.
 
 **Lives that began under the first release** have no note. So before a replica first frees anything, it notes its oldest event and the first that its record keeps. Those are where such a life can still be seen to begin.
 
-**What is left is in the fault model.** Each remaining case needs a request that is over four minutes late. Beyond 16 lives, any other bound only moves the limit, and a filter of fixed size would in the end answer "unknown" to every new writer.
-What the first release freed is gone. A backup could carry the 16 digests, but not those of lives that began after it, so retries must end before a restore in any case, and that was not built.
+**What is left is in the fault model.** Each remaining case needs a request that is over four minutes late. 70ac8b2b kept 16 lives, and 512 only moves the limit.
+Answering "unknown" once any life is forgotten was considered and rejected: a program that uses one stream as a lock would be refused for good. A filter of fixed size ends the same way when it fills.
+To tell every old id from a new one takes some bits for each life, so no state of bounded size can, and this state is rewritten at each seal.
+What the first release freed is gone. A backup could carry the digests, but not those of lives that began after it, so retries must end before a restore in any case, and that was not built.
 
 **Test.** `NoStreamRetryTest`.

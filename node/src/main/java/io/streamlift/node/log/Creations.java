@@ -13,7 +13,7 @@ import java.util.stream.LongStream;
  *
  * <p>That at position 0 is noted only when its event is freed, so a stream that keeps everything has none.
  *
- * @param all the last few, in the order of their positions
+ * @param all the last {@link #MAX_KEPT}, in the order of their positions
  */
 public record Creations(List<Creation> all) {
     public static final Creations NONE = new Creations(List.of());
@@ -22,7 +22,10 @@ public record Creations(List<Creation> all) {
 
     public static final long ABSENT = -1;
 
-    static final int MAX_KEPT = 16;
+    /** So many take about 5 KiB of a replica's state. */
+    public static final int MAX_KEPT = 512;
+
+    private static final int HEAP_BYTES_EACH = 28;
 
     /** {@code digest} is the {@link EventBlock#digestOfFirst} of the append. */
     public record Creation(long position, long digest) {}
@@ -40,6 +43,10 @@ public record Creations(List<Creation> all) {
             each.varint(creation.position);
             each.fixed64(creation.digest);
         });
+    }
+
+    public long sizeBytes() {
+        return (long) HEAP_BYTES_EACH * all.size();
     }
 
     public boolean isEmpty() {

@@ -1,5 +1,6 @@
 package io.streamlift.kurrent;
 
+import java.util.stream.LongStream;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -77,6 +78,15 @@ class NoStreamRetryTest {
 
         assertThat(stream.inspectOn(owner().name()).end()).isEqualTo(3);
         assertThat(expectingNoStream(stream.prepare(3, "new"))).isCompletedWithValue(new Outcome(true, 4));
+    }
+
+    @Test
+    void aLateRetryIsRecognisedAfterHundredsOfLives() {
+        List<Append> lives = LongStream.range(0, 500).mapToObj(this::createAndDelete).toList();
+        cluster.runFor(ofMinutes(6));
+
+        assertThat(expectingNoStream(lives.get(1))).as("a retry ends unknown").isCompletedExceptionally();
+        assertThat(expectingNoStream(stream.prepare(500, "new"))).isCompletedWithValue(new Outcome(true, 501));
     }
 
     /** A truncation leaves what the first release did after a deletion: a life whose first append nobody has noted. */

@@ -1,5 +1,6 @@
 package io.streamlift.sim.scenario;
 
+import io.streamlift.node.log.Creations;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -41,7 +42,7 @@ class RetentionIssues {
     @Test
     void aLateRetryOfACreationIsNotStoredHoweverManyHaveFollowed() {
         List<Append> creations = new ArrayList<>();
-        for (int position = 0; position < 20; position++) {
+        for (int position = 0; position < Creations.MAX_KEPT + 4; position++) {
             creations.add(stream.prepare(position, "deleted"));
             assumeTrue(cluster.await(stream.send(creations.getLast())) == SimClient.Outcome.STORED);
             stream.retainAndAwait(new RetentionChange(Request.END, null, false));
@@ -49,7 +50,7 @@ class RetentionIssues {
         cluster.runFor(ofMinutes(10));
         List<Response> answers = new ArrayList<>();
         var retry = new Request.Append(
-                1, stream.name(), 0, true, 20, EventBlock.of(creations.get(1).events()));
+                1, stream.name(), 0, true, creations.size(), EventBlock.of(creations.get(1).events()));
 
         cluster.node("a").door().connect(answers::add).accept(List.of(retry));
         cluster.runUntil(() -> !answers.isEmpty());
