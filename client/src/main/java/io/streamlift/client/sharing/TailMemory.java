@@ -65,6 +65,10 @@ public final class TailMemory {
     private final Map<Object, Long> paidByCaller = new HashMap<>();
     private final Map<QueueKey, Set<Holder>> queues = new LinkedHashMap<>();
     private long used;
+
+    /** All that has ever been admitted for readers that did not keep up. */
+    private long admittedBytes;
+
     private boolean checkIsDue;
 
     public TailMemory(long capacity) {
@@ -110,12 +114,29 @@ public final class TailMemory {
         }
     }
 
-    /** Large batches leave room for small ones, each caller for the others, and readers that may be slow for those that keep up. */
     private boolean fits(Holder holder, long bytes) {
-        long margin = Math.min(bytes, capacity / 8)
+        return used == 0 || used + Math.max(roomNeeded(holder, bytes), bytes + roomOwed(holder, bytes)) <= capacity;
+    }
+
+    /** Large batches leave room for small ones, each caller for the others, and readers that may be slow for those that keep up. */
+    private long roomNeeded(Holder holder, long bytes) {
+        return bytes + Math.min(bytes, capacity / 8)
                 + paidByCaller.getOrDefault(holder.caller, 0L) / 4
                 + (holder.keepsUp || bytes <= SMALL_BYTES ? 0 : capacity / 4);
-        return used == 0 || used + bytes + margin <= capacity;
+    }
+
+    /**
+     * What a batch must leave free for the reader whose turn is next, once a whole memory's worth has passed that one. Readers that keep
+     * up, and live events, need not: they soon give their room back.
+     */
+    private long roomOwed(Holder holder, long bytes) {
+        if (queues.isEmpty() || holder.keepsUp || (bytes <= SMALL_BYTES && holder.charges.isEmpty())) {
+            return 0;
+        }
+        Holder next = queues.values().iterator().next().iterator().next();
+        return next.equals(holder) || admittedBytes - next.admittedBeforeItsTurn < capacity
+                ? 0
+                : roomNeeded(next, next.wantedBytes);
     }
 
     /** Reserves room for the readers whose turn has come, and returns what wakes them. */
@@ -189,10 +210,18 @@ public final class TailMemory {
                 .filter(entry -> 2 * byCaller.getOrDefault(entry.getKey().caller, 0L) >= most)
                 .sorted(Map.Entry.<Holder, Long>comparingByValue().reversed())
                 .toList();
-        Set<Object> callers = new HashSet<>();
+        Set<Charge> freed = new HashSet<>();
         for (var victim : victims) {
             if (wanted > 0 && 8 * victim.getValue() >= victims.get(0).getValue()) {
-                wanted -= victim.getValue();
+                for (Charge charge : victim.getKey().charges) {
+                    wanted -= freed.add(charge) ? charge.bytes + (long) REFERENCE_BYTES * charge.readers : 0;
+                }
+            }
+        }
+        Set<Object> callers = new HashSet<>();
+        for (var victim : victims) {
+            // A batch is freed only with the last of its readers.
+            if (victim.getKey().charges.stream().anyMatch(freed::contains)) {
                 victim.getKey().evicted = true;
                 actions.add(victim.getKey().evict);
                 callers.add(victim.getKey().caller);
@@ -228,6 +257,9 @@ public final class TailMemory {
         private long reservedNanos;
         private long queuedNanos;
         private boolean hasRead;
+
+        /** {@link #admittedBytes} when it came to the head of its queue. */
+        private long admittedBeforeItsTurn;
 
         /** Whether it has waited longer for events than it took to read those before, and has not been slow since. */
         private boolean keepsUp;
@@ -279,6 +311,7 @@ public final class TailMemory {
                 }
                 charges.add(charge);
                 pay(bytes);
+                admittedBytes += keepsUp ? 0 : bytes;
                 return true;
             }
         }
@@ -388,6 +421,7 @@ public final class TailMemory {
             if (queue == null) {
                 queue = new QueueKey(caller, hasRead, keepsUp);
                 queuedNanos = clock.getAsLong();
+                admittedBeforeItsTurn = admittedBytes;
                 queues.computeIfAbsent(queue, key -> new LinkedHashSet<>()).add(this);
                 checkSoon();
             }
@@ -395,8 +429,14 @@ public final class TailMemory {
 
         private void leaveQueue() {
             Set<Holder> others = queues.get(queue);
-            if (others != null && others.remove(this) && others.isEmpty()) {
-                queues.remove(queue);
+            if (others != null) {
+                boolean wasFirst = equals(others.iterator().next());
+                others.remove(this);
+                if (others.isEmpty()) {
+                    queues.remove(queue);
+                } else if (wasFirst) {
+                    others.iterator().next().admittedBeforeItsTurn = admittedBytes;
+                }
             }
             queue = null;
         }

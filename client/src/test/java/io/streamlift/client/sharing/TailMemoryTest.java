@@ -1,5 +1,6 @@
 package io.streamlift.client.sharing;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.sharing.TailMemory.Charge;
@@ -147,6 +148,43 @@ class TailMemoryTest {
             check();
         }
         assertThat(checks.sum()).isOne();
+    }
+
+    @Test
+    void smallerBatchesOfOtherCallersDoNotPassALargeOneForEver() {
+        List<Reader> busy = Stream.of("a", "b", "c").flatMap(caller -> crowd(caller, 10).stream()).toList();
+        Reader large = new Reader("large", new Charge(9 * MIB));
+        assertThat(large.holds).isFalse();
+
+        for (int step = 0; step < 1_000 && !large.holds; step++) {
+            nowNanos += 10_000_000;
+            Reader next = busy.get(step % busy.size());
+            if (next.holds) {
+                next.take();
+                next.offer();
+            }
+            check();
+        }
+
+        assertThat(large.holds).isTrue();
+        assertThat(busy).noneMatch(reader -> reader.evicted);
+    }
+
+    @Test
+    void oneCheckEvictsEnoughReadersOfSharedBatchesToMakeRoom() {
+        List<Reader> stalled = new ArrayList<>(crowd("app", 8));
+        for (int index = 0; index < 792; index++) {
+            stalled.add(new Reader("app", stalled.get(index % 8).batch));
+        }
+        Reader waiting = new Reader("app", new Charge(MIB));
+        assertThat(waiting.holds).isFalse();
+
+        nowNanos += TailMemory.STALL_NANOS;
+        check();
+        check();
+
+        assertThat(waiting.holds).isTrue();
+        assertThat(stalled).anyMatch(reader -> !reader.evicted);
     }
 
     private List<Reader> crowd(String caller, int count) {
