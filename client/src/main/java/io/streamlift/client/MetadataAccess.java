@@ -1,16 +1,16 @@
 package io.streamlift.client;
 
-import java.nio.charset.StandardCharsets;
-import io.streamlift.protocol.cluster.Retention;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamMetadata;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -59,7 +59,8 @@ public final class MetadataAccess {
      */
     public static long unsetRevision(Retention limits) {
         byte[] both = (limits.maxAgeMillis() + " " + limits.maxCount()).getBytes(StandardCharsets.UTF_8);
-        return FIRST_UNSET_REVISION + Math.floorMod(UUID.nameUUIDFromBytes(both).getLeastSignificantBits(), FIRST_UNSET_REVISION);
+        return FIRST_UNSET_REVISION
+                + Math.floorMod(UUID.nameUUIDFromBytes(both).getLeastSignificantBits(), FIRST_UNSET_REVISION);
     }
 
     public static boolean isUnsetRevision(long revision) {

@@ -119,7 +119,11 @@ final class MetadataSet {
         var metadata =
                 new StreamMetadata(Math.max(nextRevision, wanted.revision()), wanted.timeMillis(), wanted.event());
         return steps.client()
-                .retain(stream, Request.ANY_POSITION, change.with(metadata).onlyIn(standing.epoch()), Answers::toKeptIfMade)
+                .retain(
+                        stream,
+                        Request.ANY_POSITION,
+                        change.with(metadata).onlyIn(standing.epoch()),
+                        Answers::toKeptIfMade)
                 .thenApply(kept -> metadata.revision())
                 .exceptionallyCompose(failure -> {
                     boolean unknown = Steps.codeOf(failure) == ErrorCode.UNKNOWN;

@@ -234,7 +234,11 @@ public final class StreamliftClient implements AutoCloseable {
      * each doubling of the stream's length. Where times have fallen, it also reads the events that lie within the fall of that time.
      */
     public CompletableFuture<Long> positionAt(String stream, Instant time) {
-        return search(stream, time, false, (end, event) -> event.map(StoredEvent::position).orElse(end));
+        return search(
+                stream,
+                time,
+                false,
+                (end, event) -> event.map(StoredEvent::position).orElse(end));
     }
 
     /**
@@ -254,11 +258,13 @@ public final class StreamliftClient implements AutoCloseable {
             String stream, Instant time, boolean backward, BiFunction<Long, Optional<StoredEvent>, T> answer) {
         Steps steps = new Steps(this);
         long timeMillis = (backward ? time : time.plusNanos(999_999)).toEpochMilli();
-        return withName(stream, name -> transfer(name)
-                .times()
-                .thenCompose(times -> new TimeLookup(steps, name, timeMillis, backward)
-                        .search(times)
-                        .thenApply(event -> answer.apply(times.nextPosition(), event))));
+        return withName(
+                stream,
+                name -> transfer(name)
+                        .times()
+                        .thenCompose(times -> new TimeLookup(steps, name, timeMillis, backward)
+                                .search(times)
+                                .thenApply(event -> answer.apply(times.nextPosition(), event))));
     }
 
     /** Asks the registry where the stream lives. */

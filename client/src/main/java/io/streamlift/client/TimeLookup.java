@@ -108,7 +108,8 @@ final class TimeLookup {
             hit = isFarEnough(events.timeMillis(offset)) && (backward || hit < 0) ? index : hit;
         }
         if (hit >= 0) {
-            found.complete(events.slice(hit, hit + 1).toEvents(page.firstPosition() + hit).stream().findFirst());
+            found.complete(events.slice(hit, hit + 1).toEvents(page.firstPosition() + hit).stream()
+                    .findFirst());
         } else if (events.count() == 0) {
             overtaken();
         } else {

@@ -1,6 +1,5 @@
 package io.streamlift.kurrent;
 
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.streamlift.kurrent.AppendGroup.Member;

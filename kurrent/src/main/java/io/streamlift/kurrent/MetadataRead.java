@@ -1,22 +1,22 @@
 package io.streamlift.kurrent;
 
-import org.jspecify.annotations.Nullable;
-import io.streamlift.protocol.stream.StreamMetadata;
-import io.streamlift.client.MetadataAccess;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.streamlift.client.MetadataAccess;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
+import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A read of a stream's metadata, whose latest revision shows the limits that are in force. Another API or a default may have set them,
@@ -36,7 +36,8 @@ record MetadataRead(StreamliftClient client, String stream, long from, int limit
     /** A revision as it was set. One that a change of limits made shows those that are in force. */
     static CompletableFuture<StoredEvent> forSubscriber(StreamliftClient client, String stream, StoredEvent revision) {
         return StreamMetadata.isOfNewLimits(revision.event())
-                ? limitsInForce(client, stream).thenApply(limits -> requireNonNullElse(withLimits(revision, limits), revision))
+                ? limitsInForce(client, stream)
+                        .thenApply(limits -> requireNonNullElse(withLimits(revision, limits), revision))
                 : completedFuture(revision);
     }
 

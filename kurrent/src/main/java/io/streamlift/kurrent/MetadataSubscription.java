@@ -34,7 +34,9 @@ final class MetadataSubscription {
         Problem.orElse(call, streams.kept(source.stream()), kept -> {
             // As for a read, the stream begins at its latest revision. Those before it are only for a subscriber that
             // resumes.
-            nextRevision = from == StreamliftClient.END ? kept.nextPosition() : from == 0 && !sawNone ? kept.firstPosition() : from;
+            nextRevision = from == StreamliftClient.END
+                    ? kept.nextPosition()
+                    : from == 0 && !sawNone ? kept.firstPosition() : from;
             firstOwed = kept.firstPosition();
             beyondEnd = nextRevision > kept.nextPosition();
             call.send(Source.subscribed());
@@ -60,9 +62,10 @@ final class MetadataSubscription {
         nextRevision = revision.position() + 1;
         beyondEnd = false;
         String owner = Metadata.ownerOf(source.stream());
-        var shown = MetadataRead.forSubscriber(streams.client(), owner, revision).exceptionally(failure -> {
-            throw Problem.about(owner, failure);
-        });
+        var shown = MetadataRead.forSubscriber(streams.client(), owner, revision)
+                .exceptionally(failure -> {
+                    throw Problem.about(owner, failure);
+                });
         Problem.orElse(call, shown, event -> call.sendFramed(source.frames(List.of(event)), this::poll));
     }
 

@@ -1,7 +1,7 @@
 package io.streamlift.kurrent;
 
-import io.streamlift.client.MetadataAccess;
 import io.streamlift.client.Kept;
+import io.streamlift.client.MetadataAccess;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.kurrent.grpc.Call;
 import io.streamlift.kurrent.schema.ReadAnswer;
@@ -129,7 +129,8 @@ final class ReadCall {
         if (from == StreamliftClient.END) {
             lastPosition = events.getFirst().position();
         }
-        boolean isUnsetMetadata = Metadata.isKeptIn(source.stream()) && MetadataAccess.isUnsetRevision(events.getLast().position());
+        boolean isUnsetMetadata = Metadata.isKeptIn(source.stream())
+                && MetadataAccess.isUnsetRevision(events.getLast().position());
         wanted = isUnsetMetadata ? 0 : wanted - events.size();
         from = events.getLast().position() + (backward ? -1 : 1);
         if (isFirst && wanted > 0 && !backward && !Metadata.isKeptIn(source.stream())) {

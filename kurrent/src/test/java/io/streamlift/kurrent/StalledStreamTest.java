@@ -1,7 +1,5 @@
 package io.streamlift.kurrent;
 
-import java.util.stream.LongStream;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -34,6 +32,7 @@ import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.StreamName;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
@@ -41,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,18 +94,22 @@ class StalledStreamTest {
                         if (System.nanoTime() - upNanos < 0) {
                             return new Response.Failure(request.id(), ErrorCode.REFUSED, "its node is down");
                         }
-                        append.events().toEvents(0).forEach(each -> stored.add(each.event().id().getLeastSignificantBits()));
+                        append.events()
+                                .toEvents(0)
+                                .forEach(each -> stored.add(each.event().id().getLeastSignificantBits()));
                         if (stored.getLast() == count) {
                             reachedTheLast.complete(true);
                         }
                     }
-                    return new Response.Appended(request.id(), 0, append.events().count());
+                    return new Response.Appended(
+                            request.id(), 0, append.events().count());
                 });
                 RawCaller port = new RawCaller(node)) {
             callOnOneConnection(port, List.of(GrpcFuzzTest.body(appends)));
 
             assertThat(reachedTheLast).succeedsWithin(Duration.ofSeconds(PATIENCE_SECONDS));
-            assertThat(stored).isEqualTo(LongStream.rangeClosed(1, count).boxed().toList());
+            assertThat(stored)
+                    .isEqualTo(LongStream.rangeClosed(1, count).boxed().toList());
         }
     }
 

@@ -120,7 +120,8 @@ public final class TailMemory {
 
     /** Large batches leave room for small ones, each caller for the others, and readers that may be slow for those that keep up. */
     private long roomNeeded(Holder holder, long bytes) {
-        return bytes + Math.min(bytes, capacity / 8)
+        return bytes
+                + Math.min(bytes, capacity / 8)
                 + paidByCaller.getOrDefault(holder.caller, 0L) / 4
                 + (holder.keepsUp || bytes <= SMALL_BYTES ? 0 : capacity / 4);
     }

@@ -1,10 +1,10 @@
 package io.streamlift.client.sharing;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.sharing.TailMemory.Charge;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.LongAdder;
@@ -152,7 +152,9 @@ class TailMemoryTest {
 
     @Test
     void smallerBatchesOfOtherCallersDoNotPassALargeOneForEver() {
-        List<Reader> busy = Stream.of("a", "b", "c").flatMap(caller -> crowd(caller, 10).stream()).toList();
+        List<Reader> busy = Stream.of("a", "b", "c")
+                .flatMap(caller -> crowd(caller, 10).stream())
+                .toList();
         Reader large = new Reader("large", new Charge(9 * MIB));
         assertThat(large.holds).isFalse();
 

@@ -12,7 +12,12 @@ final class TimeIndexer {
 
     static void serve(ShardContext shard, Replica replica, Call call, Expiry expiry) {
         if (!expiry.refusesInDoubt(call)) {
-            fillGaps(shard, replica, call, expiry.firstKept(), replica.log().committed().position());
+            fillGaps(
+                    shard,
+                    replica,
+                    call,
+                    expiry.firstKept(),
+                    replica.log().committed().position());
         }
     }
 
@@ -21,7 +26,8 @@ final class TimeIndexer {
         long firstKept = Math.max(first, replica.log().floor());
         long from = times.firstGapFrom(firstKept);
         if (from >= end) {
-            call.answer(new Response.Times(call.id(), end, times.between(first, end).ranges()));
+            call.answer(
+                    new Response.Times(call.id(), end, times.between(first, end).ranges()));
         } else if (!call.timeOutIfOverdue(shard.nowMillis(), replica.record())) {
             PageReader.fetch(shard, replica, call, from, times.endOfGapAt(from, end), false, events -> {
                 shard.replicas.indexTimes(replica, firstKept, from, events);

@@ -48,7 +48,8 @@ public record TimeIndex(List<TimeRange> ranges) {
     }
 
     public TimeIndex between(long from, long toExclusive) {
-        if (ranges.isEmpty() || (ranges.getFirst().from() >= from && ranges.getLast().endExclusive() <= toExclusive)) {
+        if (ranges.isEmpty()
+                || (ranges.getFirst().from() >= from && ranges.getLast().endExclusive() <= toExclusive)) {
             return this;
         }
         return new TimeIndex(ranges.stream()

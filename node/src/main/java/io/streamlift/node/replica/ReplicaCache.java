@@ -231,7 +231,10 @@ public final class ReplicaCache {
     public void account(Replica replica) {
         replica.checkCached();
         Role role = replica.role();
-        long size = REPLICA_OVERHEAD_BYTES + replica.log().sizeBytes() + replica.state().creations().sizeBytes() + (role == null ? 0 : role.sizeBytes());
+        long size = REPLICA_OVERHEAD_BYTES
+                + replica.log().sizeBytes()
+                + replica.state().creations().sizeBytes()
+                + (role == null ? 0 : role.sizeBytes());
         sizeBytes += size - replica.accountedBytes;
         replica.accountedBytes = size;
         accountIds(replica, role == null ? 0 : role.idBytes());

@@ -193,7 +193,8 @@ public sealed interface Request {
         }
 
         public static Retain question(long id, StreamName stream, int epoch, boolean insist, Intent intent) {
-            return new Retain(id, stream, epoch, insist, ONLY_ASK, ANY_POSITION, Retention.EVERYTHING, false, null, intent);
+            return new Retain(
+                    id, stream, epoch, insist, ONLY_ASK, ANY_POSITION, Retention.EVERYTHING, false, null, intent);
         }
 
         public int metadataBytes() {

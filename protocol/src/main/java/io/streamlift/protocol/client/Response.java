@@ -1,6 +1,5 @@
 package io.streamlift.protocol.client;
 
-import io.streamlift.protocol.stream.TimeRange;
 import io.streamlift.protocol.access.LeaseVoters;
 import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.ClusterView;
@@ -11,6 +10,7 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.AgeMark;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.GoneIds;
+import io.streamlift.protocol.stream.TimeRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

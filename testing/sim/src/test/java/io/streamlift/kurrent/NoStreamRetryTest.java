@@ -1,6 +1,5 @@
 package io.streamlift.kurrent;
 
-import java.util.stream.LongStream;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -26,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -82,7 +82,8 @@ class NoStreamRetryTest {
 
     @Test
     void aLateRetryIsRecognisedAfterHundredsOfLives() {
-        List<Append> lives = LongStream.range(0, 500).mapToObj(this::createAndDelete).toList();
+        List<Append> lives =
+                LongStream.range(0, 500).mapToObj(this::createAndDelete).toList();
         cluster.runFor(ofMinutes(6));
 
         assertThat(expectingNoStream(lives.get(1))).as("a retry ends unknown").isCompletedExceptionally();

@@ -1,23 +1,23 @@
 package io.streamlift.system;
 
-import io.streamlift.protocol.stream.StoredEvent;
-import java.util.stream.LongStream;
-import java.util.function.LongUnaryOperator;
-import java.util.OptionalLong;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.Events;
 import io.streamlift.local.LocalProcess;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class TimeLookupTest {
@@ -56,19 +56,26 @@ class TimeLookupTest {
             for (var shape : shapes.entrySet()) {
                 LongUnaryOperator timeOf = shape.getValue();
                 importAll(cluster, shape.getKey(), timeOf);
-                for (long time : new long[] {4, 6, usual(50), usual(12_345) + 1, usual(EVENTS - 11), usual(3 * EVENTS)}) {
+                for (long time :
+                        new long[] {4, 6, usual(50), usual(12_345) + 1, usual(EVENTS - 11), usual(3 * EVENTS)}) {
                     for (boolean backward : new boolean[] {false, true}) {
                         LongStream all = LongStream.range(0, EVENTS);
                         OptionalLong expected = backward
-                                ? all.filter(at -> timeOf.applyAsLong(at) <= time).max()
-                                : all.filter(at -> timeOf.applyAsLong(at) >= time).min();
+                                ? all.filter(at -> timeOf.applyAsLong(at) <= time)
+                                        .max()
+                                : all.filter(at -> timeOf.applyAsLong(at) >= time)
+                                        .min();
                         String search = shape.getKey() + (backward ? " backward from " : " from ") + time;
                         double before = readsOf(node);
 
                         var found = cluster.client.eventAt(shape.getKey(), Instant.ofEpochMilli(time), backward);
 
-                        assertThat(found.join().map(StoredEvent::position).orElse(-1L)).as(search).isEqualTo(expected.orElse(-1));
-                        assertThat(readsOf(node) - before).as("reads for " + search).isLessThanOrEqualTo(20);
+                        assertThat(found.join().map(StoredEvent::position).orElse(-1L))
+                                .as(search)
+                                .isEqualTo(expected.orElse(-1));
+                        assertThat(readsOf(node) - before)
+                                .as("reads for " + search)
+                                .isLessThanOrEqualTo(20);
                     }
                 }
             }
@@ -85,7 +92,10 @@ class TimeLookupTest {
             List<EventBlock> events = LongStream.range(first, first + 1_000)
                     .mapToObj(at -> EventBlock.timed(Events.json("t", data), timeOf.applyAsLong(at)))
                     .toList();
-            cluster.client.transfer(StreamName.of(stream)).importEvents(first, EventBlock.concat(events)).join();
+            cluster.client
+                    .transfer(StreamName.of(stream))
+                    .importEvents(first, EventBlock.concat(events))
+                    .join();
         }
     }
 

@@ -1,11 +1,11 @@
 package io.streamlift.sim.scenario;
 
-import io.streamlift.node.log.Creations;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.streamlift.client.core.RetentionChange;
+import io.streamlift.node.log.Creations;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.EventBlock;
@@ -50,7 +50,12 @@ class RetentionIssues {
         cluster.runFor(ofMinutes(10));
         List<Response> answers = new ArrayList<>();
         var retry = new Request.Append(
-                1, stream.name(), 0, true, creations.size(), EventBlock.of(creations.get(1).events()));
+                1,
+                stream.name(),
+                0,
+                true,
+                creations.size(),
+                EventBlock.of(creations.get(1).events()));
 
         cluster.node("a").door().connect(answers::add).accept(List.of(retry));
         cluster.runUntil(() -> !answers.isEmpty());

@@ -1,6 +1,5 @@
 package io.streamlift.sim.scenario;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.core.RetentionChange;
@@ -12,6 +11,7 @@ import io.streamlift.sim.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -78,16 +78,23 @@ class TimeRangesTest {
             covered = range.endExclusive();
         }
         assertThat(covered).isEqualTo(end).isEqualTo(times.nextPosition());
-        assertThat(times.ranges().stream().reduce(TimeRange::followedBy).orElseThrow().fallMillis()).isPositive();
+        assertThat(times.ranges().stream()
+                        .reduce(TimeRange::followedBy)
+                        .orElseThrow()
+                        .fallMillis())
+                .isPositive();
     }
 
     private EventBlock read(TimeRange range) {
         List<EventBlock> pages = new ArrayList<>();
-        for (long at = range.from(); at < range.endExclusive(); at += pages.getLast().count()) {
+        for (long at = range.from();
+                at < range.endExclusive();
+                at += pages.getLast().count()) {
             long from = at;
             int limit = (int) (range.endExclusive() - at);
             var page = (Response.Page) cluster.client()
-                    .callUnchecked((core, to) -> core.read(stream.name(), from, limit, false, 1 << 20, TIMEOUT_MILLIS, to));
+                    .callUnchecked(
+                            (core, to) -> core.read(stream.name(), from, limit, false, 1 << 20, TIMEOUT_MILLIS, to));
             pages.add(page.events());
         }
         return EventBlock.concat(pages);
