@@ -10,6 +10,7 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.AgeMark;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.GoneIds;
+import io.streamlift.protocol.stream.TimeRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +75,9 @@ public sealed interface Response {
             List<AgeMark> ages,
             GoneIds goneIds)
             implements Response {}
+
+    /** How the times of a stream lie. The ranges are in order, and cover every event that is kept. */
+    record Times(long id, long nextPosition, List<TimeRange> ranges) implements Response {}
 
     /**
      * Ask elsewhere. Ends a subscription.
