@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -77,6 +78,16 @@ class NoStreamRetryTest {
 
         assertThat(stream.inspectOn(owner().name()).end()).isEqualTo(3);
         assertThat(expectingNoStream(stream.prepare(3, "new"))).isCompletedWithValue(new Outcome(true, 4));
+    }
+
+    @Test
+    void aLateRetryIsRecognisedAfterHundredsOfLives() {
+        List<Append> lives =
+                LongStream.range(0, 500).mapToObj(this::createAndDelete).toList();
+        cluster.runFor(ofMinutes(6));
+
+        assertThat(expectingNoStream(lives.get(1))).as("a retry ends unknown").isCompletedExceptionally();
+        assertThat(expectingNoStream(stream.prepare(500, "new"))).isCompletedWithValue(new Outcome(true, 501));
     }
 
     /** A truncation leaves what the first release did after a deletion: a life whose first append nobody has noted. */
