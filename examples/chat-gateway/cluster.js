@@ -1,4 +1,4 @@
-// Requests to a Streamlift cluster over HTTP. Any node serves any stream, so this stays with one until it fails.
+// Requests to a Streamlift cluster over HTTP. Any node serves any stream, so this stays with the last that gave a final answer.
 import { setTimeout as sleep } from "node:timers/promises";
 
 /** Well inside the two minutes for which an append's ids are remembered. */
@@ -42,18 +42,22 @@ export class Cluster {
     return answer;
   }
 
-  /** Repeats the request until it has a final answer. `onFailure` hears the error of each attempt. */
+  /** Repeats the request at each node in turn, until it has a final answer. `onFailure` hears the error of each attempt. */
   async request(method, path, body, onFailure) {
     const deadline = Date.now() + PATIENCE_MILLIS;
+    let index = this.#current;
     for (let pause = 20; ; pause = Math.min(2 * pause, 1_000)) {
-      const node = this.node;
       try {
-        return await (await this.send(node, method, path, body)).json();
+        const answer = await (await this.send(this.#nodes[index], method, path, body)).json();
+        this.#current = index;
+        return answer;
       } catch (error) {
         onFailure?.(error);
+        if (error.status < 503) this.#current = index;
         if (error.status < 503 || Date.now() > deadline) throw error;
-        this.leave(node);
       }
+      // The fault may be this stream's alone, so the other requests stay where they are.
+      index = (index + 1) % this.#nodes.length;
       await sleep(pause * Math.random());
     }
   }

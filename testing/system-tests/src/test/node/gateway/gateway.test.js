@@ -72,6 +72,25 @@ test("a post that may be stored is answered unknown, whatever its last attempt m
   assert.equal((await postAgainst([[503, "refused"], [410, "deleted"]], {})).error, "deleted");
 });
 
+test("one channel's failure sends no other channel's posts to a silent node", async () => {
+  const asked = [];
+  const sound = createServer((request, response) => {
+    if (request.url !== "/v1/tails") response.writeHead(request.url.includes("dead") ? 503 : 200).end("{}");
+  });
+  const silent = createServer((request) => asked.push(request.url));
+  await Promise.all([sound, silent].map((node) => once(node.listen(0, "127.0.0.1"), "listening")));
+  const own = await startGateway([sound, silent].map((node) => `http://127.0.0.1:${node.address().port}`));
+  try {
+    http(own, "/channels/dead/messages", {}).catch(() => {});
+    await eventually("that post has gone on", () => asked.length > 0);
+    await http(own, "/channels/alive/messages", {});
+    assert.deepEqual(asked.filter((url) => url.includes("alive")), []);
+  } finally {
+    own.stop();
+    [sound, silent].forEach((node) => node.close());
+  }
+});
+
 test("channels are listed, counted and read from a time", async () => {
   await post("quiet");
   await sleep(5);

@@ -46,6 +46,7 @@ final class AppendCall implements Receiver {
         Problem.afterChange(call, whole.submit(streams.forChangeIn(call)), outcome -> {
             AppendAnswer.Builder answer = AppendAnswer.newBuilder();
             if (outcome.accepted()) {
+                call.noteServed();
                 answer.setWritten(Wire.written(outcome.nextPosition()));
             } else {
                 answer.setConflict(expected.asConflict(outcome.nextPosition()));

@@ -279,6 +279,7 @@ final class BatchAppendCall implements Receiver {
     }
 
     private void stored(AppendGroup group, long nextPosition) {
+        call.noteServed();
         List<BatchAnswer> answers = new ArrayList<>();
         long later = group.eventCount();
         for (Member append : group.members()) {

@@ -67,6 +67,7 @@ final class SubscribeCall implements TailListener {
     public void onOpen(TailStart start) {
         call.thread().execute(() -> {
             endWait.run();
+            call.noteServed();
             nextPosition = start.from();
             beyondEnd = !start.resumes();
             call.send(Source.subscribed());

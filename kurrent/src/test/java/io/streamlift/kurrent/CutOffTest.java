@@ -3,12 +3,18 @@ package io.streamlift.kurrent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.kurrent.grpc.CutOff;
+import io.streamlift.kurrent.schema.BatchPart;
+import io.streamlift.kurrent.schema.NewEvent;
 import io.streamlift.kurrent.schema.ReadRequest;
+import io.streamlift.kurrent.schema.Target;
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Reach;
+import io.streamlift.protocol.stream.StreamName;
 import java.io.IOException;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -18,8 +24,10 @@ class CutOffTest {
             GrpcFuzzTest.callPath("/event_store.client.gossip.Gossip/Read", GrpcFuzzTest.body(Wire.NOTHING));
 
     private final CutOff cutOff = new CutOff();
-    private final ScriptedNode node =
-            new ScriptedNode(request -> new Response.Failure(request.id(), ErrorCode.REFUSED, "it has no quorum"));
+    private final ScriptedNode node = new ScriptedNode(request ->
+            request instanceof Request.Append append && append.stream().equals(StreamName.of("sound"))
+                    ? new Response.Appended(request.id(), 0, 1)
+                    : new Response.Failure(request.id(), ErrorCode.REFUSED, "it has no quorum"));
 
     CutOffTest() throws IOException {}
 
@@ -60,6 +68,16 @@ class CutOffTest {
     }
 
     @Test
+    void itSparesALaterConnectionThatItServesInPart() throws IOException {
+        settleOn(Reach.MINORITY);
+        try (RawCaller caller = new RawCaller(node, cutOff)) {
+            caller.send(GrpcFuzzTest.call("BatchAppend", GrpcFuzzTest.body(appendTo("s"), appendTo("sound"))));
+
+            assertThat(caller.isClosedWithin(7_000)).isFalse();
+        }
+    }
+
+    @Test
     void aClientSettlesOnItOnlyForWantOfAnotherAndIfItMayServeSomething() throws IOException {
         settleOn(Reach.NOBODY);
         assertThat(List.of(isChosen(), isChosen(), isChosen())).containsOnly(false);
@@ -70,6 +88,17 @@ class CutOffTest {
         cutOff.observe(Reach.ENOUGH);
         cutOff.observe(Reach.NOBODY);
         assertThat(isChosen()).as("just after a pause").isTrue();
+    }
+
+    private static BatchPart appendTo(String stream) {
+        var id = Wire.id(UUID.randomUUID(), true);
+        return BatchPart.newBuilder()
+                .setAppend(id)
+                .setTarget(
+                        Target.newBuilder().setStream(GrpcFuzzTest.name(stream)).setAnything(Wire.NOTHING))
+                .addEvents(NewEvent.newBuilder().setId(id))
+                .setLast(true)
+                .build();
     }
 
     private boolean isChosen() throws IOException {

@@ -208,6 +208,11 @@ public final class Call {
         CutOffWatch.of(stream.parent()).note(failure);
     }
 
+    /** Notes that an append was stored, or a subscription has opened. See {@link CutOffWatch}. */
+    public void noteServed() {
+        CutOffWatch.of(stream.parent()).noteServed();
+    }
+
     /** Notes that the call waits for the cluster, until the result is run on the call's thread. See {@link CutOffWatch}. */
     public Runnable beginWait() {
         return CutOffWatch.of(stream.parent()).beginWait();

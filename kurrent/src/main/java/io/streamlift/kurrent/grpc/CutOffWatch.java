@@ -9,12 +9,21 @@ import java.util.concurrent.TimeUnit;
 /**
  * Closes a connection when its node becomes {@link CutOff}, and from then on if a call on it goes unserved. Every client and proxy
  * then looks for another node, as if this one had died. No status could say as much, and also that a change is in doubt.
+ *
+ * <p>A caller that has come back and is served in part may have nowhere better to go, so it is made to look only now and then.
  */
 final class CutOffWatch extends ChannelHandlerAdapter {
     /** A wait that spans two checks has outlasted a promotion or a failover. */
     static final long CHECK_MILLIS = 2_000;
 
+    /** Five minutes. */
+    private static final int CHECKS_WHILE_SERVED = 150;
+
     private boolean wasCutOff;
+
+    /** The check after which a call was first served while the node was cut off. */
+    private long servedSince = Long.MAX_VALUE;
+
     private boolean failed;
     private long checks;
 
@@ -60,9 +69,16 @@ final class CutOffWatch extends ChannelHandlerAdapter {
         failed |= failure.isUnserved();
     }
 
+    void noteServed() {
+        if (wasCutOff) {
+            servedSince = Math.min(servedSince, checks);
+        }
+    }
+
     private void check(Channel connection) {
         boolean cutOff = CutOff.of(connection).holds();
-        if (cutOff && (!wasCutOff || failed || oldWaits > 0)) {
+        boolean spared = servedSince <= checks && checks - servedSince < CHECKS_WHILE_SERVED;
+        if (cutOff && (!wasCutOff || (!spared && (failed || oldWaits > 0)))) {
             GrpcServer.disconnect(connection);
         }
         wasCutOff = cutOff;
