@@ -212,11 +212,15 @@ class RetentionTest {
     void aStreamThatIsDeletedForGoodSaysSoOnceItsNodeIsRetired() {
         stream.appendAndAwaitAck("first");
         stream.retainAndAwait(new RetentionChange(Request.END, null, true));
-        a.wipeDisk();
-        cluster.healAndVerify();
+        // No node may recover it while its owner and witnesses might only be cut off.
+        cluster.nodes().stream().limit(cluster.nodes().size() - 1).forEach(SimNode::crash);
+        a.retire();
+        cluster.runFor(ofSeconds(10));
 
-        assertThat(stream.isLost()).isTrue();
         assertThat(cluster.await(stream.append("second"))).isEqualTo(SimClient.Outcome.DELETED);
+        assertThat(stream.isLost()).isTrue();
+        cluster.healAndVerify();
+        assertThat(cluster.await(stream.append("third"))).isEqualTo(SimClient.Outcome.DELETED);
     }
 
     @Test
