@@ -49,8 +49,14 @@ record TlsFiles(
         if (files.chain.isEmpty()) {
             throw new IllegalArgumentException(directory + " is not a directory with a certificate and its key");
         }
-        if (files.expiry().isBefore(Instant.now())) {
-            throw new IllegalArgumentException("the certificate in " + directory + " expired at " + files.expiry());
+        Instant now = Instant.now();
+        for (X509Certificate link : files.chain) {
+            Instant start = link.getNotBefore().toInstant();
+            if (now.isBefore(start) || now.isAfter(files.expiry())) {
+                throw new IllegalArgumentException("the certificate in " + directory
+                        + (now.isBefore(start) ? " is valid only from " + start : " expired at " + files.expiry())
+                        + ", and this machine's clock says " + now);
+            }
         }
         try {
             new RoleTrust(files::trust, List.of(role)).checkClientTrusted(files.chainArray(), "UNKNOWN");

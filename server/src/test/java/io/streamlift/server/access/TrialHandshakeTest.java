@@ -24,6 +24,7 @@ import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,6 +57,15 @@ class TrialHandshakeTest {
 
         assertThatIllegalArgumentException().isThrownBy(this::reload).withMessageContaining("no peer could connect");
         assertThat(loaded.expiry()).isEqualTo(expiry);
+    }
+
+    @Test
+    void theAuthoritysCertificatesHoldUnderAClockThatWasReset() throws Exception {
+        for (String file : List.of(Tls.AUTHORITY_FILE, Tls.CERTIFICATE_FILE)) {
+            assertThat(Pem.certificates(home.resolve(file)).getFirst().getNotBefore())
+                    .hasTime(0);
+        }
+        assertThat(loaded.expiry()).isAfter(Instant.now().plus(Duration.ofHours(47)));
     }
 
     private boolean reload() {

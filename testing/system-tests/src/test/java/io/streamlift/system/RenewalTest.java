@@ -96,8 +96,7 @@ class RenewalTest {
         eventually("it is healthy", () -> cluster.status().isHealthy());
 
         // Certificates begin a day early.
-        Path home = Authority.open(secured.certs(""))
-                .issue(new Holder(role, name, List.of()), Duration.ofDays(1).plusSeconds(12));
+        Path home = Authority.open(secured.certs("")).issue(new Holder(role, name, List.of()), Duration.ofSeconds(12));
         Instant expiry = Tls.load(home).expiry();
         eventually(
                 "it is not healthy",

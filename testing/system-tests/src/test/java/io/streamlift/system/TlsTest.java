@@ -76,7 +76,7 @@ class TlsTest {
         member = Tls.load(secured.certs("registry-2"));
         // Certificates begin a day early.
         expiredNode = Tls.load(Authority.open(secured.certs(""))
-                .issue(new Holder(Role.NODE, "expired", List.of()), Duration.ofHours(1)));
+                .issue(new Holder(Role.NODE, "expired", List.of()), Duration.ofHours(-23)));
         Cli.run("certs create --dir " + secured.certs("foreign") + " --node n --registry r")
                 .succeeded();
         foreignNode = Tls.load(secured.certs("foreign/n"));
@@ -111,9 +111,7 @@ class TlsTest {
     @Test
     void aSessionThatIsResumedDoesNotOutliveItsCertificate() throws Exception {
         Tls brief = Tls.load(Authority.open(secured.certs(""))
-                .issue(
-                        new Holder(Role.NODE, "brief", List.of()),
-                        Duration.ofDays(1).plusSeconds(15)));
+                .issue(new Holder(Role.NODE, "brief", List.of()), Duration.ofSeconds(15)));
         SSLSocketFactory resuming = brief.context(Role.values()).getSocketFactory();
         Map<LocalProcess, Hello> greetings = Map.of(
                 secured.node(), Hello.peer(cluster.status().cluster(), 99, idOf(secured.node())),

@@ -51,8 +51,8 @@ public final class Authority {
     private static final String KEY_FILE = "ca.key";
     private static final Duration OWN_LIFE = Duration.ofDays(20 * 365);
 
-    /** A certificate is valid from before it was made, for machines whose clocks are behind. */
-    private static final Duration BACKDATING = Duration.ofDays(1);
+    /** A certificate is valid from before it was made, for machines whose clocks are behind or have been reset. */
+    private static final Instant VALID_FROM = Instant.EPOCH;
 
     /** In every server's certificate. They are spelt as the JDK reads them back. */
     private static final List<String> LOOPBACK = List.of("localhost", "127.0.0.1", "0:0:0:0:0:0:0:1");
@@ -172,10 +172,14 @@ public final class Authority {
 
     private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, PublicKey key, Duration life)
             throws IOException, GeneralSecurityException {
-        Instant from = Instant.now().minus(BACKDATING);
         BigInteger serial = new BigInteger(127, new SecureRandom());
         return new JcaX509v3CertificateBuilder(
-                        issuer, serial, Date.from(from), Date.from(from.plus(life)), subject, key)
+                        issuer,
+                        serial,
+                        Date.from(VALID_FROM),
+                        Date.from(Instant.now().plus(life)),
+                        subject,
+                        key)
                 .addExtension(
                         Extension.subjectKeyIdentifier,
                         false,
