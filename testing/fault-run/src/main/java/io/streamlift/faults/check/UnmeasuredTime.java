@@ -60,8 +60,10 @@ final class UnmeasuredTime {
         for (int index = 1; index < looks.size(); index++) {
             Placed earlier = looks.get(index - 1);
             Placed later = looks.get(index);
-            if (earlier.epoch() == later.epoch() && areSound(earlier.nodes(), earlier.end(), later.start())) {
-                narrowed.measure(earlier.end(), later.start());
+            long start = earlier.end();
+            long end = later.start();
+            if (earlier.epoch() == later.epoch() && areSound(earlier.nodes(), start, end)) {
+                narrowed.measure(start, end);
             }
         }
         return narrowed;
