@@ -31,8 +31,8 @@ import java.util.function.Consumer;
 
 /** Runs a release's own simulator from its own jars, and records what its registry does with each command. */
 public final class ReleasedSimulator extends URLClassLoader {
-    /** A logged command, with the rows that the release wrote for it and its encoded replies. */
-    record Step(long position, Encoded command, Batch writes, List<Encoded> replies) {}
+    /** A logged command, whether it was the first after a start, the rows that the release wrote for it, and its encoded replies. */
+    record Step(long position, boolean afterStart, Encoded command, Batch writes, List<Encoded> replies) {}
 
     /** A message in the release's encoding. */
     interface Encoded {
@@ -43,6 +43,7 @@ public final class ReleasedSimulator extends URLClassLoader {
 
     private List<Step> steps = new ArrayList<>();
     private Batch writes = new Batch();
+    private Object lastRegistry = new Object();
 
     private ReleasedSimulator(URL[] jars) {
         super(jars, ReleasedSimulator.class.getClassLoader());
@@ -81,7 +82,9 @@ public final class ReleasedSimulator extends URLClassLoader {
         }
         Object out = release.newWriter();
         call(command, "write", out);
-        release.steps.add(new Step(position, contentsOf(out), release.writes, encoded));
+        release.steps.add(
+                new Step(position, !registry.equals(release.lastRegistry), contentsOf(out), release.writes, encoded));
+        release.lastRegistry = registry;
         return replies;
     }
 
