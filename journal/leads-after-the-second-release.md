@@ -7,10 +7,8 @@ These are suspected, or were seen and not followed up.
 - A copy of a disk from before `cluster finalize` may inherit a vouch.
 - `stream recover` does not see that a copy is old if it was taken after its node's last heartbeat. Its wait for retries counts from the retirement, though cut-off nodes may have served longer. Its dry run can record a node as stopped.
 - Incoming history is bounded by its compressed size, but is expanded before it is queued.
-- Interrupted transfers of a snapshot stay on a member's disk.
 - New streams can be placed on a node that still waits for its witnesses.
 - Other callers' small batches may pass one caller's large batch in `TailMemory` for ever. Evicting one of many readers of a shared batch frees almost nothing.
-- Seen once each: damage among expired events hid sound ones, and an old copy of the founding member led beside the true leader.
-- `ReleasedSeedsTest` passes its 20 seeds. With `-Dseeds=300` it failed at seed 34 of fc342921, on a recovery's row, and at seed 22 of 70ac8b2b, on a pulse's jobs. Neither has been traced.
+- Seen once: damage among expired events hid sound ones.
 
 These changed rules of the registry have tests but no model: the fence before a recovery, a vouch after a retirement, a witness's credibility, the proof of a member's floor, crash loops, confirmed rollouts, and a restored stream's first epoch.

@@ -14,4 +14,4 @@ Tying the floor to the directory's inode was rejected. It would catch a copy, bu
 
 **Cost.** Two members whose processes die together beside a dead third now wait. They hold the same bytes as the two old ones, so both cannot be had. The test that required them to go on now restarts them in turn.
 
-**What is left.** If every voter is on an old copy, only a node that has seen more can tell. That includes a copy from when the registry had one member, if it reaches none of the later ones.
+**What is left.** If every voter is on an old copy, only a node that has seen more can tell. That includes a copy from when the registry had one member, if [none of the later ones reaches it](old-founder-leads-alone.md).

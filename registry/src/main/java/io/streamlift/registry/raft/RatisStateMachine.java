@@ -44,6 +44,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RatisStateMachine extends BaseStateMachine {
     private static final Logger LOG = LoggerFactory.getLogger(RatisStateMachine.class);
+    private static final long NO_TRANSFER = -1;
 
     /** The leader's own process gets the very object back, so replies are never encoded for Ratis. */
     record Replies(List<RegistryReply> replies) implements Message {
@@ -69,6 +70,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private final Queue<Reader> readers = new ConcurrentLinkedQueue<>();
 
     private volatile @Nullable SnapshotChunkProto receiving;
+    private volatile long transferTerm = NO_TRANSFER;
     private volatile boolean closed;
 
     private long reportedIndex = RaftLog.INVALID_LOG_INDEX;
@@ -141,6 +143,10 @@ final class RatisStateMachine extends BaseStateMachine {
 
     /** Hands Ratis a chunk of another member's snapshot. The last one fails, with nothing replaced, unless the whole is sound. */
     InstallSnapshotReplyProto install(RaftServer server, InstallSnapshotRequestProto request) throws IOException {
+        if (request.getSnapshotChunk().getRequestIndex() == 0) {
+            discardTransferUpTo(request.getLeaderTerm());
+            transferTerm = Math.max(transferTerm, request.getLeaderTerm());
+        }
         receiving = request.getSnapshotChunk();
         try {
             return server.installSnapshot(request);
@@ -148,6 +154,14 @@ final class RatisStateMachine extends BaseStateMachine {
             throw e.getCause();
         } finally {
             receiving = null;
+        }
+    }
+
+    /** A leader that sends entries, or begins a transfer, has ended any earlier one. Ratis would keep its files. */
+    void discardTransferUpTo(long leaderTerm) throws IOException {
+        if (transferTerm != NO_TRANSFER && transferTerm <= leaderTerm) {
+            snapshots.discardReceived();
+            transferTerm = NO_TRANSFER;
         }
     }
 

@@ -110,6 +110,10 @@ final class Snapshots implements StateMachineStorage {
         return !Files.notExists(pathOf(snapshot));
     }
 
+    void discardReceived() throws IOException {
+        FileUtils.deleteFully(requireNonNull(incoming));
+    }
+
     /** Fails, and discards what has come, unless the snapshot that this transfer has just brought is sound. */
     void verifyReceived(SnapshotChunkProto last) throws IOException {
         TermIndex snapshot = TermIndex.valueOf(last.getTermIndex());

@@ -60,7 +60,8 @@ final class Transport implements RaftServerRpc {
         String address = addresses.get(to);
         return address == null
                 ? CompletableFuture.failedFuture(new IOException("no address is known for " + to))
-                : carrier.carry(address, new Call.Raft(to.toString(), kind, payload));
+                : carrier.carry(
+                        address, new Call.Raft(to.toString(), kind, SecondReleaseCandidates.mark(kind, payload)));
     }
 
     @Override
@@ -117,7 +118,7 @@ final class Transport implements RaftServerRpc {
         }
     }
 
-    private static LogEnd candidateLog(RequestVoteRequestProto request) {
+    static LogEnd candidateLog(RequestVoteRequestProto request) {
         TermIndexProto last = request.getCandidateLastEntry();
         return last.getTerm() == 0 ? LogEnd.EMPTY : new LogEnd(last.getTerm(), last.getIndex() + 1);
     }

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ import org.slf4j.LoggerFactory;
  * vouched for or trusted, and a majority answers     take the floor from those
  * trusted, and those left can elect nobody            the one with the best log makes itself the only voter
  * it leads, and a voter has long been silent         suspend that voter, so that no restart has to wait for it
+ * it leads alone, and a larger group has a leader    stand by: it may be a copy from before they joined
  * a majority runs, and commits nothing               start Ratis again with longer timeouts; see Patience
  * the log to follow lacks what it knew committed     wait, and say so: following would overwrite the newer copy
  * a node shows that the registry is behind           mark the directory unfit, and stop; it then counts as lost
@@ -83,6 +85,9 @@ final class MemberRejoin implements Runnable {
     /** Whether the operator has said that the directory on which this process started is no old copy. */
     private volatile boolean vouched;
 
+    /** The address of the last member of this registry that has called. A sole voter may know of no other. */
+    private final AtomicReference<@Nullable String> caller = new AtomicReference<>();
+
     /** Whether the leader has yet to confirm this member's new id as a voter. */
     private boolean joining;
 
@@ -114,6 +119,16 @@ final class MemberRejoin implements Runnable {
             vouched = true;
         }
         return new MemberProcess(settings.name(), member.process(), obstacle);
+    }
+
+    /** Any thread. */
+    void heardFrom(Call.Claim claim) {
+        var membership = directory.membership();
+        if (membership != null
+                && membership.group().equals(claim.group())
+                && !membership.id().equals(claim.peer().id())) {
+            caller.set(claim.peer().address());
+        }
     }
 
     void stop() {
@@ -218,6 +233,11 @@ final class MemberRejoin implements Runnable {
             stepWithoutData(own);
         } else if (!run.admitted()) {
             stepWaiting(own, run);
+        } else if (hasRival(own)) {
+            LOG.warn(
+                    "member '{}' stops serving alone, since other members of its registry have a leader",
+                    settings.name());
+            standBy();
         } else if (!joining && adjustTimeouts(own, run)) {
             LOG.warn(
                     "member '{}' sets its election timeouts to {} times the usual",
@@ -225,11 +245,31 @@ final class MemberRejoin implements Runnable {
                     patience.slowness());
             member.resumeWithSlowness(patience.slowness());
         } else if (run.raft().isLeader() && obstacle.isEmpty()) {
+            if (own.voters().size() > 1) {
+                memberRpc.announce(own, run.raft()::hears);
+            }
             run.changes().inviteFormerVoters();
             run.changes().suspendSilent(patience.suspendAfterMillis(settings.suspendMillis()));
         } else if (!obstacle.isEmpty() || !run.raft().knowsLeader()) {
             stepRunning(own, run);
         }
+    }
+
+    private boolean hasRival(MemberState own) {
+        return learnOfCaller(own)
+                && MemberStates.ofSameRegistry(own, memberRpc.probe(own)).stream()
+                        .anyMatch(other -> other.phase() == MemberState.Phase.LEADING
+                                && other.voters().size() > 1);
+    }
+
+    /** Has a sole voter probe the member that has called, and says whether one has. */
+    private boolean learnOfCaller(MemberState own) {
+        String address = caller.getAndSet(null);
+        if (address == null || own.allVoters().count() != 1) {
+            return false;
+        }
+        memberRpc.alsoProbe(address);
+        return true;
     }
 
     private void keepEvidence(Member.Run run) throws IOException, InterruptedException {
@@ -319,6 +359,7 @@ final class MemberRejoin implements Runnable {
     }
 
     private void stepWaiting(MemberState own, Member.Run run) throws IOException {
+        var _ = learnOfCaller(own);
         Collection<MemberState> everyone = memberRpc.probe(own);
         List<MemberState> answers = MemberStates.ofSameRegistry(own, everyone);
         MemberStates.requireServedVersion(answers);
@@ -421,7 +462,7 @@ final class MemberRejoin implements Runnable {
             if (join(leader.get(), run, true)) {
                 voting();
             }
-        } else if (leader.get().allVoters().noneMatch(run.peer()::equals)) {
+        } else if (leader.get().allVoters().noneMatch(run.peer()::equals) && mayFollow(own, leader.get())) {
             standBy();
         }
     }

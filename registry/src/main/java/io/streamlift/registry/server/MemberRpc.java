@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,17 @@ final class MemberRpc {
                 .map(other -> call(other.peer().address(), new Call.Introduce(own.peer()), PROBE_MILLIS))
                 .toList()
                 .forEach(CompletableFuture::join);
+    }
+
+    /** Makes this leader known at every address where it has no follower, and does not wait. Another registry ignores the call. */
+    void announce(MemberState own, Predicate<Peer> follows) {
+        for (String address : addresses) {
+            if (own.allVoters()
+                    .filter(follows)
+                    .noneMatch(voter -> voter.address().equals(address))) {
+                var _ = call(address, new Call.Claim(own.group(), own.peer(), 0), PROBE_MILLIS);
+            }
+        }
     }
 
     /** The standing of every process that answers in time, this one's among them. Two may have one name, or even one id. */

@@ -87,6 +87,7 @@ final class Service {
     }
 
     private Answer answerClaim(Call.Claim claim) {
+        rejoin.heardFrom(claim);
         try {
             return member.hear(claim);
         } catch (IOException e) {

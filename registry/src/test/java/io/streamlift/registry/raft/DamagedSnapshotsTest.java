@@ -2,6 +2,7 @@ package io.streamlift.registry.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.registry.wire.Call;
@@ -14,12 +15,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -152,6 +157,33 @@ class DamagedSnapshotsTest {
                         }))) {
             assertThatThrownBy(() -> copyAll(b.raft().copierFrom(A), a)).hasStackTraceContaining("is damaged");
             assertThat(files("b")).noneMatch(file -> file.toString().endsWith(".sst"));
+        }
+    }
+
+    @Test
+    void transfersThatAreCutShortDoNotPileUp() throws Exception {
+        Set<String> transfers = ConcurrentHashMap.newKeySet();
+        try (ReplicatedRegistry b = start("b", B.id(), NO_MORE_SNAPSHOTS, NOWHERE)) {
+            try (ReplicatedRegistry a = start("a", A.id(), NO_MORE_SNAPSHOTS, (address, message) -> {
+                if (message.kind() != Call.Raft.Kind.SNAPSHOT) {
+                    return b.raft().receive(message);
+                }
+                SnapshotChunkProto chunk = assertDoesNotThrow(
+                                () -> InstallSnapshotRequestProto.parseFrom(message.payload()))
+                        .getSnapshotChunk();
+                return chunk.getRequestIndex() > 0 || transfers.size() == 3
+                        ? NOWHERE.carry(address, message)
+                        : b.raft().receive(message).whenComplete((_, _) -> transfers.add(chunk.getRequestId()));
+            })) {
+                await(a.raft()::isLeader);
+                await(() -> {
+                    var _ = a.raft().setVoters(List.of(A), List.of(A, B));
+                    return transfers.size() == 3;
+                });
+            }
+            assertThat(files("b"))
+                    .filteredOn(file -> file.getFileName().toString().startsWith("snapshot-"))
+                    .hasSize(1);
         }
     }
 

@@ -2,6 +2,7 @@ package io.streamlift.registry.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RecordChange;
@@ -236,6 +237,38 @@ class OldCopiesTest {
             }
 
             members.assertExist("s", 20);
+        }
+    }
+
+    @Test
+    void aCopyFromWhenTheFounderWasAloneGivesWayToTheTrueLeader() throws IOException {
+        try (Members members = new Members(root, "a")) {
+            restartAndKeepCopies(members, "a");
+            for (String name : List.of("b", "c")) {
+                members.ask(new AdminRequest.AddMember(name));
+                members.start(name);
+                members.awaitAllVoting();
+            }
+            members.create("s", 3);
+            members.stop("a");
+            members.assertExist("s", 3);
+            members.link.close();
+
+            AtomicBoolean cutOff = new AtomicBoolean(true);
+            List.of("b", "c").forEach(name -> members.server(name).cutOffWhile(cutOff::get));
+            members.rollBack("a");
+            members.start("a");
+            members.await("the copy to commit", () -> members.server("a").isLeader());
+            assertThat(members.server("a")
+                            .ask(new AdminRequest.SetGracePeriod(61_000))
+                            .join())
+                    .isInstanceOf(RegistryReply.Done.class);
+            cutOff.set(false);
+
+            members.await(
+                    "the copy to give way", () -> members.server("a").obstacle().contains("old copy"));
+            assertThat(members.leader()).isIn("b", "c");
+            assertThat(members.failures).isEmpty();
         }
     }
 }
