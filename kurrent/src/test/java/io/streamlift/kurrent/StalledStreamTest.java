@@ -32,6 +32,7 @@ import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.StreamName;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
@@ -39,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +75,41 @@ class StalledStreamTest {
             callOnOneConnection(port, List.of(GrpcFuzzTest.body(appends)));
 
             assertThat(served).succeedsWithin(Duration.ofSeconds(PATIENCE_SECONDS));
+        }
+    }
+
+    /** The larger backlog is more than the node reads ahead. */
+    @ParameterizedTest
+    @ValueSource(ints = {150, 900})
+    void aBacklogOutlastsAShortOutageWholeAndInOrder(int count) throws Exception {
+        long upNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(6);
+        List<Long> stored = Collections.synchronizedList(new ArrayList<>());
+        CompletableFuture<Boolean> reachedTheLast = new CompletableFuture<>();
+        BatchPart[] appends = IntStream.rangeClosed(0, count)
+                .mapToObj(index -> append(index, index == 0 ? "sound" : "bulk"))
+                .toArray(BatchPart[]::new);
+        try (ScriptedNode node = new ScriptedNode(request -> {
+                    Request.Append append = (Request.Append) request;
+                    if (append.stream().equals(StreamName.of("bulk"))) {
+                        if (System.nanoTime() - upNanos < 0) {
+                            return new Response.Failure(request.id(), ErrorCode.REFUSED, "its node is down");
+                        }
+                        append.events()
+                                .toEvents(0)
+                                .forEach(each -> stored.add(each.event().id().getLeastSignificantBits()));
+                        if (stored.getLast() == count) {
+                            reachedTheLast.complete(true);
+                        }
+                    }
+                    return new Response.Appended(
+                            request.id(), 0, append.events().count());
+                });
+                RawCaller port = new RawCaller(node)) {
+            callOnOneConnection(port, List.of(GrpcFuzzTest.body(appends)));
+
+            assertThat(reachedTheLast).succeedsWithin(Duration.ofSeconds(PATIENCE_SECONDS));
+            assertThat(stored)
+                    .isEqualTo(LongStream.rangeClosed(1, count).boxed().toList());
         }
     }
 
