@@ -16,6 +16,6 @@ The cure, an empty directory, did not work either, by reading: a blank member re
 
 **An upgraded member no longer elects one of 70ac8b2b.** If the leader failed when one follower had been upgraded, that follower's vote could make the other one lead. Its state cannot be checked then, since without a leader it answers only lookups of streams that it has.
 Refusing the vote alone would stop the registry whenever the old member has the longer log. So it may win in that case only, and its entries are stored but not acknowledged. It commits nothing, gives up, and loses the next election to the upgraded member (`SecondReleaseCandidates`).
-Raft sees only lost messages, so the model is unchanged. `MixedElectionTest` runs this against the release's jars. Such a failover takes two elections in place of one.
+Raft sees only lost messages, and `mixed.pml` shows that every mix still elects a leader. The first version would not have, while an upgraded member was being removed. If the upgraded member is the one that missed a boot, it stops as it applies the log, before it serves. `MixedElectionTest` runs this against the release's jars. Such a failover takes two elections in place of one.
 
 **What is left.** Members that still run 70ac8b2b can elect a diverged one if they are a majority. No later build takes part in that election or in the answers that follow, since nodes are upgraded after members, so none can prevent it. A difference that has not yet cost a boot is found only after `cluster finalize`.

@@ -9,7 +9,7 @@ A and B elected a leader, and the five streams did not exist. One run of B that 
 
 **Fix.** Such a process has no proof, and so must hear from every voter. It now also draws a number, its claim, and has each of them note it before it takes part. A floor is kept with its claim, and counts only if a majority knows that claim as the member's last.
 Members keep each other's claims in shared memory, and exchange them again at every start. The files also name the kernel's boot, and are not used unless `/dev/shm` is a tmpfs.
-The model has one machine for each member, so it does not cover this.
+`claims.pml` has since modelled this.
 
 **Tests.** In `ProvenDiskTest`, `aMemberThatHasRunElsewhereIsNotProvenByTheFloorThatItLeftBehind`, and `twoThatRestartInTurnGoOnThoughOneOfThemHadRebootedEarlier` for the case that must not wait.
 
