@@ -44,6 +44,7 @@ export class Tails {
       this.#connection = new Connection(this.#cluster, node, this.#wanted);
       await this.#connection.run().catch((error) => this.#closed || console.error(`tails at ${node}: ${error.message}`));
       this.#connection.abort();
+      if (this.#closed) return;
       this.#cluster.leave(node);
       await sleep(RETRY_MILLIS * Math.random());
     }

@@ -8,6 +8,8 @@
 
 **Fix.** A request goes through the nodes by itself. The others follow only to a node that has given a final answer.
 
-**Test.** `gateway.test.js`, "one channel's failure sends no other channel's posts to a silent node".
+A test of the fixes then found that [the check of a watcher's id](gateway-hides-a-restore.md) had the same effect: closing its connection counted as that node's failure. It no longer does.
+
+**Tests.** Two cases of `gateway.test.js`.
 
 **Cost.** None.

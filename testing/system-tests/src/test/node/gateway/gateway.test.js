@@ -5,6 +5,8 @@ import { createServer } from "node:http";
 import { json } from "node:stream/consumers";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { Cluster } from "../../../../../../examples/chat-gateway/cluster.js";
+import { Tails } from "../../../../../../examples/chat-gateway/tails.js";
 import { eventually, gauge, http, nodes, range } from "../kurrent/cluster.js";
 import { startGateway } from "./start.js";
 
@@ -89,6 +91,15 @@ test("one channel's failure sends no other channel's posts to a silent node", as
     own.stop();
     [sound, silent].forEach((node) => node.close());
   }
+});
+
+test("closing some tails does not move the gateway to another node", async () => {
+  const cluster = new Cluster(nodes.map((node) => node.http));
+  const tails = new Tails(cluster);
+  await new Promise((onOpen) => tails.follow("closed", { onOpen }));
+  tails.close();
+  await sleep(200);
+  assert.equal(cluster.node, nodes[0].http);
 });
 
 test("channels are listed, counted and read from a time", async () => {
