@@ -15,6 +15,7 @@ import io.streamlift.kurrent.schema.Nothing;
 import io.streamlift.kurrent.schema.ReadRequest;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.budget.Budget;
+import io.streamlift.protocol.budget.HeapPlan;
 import io.streamlift.protocol.cluster.ClusterView;
 import java.util.List;
 import java.util.Locale;
@@ -48,7 +49,7 @@ public final class KurrentApi {
     private final BooleanSupplier serving;
     private final Map<String, Method> methods = new TreeMap<>();
     private final SharedTails tails;
-    private final GrpcServer server = new GrpcServer(this::start);
+    private final GrpcServer server;
 
     /**
      * @param url at which clients reach this node, as the registry has it
@@ -62,7 +63,9 @@ public final class KurrentApi {
             Supplier<StreamliftClient> client,
             Supplier<ClusterView> view,
             BooleanSupplier serving,
-            TailMemory tailMemory) {
+            TailMemory tailMemory,
+            HeapPlan heap) {
+        server = new GrpcServer(this::start, heap);
         tails = new SharedTails(tailMemory);
         this.doorkeeper = doorkeeper;
         this.client = client;

@@ -25,6 +25,7 @@ import io.streamlift.kurrent.schema.Target;
 import io.streamlift.kurrent.schema.Time;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.budget.Budget;
+import io.streamlift.protocol.budget.HeapPlan;
 import java.net.SocketAddress;
 import java.util.List;
 import java.util.Optional;
@@ -162,7 +163,8 @@ class GrpcFuzzTest {
                     throw new AssertionError("no test asks for gossip");
                 },
                 () -> true,
-                new TailMemory(32 << 20));
+                new TailMemory(32 << 20),
+                HeapPlan.ofThisProcess());
         // Netty tells a server from a client by the parent.
         EmbeddedChannel channel =
                 new EmbeddedChannel(new LocalServerChannel(), DefaultChannelId.newInstance(), true, false);

@@ -13,6 +13,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.streamlift.client.sharing.TailMemory;
 import io.streamlift.kurrent.grpc.CutOff;
 import io.streamlift.protocol.budget.Budget;
+import io.streamlift.protocol.budget.HeapPlan;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
@@ -76,7 +77,8 @@ final class RawCaller implements AutoCloseable {
                         () -> node.streams().client(),
                         () -> VIEW,
                         () -> true,
-                        new TailMemory(32 << 20))::adopt,
+                        new TailMemory(32 << 20),
+                        HeapPlan.ofThisProcess())::adopt,
                 cutOff);
     }
 

@@ -26,6 +26,7 @@ import io.streamlift.kurrent.grpc.Receiver;
 import io.streamlift.kurrent.schema.BatchPart;
 import io.streamlift.kurrent.schema.NewEvent;
 import io.streamlift.kurrent.schema.Target;
+import io.streamlift.protocol.budget.HeapPlan;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
@@ -117,23 +118,25 @@ class StalledStreamTest {
     void callsThatAreHeldBackLeaveTheConnectionOpenToOthers() throws Exception {
         int calls = 40;
         CountDownLatch arrived = new CountDownLatch(calls);
-        GrpcServer server = new GrpcServer(call -> {
-            call.setReading(false);
-            return new Receiver() {
-                @Override
-                public int maxMessageBytes() {
-                    return 1 << 20;
-                }
+        GrpcServer server = new GrpcServer(
+                call -> {
+                    call.setReading(false);
+                    return new Receiver() {
+                        @Override
+                        public int maxMessageBytes() {
+                            return 1 << 20;
+                        }
 
-                @Override
-                public void message(byte[] encoded) {
-                    arrived.countDown();
-                }
+                        @Override
+                        public void message(byte[] encoded) {
+                            arrived.countDown();
+                        }
 
-                @Override
-                public void sentAll() {}
-            };
-        });
+                        @Override
+                        public void sentAll() {}
+                    };
+                },
+                HeapPlan.ofThisProcess());
         try (RawCaller port = new RawCaller(server::adopt, new CutOff())) {
             callOnOneConnection(port, Collections.nCopies(calls, GrpcFuzzTest.body(append(0, "dead"))));
 

@@ -14,6 +14,7 @@ import io.streamlift.node.host.ClientLink;
 import io.streamlift.node.host.Host;
 import io.streamlift.node.host.LocalWatermark;
 import io.streamlift.node.host.NodeSettings;
+import io.streamlift.protocol.budget.HeapPlan;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.net.Addresses;
 import io.streamlift.protocol.registry.AdminRequest;
@@ -85,6 +86,7 @@ public final class NodeServer {
     private final RegistryLink registry;
     private final ReadinessLatch readiness;
     private final Authenticator gate;
+    private final HeapPlan heap = HeapPlan.ofThisProcess();
     private final NativePort port;
     private final Relays relays;
     private final KurrentApi kurrent;
@@ -101,9 +103,6 @@ public final class NodeServer {
         if (System.getProperty("io.netty.leakDetection.level") == null) {
             ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         }
-        // A third of the heap is the core's to account for; the collector needs the rest to stay ahead without pauses.
-        // Socket buffers are outside the heap, under a limit that is by default as large.
-        long heapBytes = Runtime.getRuntime().maxMemory();
         Optional<FaultSwitch> faults = Optional.ofNullable(options.faultFile()).map(FaultSwitch::new);
         faults.ifPresent(switched -> acceptor.repeat(FaultSwitch.REFRESH_MILLIS, switched::refresh));
         storage = DiskStorage.open(
@@ -123,7 +122,7 @@ public final class NodeServer {
                 new MembersFile(options.dataDir().resolve(DiskStorage.REGISTRY_MEMBERS)));
         gate = new Authenticator(options.tls(), registry::ask);
         readiness = new ReadinessLatch(acceptor, registry::ask);
-        port = new NativePort(Addresses.resolve(options.listen()), gate, acceptor, loops, heapBytes / 4);
+        port = new NativePort(Addresses.resolve(options.listen()), gate, acceptor, loops, heap);
 
         Optional<SslContext> peerTls = gate.peerTls();
         relays = new Relays(
@@ -133,10 +132,10 @@ public final class NodeServer {
         port.relayWith(relays);
         registry.relayThrough(this::addressesOfPeers, peerTls.orElse(null));
         port.readHistoryOn(historyLoop);
-        HistoryLinks history = new HistoryLinks(historyLoop, serving, peerTls, heapBytes / 8);
+        HistoryLinks history = new HistoryLinks(historyLoop, serving, peerTls, heap.historyLinkBytes());
         List<Host> hosts = new ArrayList<>();
         for (Loop loop : loops) {
-            PeerLinks peers = new PeerLinks(loop, hosts.size(), serving, peerTls, heapBytes / 2 / loops.size());
+            PeerLinks peers = new PeerLinks(loop, hosts.size(), serving, peerTls, heap.peerLinkBytes() / loops.size());
             Host host = new LoopHost(loop, peers, history, registry, gate);
             hosts.add(faults.map(switched -> switched.wrap(host)).orElse(host));
         }
@@ -145,7 +144,7 @@ public final class NodeServer {
                 options.zone(),
                 options.advertised(),
                 options.advertisedHttp(),
-                heapBytes / 3,
+                heap.coreBytes(),
                 options.replacesLostDisk());
         LocalWatermark localWatermark = SharedMemoryWatermark.open(Path.of("/dev/shm"), options.dataDir());
         node = new Node(settings, storage.storage(), localWatermark, hosts, UUID::randomUUID, new Outcome());
@@ -154,14 +153,15 @@ public final class NodeServer {
                 () -> node.stats().snapshot().getOrDefault("cached_replicas", 0L), IdleGc::collectInBackground);
         acceptor.repeat(IdleGc.CHECK_MILLIS, ebb::check);
         HeapSizer.of(options.loops()).ifPresent(plateau -> acceptor.repeat(HeapSizer.CHECK_MILLIS, plateau::level));
-        TailMemory tailMemory = new TailMemory(Math.clamp(heapBytes / 8, 20 << 20, 256 << 20));
+        TailMemory tailMemory = new TailMemory(heap.tailEventBytes());
         kurrent = new KurrentApi(
                 options.advertisedHttp(),
                 new GrpcDoorkeeper(gate),
                 this::ownClient,
                 node::view,
                 this::isServing,
-                tailMemory);
+                tailMemory,
+                heap);
         http = new HttpApi(
                 Addresses.resolve(options.http()),
                 gate,
@@ -170,6 +170,7 @@ public final class NodeServer {
                 this::stats,
                 this::hasStoodStillSince,
                 tailMemory,
+                heap,
                 kurrent::adopt);
     }
 
@@ -287,7 +288,7 @@ public final class NodeServer {
                     bound.getAddress().isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : bound.getAddress();
             ownClient = StreamliftClient.connect(ClientOptions.of(host.getHostAddress() + ":" + bound.getPort())
                     // As much as the budgets of HTTP and gRPC together, which tell callers apart.
-                    .withMaxBytesInFlight(Math.clamp(Runtime.getRuntime().maxMemory() / 4, 32 << 20, 256 << 20))
+                    .withMaxBytesInFlight((int) heap.ownClientBytes())
                     .withSubscriptionWindowBytes(TAIL_WINDOW_BYTES)
                     .withCredentials(options.tls() == null ? Credentials.NONE : Credentials.of(options.tls())));
         }
@@ -346,8 +347,8 @@ public final class NodeServer {
 
     private record Serving(int id, UUID cluster, Node node) implements Endpoint {
         @Override
-        public void receive(byte[] peerFrame) {
-            node.receive(peerFrame);
+        public long receive(byte[] peerFrame) {
+            return node.receive(peerFrame);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.streamlift.cli.serve;
 
+import io.streamlift.protocol.budget.HeapPlan;
 import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.tls.Tls;
 import io.streamlift.server.NodeOptions;
@@ -67,7 +68,7 @@ public final class RunNodeCommand implements Callable<Integer> {
             names = "--cache-mib",
             paramLabel = "MIB",
             description = "How much of the heap storage may take. Default: an eighth, and at most 384.")
-    long cacheMib = Math.clamp((Runtime.getRuntime().maxMemory() >> 20) / 8, 16, 384);
+    long cacheMib = HeapPlan.ofThisProcess().storageBytes() >> 20;
 
     // Lets a node whose disk is gone rejoin with no operator. Off, because a volume that failed to mount looks the
     // same, and its streams at factor 1 or 2 would be given up. Turn it on where disks are disposable, as in a local

@@ -287,7 +287,7 @@ public final class Call {
 
     /** Whether the node's calls together hold so little that this one may keep more than it needs. */
     public boolean hasMemoryToSpare() {
-        return shares.memory().isBudgetHalfFree();
+        return shares.memory().hasRoomToSpare();
     }
 
     public void release(long bytes) {

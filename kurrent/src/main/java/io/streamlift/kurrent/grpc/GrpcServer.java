@@ -23,6 +23,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.streamlift.protocol.budget.Budget;
+import io.streamlift.protocol.budget.HeapPlan;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
@@ -37,8 +38,6 @@ public final class GrpcServer {
 
     /** Beyond the node's own limit, since a client keeps all its subscriptions on one connection, and at this limit waits without a word. */
     private static final int MAX_CALLS_A_CONNECTION = 2 * MAX_CALLS;
-
-    private static final int HEAP_BYTES_A_CALL = 10_000;
 
     /** A connection is closed once this many of its calls in a row have been turned away. */
     private static final int MAX_TURNED_AWAY = 1_000;
@@ -68,8 +67,8 @@ public final class GrpcServer {
     private final AtomicInteger calls = new AtomicInteger();
 
     /** {@code methods} starts serving a call, or throws {@link CallException}. */
-    public GrpcServer(Function<Call, Receiver> methods) {
-        this(methods, Budget.ofHeap(HEAP_BYTES_A_CALL, 1, MAX_CALLS), Budget.ofHeap(8, 20 << 20, 128 << 20));
+    public GrpcServer(Function<Call, Receiver> methods, HeapPlan heap) {
+        this(methods, heap.grpcCalls(MAX_CALLS), heap.bodyBytes());
     }
 
     GrpcServer(Function<Call, Receiver> methods, Budget slots, Budget memory) {

@@ -36,6 +36,8 @@ public final class Budget {
     private static final long PROGRESS_NANOS = 1_000_000_000;
 
     private final long capacity;
+    private final BudgetPool pool;
+    private final double heapBytesEach;
 
     /** The callers that hold anything, by identity. */
     private final Map<Object, Account> accounts = new HashMap<>();
@@ -49,7 +51,13 @@ public final class Budget {
     private long draining;
 
     public Budget(long capacity) {
+        this(capacity, new BudgetPool(Long.MAX_VALUE), 0);
+    }
+
+    Budget(long capacity, BudgetPool pool, double heapBytesEach) {
         this.capacity = capacity;
+        this.pool = pool;
+        this.heapBytesEach = heapBytesEach;
     }
 
     /** A budget of one unit for each {@code heapBytesEach} of this JVM's largest heap, within the given range. */
@@ -72,6 +80,28 @@ public final class Budget {
 
     public long used() {
         return used.get();
+    }
+
+    double usedHeapBytes() {
+        return heapBytesEach * used();
+    }
+
+    synchronized double evictableHeapBytes() {
+        return heapBytesEach * (used() - pinned);
+    }
+
+    /** Says whether it did. */
+    synchronized boolean evictOneIfOver(long heapBytes) {
+        boolean isOver = evictableHeapBytes() > heapBytes;
+        if (isOver) {
+            chooseAccount().stalest().evict();
+        }
+        return isOver;
+    }
+
+    /** What cannot be evicted leaves a fifth of the pool to the other budgets, and each caller leaves some to the others. */
+    private boolean poolLetsPin(long more, long callersTotal) {
+        return heapBytesEach * (pinned + more + callersTotal / 12.0) <= 0.8 * pool.capacityBytes;
     }
 
     private void evictExcess() {
@@ -199,8 +229,9 @@ public final class Budget {
                     }
                     evictExcess();
                 }
-                return !isClosed();
             }
+            pool.evictExcess();
+            return !isClosed();
         }
 
         /**
@@ -214,13 +245,16 @@ public final class Budget {
                 long already = state == State.PINNED ? amount : 0;
                 Account account = accounts.get(identity);
                 long callers = account == null ? 0 : account.pinned - already;
-                if (isClosed() || 2 * wanted > capacity - (pinned - already) - callers / 4) {
+                if (isClosed()
+                        || 2 * wanted > capacity - (pinned - already) - callers / 4
+                        || !poolLetsPin(wanted - already, callers + wanted)) {
                     return false;
                 }
                 become(State.PINNED, wanted);
                 evictExcess();
-                return true;
             }
+            pool.evictExcess();
+            return true;
         }
 
         /** Gives some back, which counts as progress. */
@@ -232,8 +266,9 @@ public final class Budget {
             }
         }
 
-        public boolean isBudgetHalfFree() {
-            return used() <= capacity / 2;
+        /** Whether half of the budget is free, and its pool is not about to evict. */
+        public boolean hasRoomToSpare() {
+            return used() <= capacity / 2 && pool.usedBytes() <= 0.9 * pool.capacityBytes;
         }
 
         /** Records progress. It costs one plain write. */

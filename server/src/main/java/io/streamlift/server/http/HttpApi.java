@@ -15,6 +15,7 @@ import io.streamlift.client.sharing.TailMemory;
 import io.streamlift.kurrent.grpc.CutOff;
 import io.streamlift.kurrent.grpc.Standstills;
 import io.streamlift.protocol.budget.Budget;
+import io.streamlift.protocol.budget.HeapPlan;
 import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.metrics.NodeMetrics;
 import java.net.InetSocketAddress;
@@ -61,9 +62,10 @@ public final class HttpApi implements AutoCloseable {
             Supplier<NodeMetrics> stats,
             Standstills standstills,
             TailMemory tailMemory,
+            HeapPlan heap,
             BiConsumer<ChannelPipeline, Budget.Share> grpc) {
         this.grpc = grpc;
-        traffic = new Traffic(tailMemory);
+        traffic = new Traffic(tailMemory, heap);
         // In this order, browsers and curl get HTTP/1.1. Only gRPC clients, which offer nothing else, get HTTP/2.
         Optional<SslContext> tls = gate.publicTls("http/1.1", "h2");
         routes = new Routes(gate, client, serving, () -> metrics(serving.getAsBoolean(), stats));

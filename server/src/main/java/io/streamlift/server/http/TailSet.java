@@ -29,7 +29,7 @@ import tools.jackson.core.JsonGenerator;
 final class TailSet {
     private static final int MAX_BACKLOG_BYTES = 4 << 20;
 
-    /** What a tail counts as beside its name. It is more than it takes, since the budget is the whole heap. */
+    /** What a tail counts as beside its name. It takes about two thirds of that. */
     private static final int TAIL_BYTES = 2_320;
 
     /** The set, the node's own client and the stream's leader each keep a name, some of them more than once. */

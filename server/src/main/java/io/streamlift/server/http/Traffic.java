@@ -4,6 +4,7 @@ import io.streamlift.client.sharing.SharedTails;
 import io.streamlift.client.sharing.TailMemory;
 import io.streamlift.kurrent.grpc.CutOff;
 import io.streamlift.protocol.budget.Budget;
+import io.streamlift.protocol.budget.HeapPlan;
 import io.streamlift.registry.wire.Descriptors;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,15 +14,13 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** What all HTTP connections share: their budgets and their counts. */
 final class Traffic {
-    private static final int HEAP_BYTES_A_CONNECTION = 256 << 10;
+    final Budget connections;
 
-    final Budget connections = Budget.ofHeap(HEAP_BYTES_A_CONNECTION, 1, Descriptors.forHttpPort());
+    /** Request bodies and unsent answers, other than the events of tails. */
+    final Budget memory;
 
-    /** Request bodies and unsent answers, other than the events of tails. The least leaves room to pin the largest body. */
-    final Budget memory = Budget.ofHeap(8, 20 << 20, 128 << 20);
-
-    /** The tails of all {@link TailSet}s, by {@link TailSet#charge}. One set can pin half of it. */
-    final Budget tailsInSets = Budget.ofHeap(1, 1, Long.MAX_VALUE);
+    /** The tails of all {@link TailSet}s, by {@link TailSet#charge}. */
+    final Budget tailsInSets;
 
     /** By id. Each has a connection, which bounds them. */
     final Map<String, TailSet> tailSets = new ConcurrentHashMap<>();
@@ -34,7 +33,10 @@ final class Traffic {
     private final LongAdder requests = new LongAdder();
     private final LongAdder serverErrors = new LongAdder();
 
-    Traffic(TailMemory tailMemory) {
+    Traffic(TailMemory tailMemory, HeapPlan heap) {
+        connections = heap.httpConnections(Descriptors.forHttpPort());
+        memory = heap.bodyBytes();
+        tailsInSets = heap.tailsInSets();
         sharedTails = new SharedTails(tailMemory);
     }
 

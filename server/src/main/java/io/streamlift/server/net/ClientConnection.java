@@ -45,8 +45,11 @@ final class ClientConnection extends Connection implements ClientLink {
     private static final int STOP_READING_BYTES = 8 << 20;
     private static final int DISCONNECT_BYTES = 128 << 20;
 
-    /** What a connection may hold each way without being charged, so that ordinary traffic never takes the budget's lock. */
+    /** What a connection may leave unsent without being charged, so that ordinary traffic never takes the budget's lock. */
     private static final int ALLOWANCE_BYTES = 16 << 10;
+
+    /** The same for an unfinished frame. That is on the heap, and the connection's place pays for it. */
+    private static final int FRAME_ALLOWANCE_BYTES = 4 << 10;
 
     /** Replaces {@link #UNWRITABLE_BYTES} while the clients' memory is more than half used. */
     private static final int UNWRITABLE_WHEN_TIGHT_BYTES = 64 << 10;
@@ -213,7 +216,7 @@ final class ClientConnection extends Connection implements ClientLink {
     @Override
     void afterRead() {
         holdUnfinished(closed ? 0 : frames.heldBytes());
-        if (unfinishedBytes > ALLOWANCE_BYTES) {
+        if (unfinishedBytes > FRAME_ALLOWANCE_BYTES) {
             // Each part counts as progress, since evicting by age would let no large frame finish under overload.
             // It counts only after the growth, so that among busy connections the one that asks for more gives way.
             held.identifyAs(slot);
@@ -362,7 +365,7 @@ final class ClientConnection extends Connection implements ClientLink {
     }
 
     private void holdUnfinished(int bytes) {
-        int moreBytes = Math.max(bytes, ALLOWANCE_BYTES) - Math.max(unfinishedBytes, ALLOWANCE_BYTES);
+        int moreBytes = Math.max(bytes, FRAME_ALLOWANCE_BYTES) - Math.max(unfinishedBytes, FRAME_ALLOWANCE_BYTES);
         unfinishedBytes = bytes;
         if (moreBytes > 0) {
             held.hold(moreBytes);

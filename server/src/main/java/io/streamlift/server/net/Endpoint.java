@@ -15,7 +15,8 @@ public interface Endpoint {
 
     UUID cluster();
 
-    void receive(byte[] peerFrame);
+    /** Returns the size to which compressed events in the frame have been expanded, or 0. */
+    long receive(byte[] peerFrame);
 
     void linkBroke(int peer);
 

@@ -42,8 +42,8 @@ public final class HistoryLinks {
         }
 
         @Override
-        public void receive(byte[] peerFrame) {
-            node.receive(peerFrame);
+        public long receive(byte[] peerFrame) {
+            return node.receive(peerFrame);
         }
 
         @Override

@@ -49,7 +49,7 @@ public final class Intake {
     }
 
     /** Counts input that has just been given to the core. */
-    public void handedOut(int bytes) {
+    public void handedOut(long bytes) {
         unmarkedBytes += bytes;
         if (unmarkedBytes < limitBytes / MARKERS_PER_LIMIT) {
             return;

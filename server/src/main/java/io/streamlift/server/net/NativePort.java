@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.streamlift.protocol.budget.Budget;
+import io.streamlift.protocol.budget.HeapPlan;
 import io.streamlift.registry.wire.Descriptors;
 import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.loop.Arrivals;
@@ -20,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The one port that clients and peers connect to. It turns everyone away until it is given a node to serve. */
 public final class NativePort {
-    private static final int HEAP_BYTES_A_CONNECTION = 64 << 10;
-
     /** A turn reads at most this many times this much from one socket, so that a busy one delays the rest little. */
     private static final int READS_PER_TURN = 2;
 
@@ -35,7 +34,7 @@ public final class NativePort {
     private final Budget memory;
     private final Authenticator gate;
     private final Optional<SslContext> tls;
-    private final Budget connections = Budget.ofHeap(HEAP_BYTES_A_CONNECTION, 1, Descriptors.forNativePort());
+    private final Budget connections;
     private final Channel listener;
     private volatile @Nullable Endpoint node;
     private volatile @Nullable Relays relays;
@@ -45,14 +44,14 @@ public final class NativePort {
     /** One loop's share of the port. Clients have an intake of their own, so that they cannot crowd out replication. */
     record Lane(Loop loop, Intake fromClients, Intake fromPeers) {}
 
-    /** Binds at once. {@code clientBytes} bounds what all client connections together may hold. */
-    public NativePort(
-            InetSocketAddress address, Authenticator gate, Loop acceptor, List<Loop> loops, long clientBytes) {
+    /** Binds at once. */
+    public NativePort(InetSocketAddress address, Authenticator gate, Loop acceptor, List<Loop> loops, HeapPlan heap) {
         this.gate = gate;
         tls = gate.nativeTls();
         this.loops = loops;
         lanes = loops.stream().map(this::laneOn).toList();
-        memory = new Budget(clientBytes);
+        memory = heap.nativeBytes();
+        connections = heap.nativeConnections(Descriptors.forNativePort());
         ChannelFuture bound = new ServerBootstrap()
                 .group(acceptor.eventLoop())
                 .channel(Sockets.listener())

@@ -3,8 +3,11 @@ package io.streamlift.server.net;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.server.loop.Sockets;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Queue;
 
 /** Frames from one loop of a peer. Nothing goes back this way: answers take this node's own links. */
 final class PeerConnection extends Connection {
@@ -14,7 +17,12 @@ final class PeerConnection extends Connection {
     private final Endpoint node;
     private final int peer;
     private final Intake intake;
-    private final Runnable resume = this::updateReading;
+    private final Runnable resume = this::resume;
+
+    /** What was left of a read when the intake filled. One read can hold hundreds of megabytes of compressed history. */
+    private final Queue<byte[]> unexpanded = new ArrayDeque<>(0);
+
+    private boolean carriesCompressed;
     private boolean saidGoodbye;
 
     PeerConnection(Channel channel, Endpoint node, int peer, Intake intake) {
@@ -30,8 +38,28 @@ final class PeerConnection extends Connection {
             saidGoodbye = true;
             return;
         }
-        node.receive(payload);
-        intake.handedOut(payload.length);
+        if (carriesCompressed && (intake.isFull() || !unexpanded.isEmpty())) {
+            unexpanded.add(payload);
+        } else {
+            handOut(payload);
+        }
+    }
+
+    private void handOut(byte[] payload) {
+        long expandedBytes = node.receive(payload);
+        carriesCompressed |= expandedBytes > 0;
+        intake.handedOut(Math.max(payload.length, expandedBytes));
+    }
+
+    private void resume() {
+        try {
+            while (!unexpanded.isEmpty() && !intake.isFull()) {
+                handOut(unexpanded.remove());
+            }
+            updateReading();
+        } catch (MalformedException bad) {
+            onMalformed(String.valueOf(bad.getMessage()));
+        }
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import io.streamlift.client.sharing.TailMemory;
 import io.streamlift.protocol.budget.Budget;
+import io.streamlift.protocol.budget.HeapPlan;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,7 +23,7 @@ class ApiRequestTest {
                 new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, uri),
                 new byte[0],
                 Runnable::run,
-                new Traffic(new TailMemory(32 << 20)),
+                new Traffic(new TailMemory(32 << 20), HeapPlan.ofThisProcess()),
                 new Budget(1).open(() -> {}),
                 new Requester(0, 0, () -> true, () -> false, consent -> consent));
 

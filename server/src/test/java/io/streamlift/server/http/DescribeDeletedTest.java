@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.sharing.TailMemory;
+import io.streamlift.protocol.budget.HeapPlan;
 import io.streamlift.protocol.client.ClientCodec;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
@@ -82,6 +83,7 @@ class DescribeDeletedTest {
                     NodeMetrics::none,
                     _ -> CompletableFuture.completedFuture(false),
                     new TailMemory(32 << 20),
+                    HeapPlan.ofThisProcess(),
                     (_, _) -> {});
             try {
                 URI uri = URI.create("http://127.0.0.1:" + api.address().getPort() + "/v1/streams/s");

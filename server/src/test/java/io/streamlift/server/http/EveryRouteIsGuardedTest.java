@@ -17,6 +17,7 @@ import io.streamlift.protocol.access.Secret;
 import io.streamlift.protocol.access.Token;
 import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.budget.Budget;
+import io.streamlift.protocol.budget.HeapPlan;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.tls.Tls;
@@ -104,7 +105,7 @@ class EveryRouteIsGuardedTest {
                 head,
                 route.readsBody() ? body.getBytes(StandardCharsets.UTF_8) : new byte[0],
                 Runnable::run,
-                new Traffic(new TailMemory(32 << 20)),
+                new Traffic(new TailMemory(32 << 20), HeapPlan.ofThisProcess()),
                 new Budget(1).open(() -> {}),
                 new Requester(System.nanoTime(), System.nanoTime(), () -> true, () -> false, consent -> consent)));
         return answer.isCompletedExceptionally() && answer.exceptionNow() instanceof Denial denial

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.streamlift.client.sharing.TailMemory;
+import io.streamlift.protocol.budget.HeapPlan;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StoredEvent;
@@ -18,7 +19,7 @@ class GatheringTest {
     private static final int CROWD = 3_000;
     private static final Event EVENT = new Event(new UUID(0, 0), "", new byte[0], new byte[1_000], false);
 
-    private final Traffic traffic = new Traffic(new TailMemory(32 << 20));
+    private final Traffic traffic = new Traffic(new TailMemory(32 << 20), HeapPlan.ofThisProcess());
     private long end = 50;
     private long goneAfterFirstStep;
     private long firstKept;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.sharing.TailMemory;
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.budget.HeapPlan;
 import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.metrics.NodeMetrics;
 import java.io.InputStream;
@@ -52,6 +53,7 @@ class HttpApiTest {
             () -> NodeMetrics.none().with(Map.of("tails", 2L, "tails_total", 5L)),
             _ -> CompletableFuture.completedFuture(false),
             new TailMemory(32 << 20),
+            HeapPlan.ofThisProcess(),
             (_, _) -> {
                 this.grpcIsBusy.complete(true);
                 this.grpcMayGoOn.join();

@@ -13,6 +13,7 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.sharing.TailMemory;
 import io.streamlift.protocol.access.Token;
 import io.streamlift.protocol.budget.Budget;
+import io.streamlift.protocol.budget.HeapPlan;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.server.access.Authenticator;
@@ -136,7 +137,7 @@ class HttpFuzzTest {
                         channel.eventLoop(),
                         new SiteCheck(true, "localhost"),
                         routes,
-                        new Traffic(new TailMemory(32 << 20))));
+                        new Traffic(new TailMemory(32 << 20), HeapPlan.ofThisProcess())));
         channel.writeInbound(Unpooled.wrappedBuffer(bytes));
         channel.runPendingTasks();
         StringBuilder answer = new StringBuilder();

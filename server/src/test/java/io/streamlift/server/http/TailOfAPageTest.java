@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.sharing.TailMemory;
 import io.streamlift.protocol.budget.Budget;
+import io.streamlift.protocol.budget.HeapPlan;
 import io.streamlift.server.access.Caller;
 import org.junit.jupiter.api.Test;
 
@@ -30,7 +31,7 @@ class TailOfAPageTest {
                 head,
                 new byte[0],
                 Runnable::run,
-                new Traffic(new TailMemory(32 << 20)),
+                new Traffic(new TailMemory(32 << 20), HeapPlan.ofThisProcess()),
                 new Budget(1).open(() -> {}),
                 new Requester(0, 0, () -> true, () -> false, consent -> consent));
         try (StreamliftClient unused = StreamliftClient.connect("127.0.0.1:1")) {

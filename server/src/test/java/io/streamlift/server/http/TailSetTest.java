@@ -8,6 +8,7 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.sharing.TailMemory;
 import io.streamlift.client.sharing.TailStart;
 import io.streamlift.protocol.budget.Budget;
+import io.streamlift.protocol.budget.HeapPlan;
 import io.streamlift.server.access.Caller;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,8 +17,8 @@ import org.junit.jupiter.api.Test;
 class TailSetTest {
     private static final int ASKED = 200;
 
-    /** What the other sets leave of the budget, as that many tails with short names. */
-    private static final int ROOM_TAILS = 200;
+    /** What the other sets leave of the budget, as that many tails with short names. A set may take twelve thirteenths of it. */
+    private static final int ROOM_TAILS = 108;
 
     private static final int SHORT_TAIL_BYTES = 2_400;
 
@@ -28,7 +29,7 @@ class TailSetTest {
     }
 
     private static int tailsTaken(String prefix) {
-        Traffic traffic = new Traffic(new TailMemory(32 << 20));
+        Traffic traffic = new Traffic(new TailMemory(32 << 20), new HeapPlan(512 << 20));
         fillAlmost(traffic.tailsInSets);
         var changes = new TailChanges(
                 IntStream.range(0, ASKED)
@@ -46,15 +47,14 @@ class TailSetTest {
         }
     }
 
-    /** A share may pin only half of what is left. */
     private static void fillAlmost(Budget budget) {
-        long room = ROOM_TAILS
-                * SHORT_TAIL_BYTES
-                * budget.capacity()
-                / Runtime.getRuntime().maxMemory();
-        for (long left = budget.capacity(); left > room; left = budget.capacity() - budget.used()) {
-            assertThat(budget.open(() -> {}).identify(new Object()).pin(Math.min(left / 2, left - room)))
-                    .isTrue();
+        Budget.Share room = budget.open(() -> {});
+        assertThat(room.pin(ROOM_TAILS * SHORT_TAIL_BYTES)).isTrue();
+        for (long bytes = budget.capacity(); bytes > 0; ) {
+            if (!budget.open(() -> {}).identify(new Object()).pin(bytes)) {
+                bytes /= 2;
+            }
         }
+        room.close();
     }
 }

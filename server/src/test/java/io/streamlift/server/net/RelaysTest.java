@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.authority.Authority;
 import io.streamlift.authority.Holder;
 import io.streamlift.node.host.ClientLink;
+import io.streamlift.protocol.budget.HeapPlan;
 import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.tls.Tls;
 import io.streamlift.protocol.wire.Frames;
@@ -127,7 +128,7 @@ class RelaysTest {
                 new Authenticator(tls, _ -> new CompletableFuture<>()),
                 loop,
                 List.of(loop),
-                64 << 20);
+                new HeapPlan(256 << 20));
         port.serve(new BareNode(1, CLUSTER));
         port.relayWith(new Relays(relayLoop, destinations, destinations));
         return port;
@@ -159,7 +160,7 @@ class RelaysTest {
     /** Nothing that is relayed may reach the relay's own node. */
     private record BareNode(int id, UUID cluster) implements Endpoint {
         @Override
-        public void receive(byte[] peerFrame) {
+        public long receive(byte[] peerFrame) {
             throw new AssertionError("a frame reached the relay's node");
         }
 

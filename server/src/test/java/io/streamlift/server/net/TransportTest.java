@@ -9,6 +9,7 @@ import io.streamlift.authority.Authority;
 import io.streamlift.authority.Holder;
 import io.streamlift.node.host.ClientLink;
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.budget.HeapPlan;
 import io.streamlift.protocol.client.ClientCodec;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
@@ -70,7 +71,11 @@ class TransportTest {
                 : null;
         Authenticator gate = new Authenticator(tls, _ -> new CompletableFuture<>());
         port = new NativePort(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), gate, acceptor, loops, 64 << 20);
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                gate,
+                acceptor,
+                loops,
+                new HeapPlan(256 << 20));
         links = new PeerLinks(senderLoop, 1, CompletableFuture.completedFuture(sender), gate.peerTls(), 64 << 20);
         history = new HistoryLinks(senderLoop, CompletableFuture.completedFuture(sender), gate.peerTls(), 64 << 20);
     }
@@ -144,6 +149,32 @@ class TransportTest {
         assertThat(sender.broken.take()).isEqualTo(8);
         assertThat(sender.broken).isEmpty();
         assertThat(receiver.broken).isEmpty();
+    }
+
+    @Test
+    void compressedHistoryIsExpandedNoFasterThanTheLoopsTakeIt() throws Exception {
+        Loop reader = new Loop("history");
+        port.readHistoryOn(reader);
+        port.serve(receiver);
+        receiver.expandedBytes = 1 << 20;
+        CountDownLatch release = new CountDownLatch(1);
+        loops.get(1).execute(() -> awaitQuietly(release));
+        try {
+            IntStream.range(10, 110).forEach(size -> history.send(peer(2), size, _ -> noise(size)));
+            assertThat(receiver.frames.take()).hasSize(10);
+            Thread.sleep(500);
+            assertThat(receiver.frames)
+                    .as("megabytes more, while a loop is busy")
+                    .hasSizeLessThan(5);
+
+            release.countDown();
+            for (int size = 11; size < 110; size++) {
+                assertThat(receiver.frames.take()).hasSize(size);
+            }
+        } finally {
+            release.countDown();
+            reader.close();
+        }
     }
 
     @Test
@@ -244,7 +275,7 @@ class TransportTest {
         port.serve(receiver);
         byte[] frame = Frames.wrap(new byte[Limits.MAX_FRAME_BYTES]);
         int start = (5 << 20) + Frames.HEADER_BYTES + 1; // Its last byte makes the node allocate the whole frame.
-        long charge = Limits.MAX_FRAME_BYTES - (16 << 10);
+        long charge = Limits.MAX_FRAME_BYTES - (4 << 10);
         try (Socket steady = greet();
                 Socket first = greet();
                 Socket second = greet();
@@ -253,7 +284,7 @@ class TransportTest {
             steady.getOutputStream().write(frame, 0, 100);
             // Not a sample: the count is read without its lock, and dips while a share is moved to the back of the
             // queue.
-            long early = (320 << 10) - (16 << 10);
+            long early = (320 << 10) - (4 << 10);
             awaitHeld(bytes -> bytes == early);
             for (Socket stalled : List.of(first, second, third)) {
                 stalled.getOutputStream().write(frame, 0, start);
@@ -424,6 +455,7 @@ class TransportTest {
         final BlockingQueue<List<Request>> batches = new LinkedBlockingQueue<>();
         final CountDownLatch sessionClosed = new CountDownLatch(1);
         volatile String lastThread = "";
+        volatile long expandedBytes;
         private final int id;
 
         Recorder(int id) {
@@ -441,9 +473,10 @@ class TransportTest {
         }
 
         @Override
-        public void receive(byte[] peerFrame) {
+        public long receive(byte[] peerFrame) {
             lastThread = Thread.currentThread().getName();
             frames.add(peerFrame);
+            return expandedBytes;
         }
 
         @Override

@@ -20,6 +20,7 @@ import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.Frames;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.Socket;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Nested;
@@ -61,6 +63,27 @@ class SmallHeapTest {
     class Unsecured extends Attacks {
         Unsecured() throws Exception {
             super(false);
+        }
+
+        @Test
+        void manyLimitsAtOnce() throws Exception {
+            byte[] large = Frames.wrap(new byte[4 << 20]);
+            byte[] small = Frames.wrap(new byte[16_000]);
+            String body = "Content-Length: 4194304\r\n\r\n" + " ".repeat(4_000_000);
+            byte[] part = join(RawCaller.messagePrefix(4 << 10), new byte[4_000]);
+            byte[] calls = calls(60, id -> join(insider.call(id, GOSSIP), frame(RawCaller.DATA, 0, id, part)));
+            String tails = IntStream.range(0, 10_000)
+                    .mapToObj(n -> "{\"stream\": \"followed-" + n + "\"}")
+                    .collect(Collectors.joining(",", "{\"add\": [", "]}"));
+            String set = "Content-Length: " + tails.length() + "\r\n\r\n" + tails;
+            withstands(() -> {
+                repeat(9, () -> readInBackground(insider.http("POST /v1/tails", set)));
+                awaitGauge("http_tails", 40_000);
+                repeat(3_500, () -> insider.greet().getOutputStream().write(small, 0, small.length - 1));
+                repeat(20, () -> insider.greet().getOutputStream().write(large, 0, large.length - 1));
+                repeat(10, () -> insider.http("POST /v1/streams/s/events", body));
+                repeat(150, () -> insider.grpc(calls));
+            });
         }
 
         /** Left out where each connection would cost a TLS handshake. */
@@ -346,6 +369,17 @@ class SmallHeapTest {
                 assertThat(cutOff).isNotInstanceOfAny(ConnectException.class, SocketTimeoutException.class);
             }
         }
+    }
+
+    private static void readInBackground(Socket socket) throws IOException {
+        awaitText(socket, "event: ");
+        Thread.ofVirtual().start(() -> {
+            try {
+                socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+            } catch (IOException closed) {
+                // The attack is over.
+            }
+        });
     }
 
     private static byte[] calls(int count, IntFunction<byte[]> onStream) {

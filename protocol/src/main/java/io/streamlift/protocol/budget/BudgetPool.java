@@ -1,0 +1,47 @@
+package io.streamlift.protocol.budget;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/**
+ * One bound on the heap that several {@link Budget}s stand for. Any of them may be full while the others are quiet. When together they
+ * are over the bound, the one that holds the most evicts, as if it were full.
+ */
+final class BudgetPool {
+    /** A budget that holds less than this fraction of the pool evicts nothing for the others. */
+    private static final int SPARED_FRACTION = 32;
+
+    final long capacityBytes;
+    private final List<Budget> budgets = new CopyOnWriteArrayList<>();
+
+    BudgetPool(long capacityBytes) {
+        this.capacityBytes = capacityBytes;
+    }
+
+    /** A budget of so many units, each of which takes that much of the heap. */
+    Budget add(long units, double heapBytesEach) {
+        Budget budget = new Budget(units, this, heapBytesEach);
+        budgets.add(budget);
+        return budget;
+    }
+
+    /** It takes the budgets' locks one at a time, so the caller must hold none. */
+    void evictExcess() {
+        while (usedBytes() > capacityBytes) {
+            Budget largest = Collections.max(budgets, Comparator.comparingDouble(Budget::evictableHeapBytes));
+            if (!largest.evictOneIfOver(capacityBytes / SPARED_FRACTION)) {
+                return;
+            }
+        }
+    }
+
+    double usedBytes() {
+        double bytes = 0;
+        for (Budget budget : budgets) {
+            bytes += budget.usedHeapBytes();
+        }
+        return bytes;
+    }
+}

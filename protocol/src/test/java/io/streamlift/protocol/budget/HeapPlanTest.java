@@ -1,0 +1,51 @@
+package io.streamlift.protocol.budget;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HeapPlanTest {
+    @ParameterizedTest
+    @ValueSource(longs = {160, 256, 512, 3_200, 65_536})
+    void thePartsFitTheHeapWithEveryBudgetOfThePortsFilled(long heapMib) {
+        HeapPlan plan = new HeapPlan(heapMib << 20);
+        Budget sets = plan.tailsInSets();
+        for (int caller = 0; caller < 1_000; caller++) {
+            sets.open(() -> {}).identify(caller).pin(sets.capacity() / 1_000);
+        }
+        List.of(
+                        plan.nativeConnections(16_000),
+                        plan.nativeBytes(),
+                        plan.httpConnections(3_000),
+                        plan.bodyBytes(),
+                        plan.grpcCalls(200_000),
+                        plan.bodyBytes())
+                .forEach(HeapPlanTest::fill);
+
+        assertThat(plan.ports.usedBytes() + plan.coreBytes() + plan.storageBytes() + plan.tailEventBytes())
+                .isBetween(0.9 * (heapMib << 20), 1.0 * (heapMib << 20));
+    }
+
+    @Test
+    void aLargeRequestTakesItsRoomFromTheBudgetThatHoldsTheMost() {
+        HeapPlan plan = new HeapPlan(256 << 20);
+        Budget.Share connection = plan.httpConnections(3_000).open(() -> {});
+        connection.hold(1);
+        fill(plan.nativeBytes());
+        fill(plan.grpcCalls(200_000));
+
+        assertThat(plan.bodyBytes().open(() -> {}).hold(8 << 20)).isTrue();
+
+        assertThat(plan.ports.usedBytes()).isLessThanOrEqualTo((double) plan.ports.capacityBytes);
+        assertThat(connection.isClosed()).isFalse();
+    }
+
+    private static void fill(Budget budget) {
+        for (int share = 0; share < 200; share++) {
+            budget.open(() -> {}).identify("greedy").hold(budget.capacity() / 200);
+        }
+    }
+}
