@@ -36,8 +36,11 @@ public final class TailMemory {
     /** Roughly what the heap spends on a batch for each reader that waits for it. */
     static final int REFERENCE_BYTES = 128;
 
-    /** Up to this a batch need not wait its turn, so that live events pass readers that are catching up. */
-    private static final int SMALL_BYTES = 32 << 10;
+    /** Readers that are far behind get larger batches than this. A smaller one need not wait its turn behind them. */
+    private static final int SMALL_BYTES = 256 << 10;
+
+    /** A batch of live events is rarely larger than this. */
+    private static final int LIVE_BYTES = 32 << 10;
 
     /** Even a reader that is far behind may wait this long for its next batch. */
     private static final long FETCH_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -123,7 +126,7 @@ public final class TailMemory {
         return bytes
                 + Math.min(bytes, capacity / 8)
                 + paidByCaller.getOrDefault(holder.caller, 0L) / 4
-                + (holder.keepsUp || bytes <= SMALL_BYTES ? 0 : capacity / 4);
+                + (holder.keepsUp ? 0 : capacity / 4 * Math.min(bytes, SMALL_BYTES) / SMALL_BYTES);
     }
 
     /**
@@ -131,7 +134,7 @@ public final class TailMemory {
      * up, and live events, need not: they soon give their room back.
      */
     private long roomOwed(Holder holder, long bytes) {
-        if (queues.isEmpty() || holder.keepsUp || (bytes <= SMALL_BYTES && holder.charges.isEmpty())) {
+        if (queues.isEmpty() || holder.keepsUp || (bytes <= LIVE_BYTES && holder.charges.isEmpty())) {
             return 0;
         }
         Holder next = queues.values().iterator().next().iterator().next();
@@ -368,7 +371,7 @@ public final class TailMemory {
         }
 
         private boolean admits(Charge charge, long bytes) {
-            if (charge.bytes <= SMALL_BYTES && reservedBytes > SMALL_BYTES && fits(this, bytes)) {
+            if (charge.bytes <= LIVE_BYTES && reservedBytes > LIVE_BYTES && fits(this, bytes)) {
                 return true; // The reservation is for another of this reader's tails.
             }
             long reserved = reservedBytes;

@@ -189,6 +189,13 @@ class TailMemoryTest {
         assertThat(stalled).anyMatch(reader -> !reader.evicted);
     }
 
+    @Test
+    void aNewReaderThatIsOnlyALittleBehindPassesSlowOnesOfItsOwnCaller() {
+        assertThat(crowd("app", 100)).anyMatch(reader -> !reader.holds);
+
+        assertThat(new Reader("app", new Charge(200 << 10)).holds).isTrue();
+    }
+
     private List<Reader> crowd(String caller, int count) {
         return Stream.generate(() -> new Reader(caller, new Charge(MIB)))
                 .limit(count)

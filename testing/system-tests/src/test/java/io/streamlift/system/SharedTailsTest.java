@@ -13,12 +13,15 @@ import io.streamlift.client.sharing.TailMemory;
 import io.streamlift.client.sharing.TailReader;
 import io.streamlift.client.sharing.TailStart;
 import io.streamlift.protocol.stream.StoredEvent;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -68,6 +71,35 @@ class SharedTailsTest {
                     () -> !faults.isEmpty() || followers.stream().allMatch(follower -> follower.next == ROUNDS));
             assertThat(faults).isEmpty();
             TestCluster.eventually("each stream has one subscription", () -> shared.subscriptions() == streams.size());
+        }
+    }
+
+    @Test
+    void aTailThatIsAddedBesideBusyOnesGetsTurnAfterTurn() throws IOException, InterruptedException {
+        try (TestCluster cluster = new TestCluster("turns", 1)) {
+            TailReader reader = shared.newReader(
+                    cluster.client, TestCluster.PATIENCE, "token", 1 << 20, () -> faults.add("evicted"));
+            BlockingQueue<SharedBatch> unread = new LinkedBlockingQueue<>();
+            List<String> busy = TestCluster.names("busy/", 5);
+            busy.forEach(stream -> StreamContents.fill(cluster, stream, 100, 30_000));
+            StreamContents.fill(cluster, "added", 30, 30_000);
+            busy.forEach(stream -> reader.follow(stream, TailStart.at(0), true, new Follower(0, unread::add)));
+            TestCluster.eventually("the reader has a backlog", () -> unread.size() >= 2);
+
+            Follower added = new Follower(0, unread::add);
+            reader.follow("added", TailStart.at(0), true, added);
+            int eventsRead = 0;
+            while (added.next < 30) {
+                // The reader is slower than the node, so its backlog never drains by itself.
+                Thread.sleep(50);
+                SharedBatch batch = unread.take();
+                eventsRead += batch.events().size();
+                reader.taken(batch);
+            }
+
+            assertThat(eventsRead).as("of all 530 events").isLessThan(350);
+            assertThat(faults).isEmpty();
+            reader.stop();
         }
     }
 
