@@ -56,7 +56,14 @@ public final class BlockingClient {
     /** Returns once the subscription is open, so that no later append can be missed by one that starts at the end. */
     public EventCursor subscribe(String stream, long from) {
         requireThreadThatMayWait();
-        return new EventCursor(client, stream, from);
+        return new EventCursor(listener -> client.subscribe(stream, from, listener));
+    }
+
+    /** The same, from the {@link #positionAt} that time. */
+    public EventCursor subscribe(String stream, Instant time) {
+        Place place = await(client.placeAt(stream, time));
+        return new EventCursor(
+                listener -> client.resume(stream, place.position(), place.recoveryEpoch(), true, listener));
     }
 
     /** Every stream that {@link StreamliftClient#list} finds. Pages are fetched as they are needed. */

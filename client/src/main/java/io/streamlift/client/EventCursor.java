@@ -7,6 +7,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** A subscription that one thread pulls events from. What it has not pulled is bounded by the subscription window. */
@@ -15,9 +16,9 @@ public final class EventCursor implements AutoCloseable {
     private final Subscription subscription;
     private final long startPosition;
 
-    EventCursor(StreamliftClient client, String stream, long from) {
+    EventCursor(Function<SubscriptionListener, Subscription> subscribe) {
         CompletableFuture<Long> opened = new CompletableFuture<>();
-        subscription = client.subscribe(stream, from, new SubscriptionListener() {
+        subscription = subscribe.apply(new SubscriptionListener() {
             @Override
             public void onOpen(long position) {
                 opened.complete(position);

@@ -234,11 +234,17 @@ public final class StreamliftClient implements AutoCloseable {
      * each doubling of the stream's length. Where times have fallen, it also reads the events that lie within the fall of that time.
      */
     public CompletableFuture<Long> positionAt(String stream, Instant time) {
+        return placeAt(stream, time).thenApply(Place::position);
+    }
+
+    /** The same, for a subscription. A bare position could be from before a recovery or a restore, and would be told "lost". */
+    public CompletableFuture<Place> placeAt(String stream, Instant time) {
         return search(
                 stream,
                 time,
                 false,
-                (end, event) -> event.map(StoredEvent::position).orElse(end));
+                (times, event) -> new Place(
+                        event.map(StoredEvent::position).orElse(times.nextPosition()), times.recoveryEpoch()));
     }
 
     /**
@@ -246,8 +252,8 @@ public final class StreamliftClient implements AutoCloseable {
      * backward the last with that time or an earlier one. Like a read, it fails if there is no such stream.
      */
     public CompletableFuture<Optional<StoredEvent>> eventAt(String stream, Instant time, boolean backward) {
-        return search(stream, time, backward, (end, event) -> {
-            if (end == 0) {
+        return search(stream, time, backward, (times, event) -> {
+            if (times.nextPosition() == 0) {
                 throw new StreamliftException(ErrorCode.NO_SUCH_STREAM, "the stream " + stream + " has no events");
             }
             return event;
@@ -255,7 +261,10 @@ public final class StreamliftClient implements AutoCloseable {
     }
 
     private <T> CompletableFuture<T> search(
-            String stream, Instant time, boolean backward, BiFunction<Long, Optional<StoredEvent>, T> answer) {
+            String stream,
+            Instant time,
+            boolean backward,
+            BiFunction<Response.Times, Optional<StoredEvent>, T> answer) {
         Steps steps = new Steps(this);
         long timeMillis = (backward ? time : time.plusNanos(999_999)).toEpochMilli();
         return withName(
@@ -264,7 +273,7 @@ public final class StreamliftClient implements AutoCloseable {
                         .times()
                         .thenCompose(times -> new TimeLookup(steps, name, timeMillis, backward)
                                 .search(times)
-                                .thenApply(event -> answer.apply(times.nextPosition(), event))));
+                                .thenApply(event -> answer.apply(times, event))));
     }
 
     /** Asks the registry where the stream lives. */

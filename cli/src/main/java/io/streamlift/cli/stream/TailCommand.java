@@ -75,6 +75,6 @@ public final class TailCommand implements Callable<Integer> {
     }
 
     private EventCursor subscribe(BlockingClient client) {
-        return client.subscribe(stream, fromTime == null ? from : client.positionAt(stream, fromTime));
+        return fromTime == null ? client.subscribe(stream, from) : client.subscribe(stream, fromTime);
     }
 }

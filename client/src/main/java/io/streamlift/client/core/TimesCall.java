@@ -31,7 +31,11 @@ final class TimesCall extends StreamCall {
         } else if (response instanceof Response.Retained old) {
             // A node of the second release has no index, and that release takes the times for sorted.
             var all = new TimeRange(old.firstPosition(), old.nextPosition(), 0, Long.MAX_VALUE, 0);
-            finish(new Response.Times(old.id(), old.nextPosition(), all.count() > 0 ? List.of(all) : List.of()));
+            finish(new Response.Times(
+                    old.id(),
+                    old.nextPosition(),
+                    old.record().recovery().epoch(),
+                    all.count() > 0 ? List.of(all) : List.of()));
         } else {
             failOn(response);
         }
@@ -40,7 +44,7 @@ final class TimesCall extends StreamCall {
     @Override
     void rejected(Response.Failure failure, Dispatcher dispatcher) {
         if (failure.code() == ErrorCode.NO_SUCH_STREAM) {
-            finish(new Response.Times(0, 0, List.of()));
+            finish(new Response.Times(0, 0, 0, List.of()));
         } else {
             super.rejected(failure, dispatcher);
         }

@@ -26,8 +26,11 @@ final class TimeIndexer {
         long firstKept = Math.max(first, replica.log().floor());
         long from = times.firstGapFrom(firstKept);
         if (from >= end) {
-            call.answer(
-                    new Response.Times(call.id(), end, times.between(first, end).ranges()));
+            call.answer(new Response.Times(
+                    call.id(),
+                    end,
+                    replica.record().recovery().epoch(),
+                    times.between(first, end).ranges()));
         } else if (!call.timeOutIfOverdue(shard.nowMillis(), replica.record())) {
             PageReader.fetch(shard, replica, call, from, times.endOfGapAt(from, end), false, events -> {
                 shard.replicas.indexTimes(replica, firstKept, from, events);

@@ -76,8 +76,12 @@ public sealed interface Response {
             GoneIds goneIds)
             implements Response {}
 
-    /** How the times of a stream lie. The ranges are in order, and cover every event that is kept. */
-    record Times(long id, long nextPosition, List<TimeRange> ranges) implements Response {}
+    /**
+     * How the times of a stream lie. The ranges are in order, and cover every event that is kept.
+     *
+     * @param recoveryEpoch that of the stream's last forced recovery or restore, or 0
+     */
+    record Times(long id, long nextPosition, int recoveryEpoch, List<TimeRange> ranges) implements Response {}
 
     /**
      * Ask elsewhere. Ends a subscription.

@@ -126,6 +126,7 @@ final class ResponseCodec {
         } else if (response instanceof Response.Times times) {
             writeHead(TIMES, response, out);
             out.varint(times.nextPosition());
+            out.varint(times.recoveryEpoch());
             out.list(times.ranges(), TimeRange::write);
         } else if (response instanceof Response.Window window) {
             writeHead(WINDOW, response, out);
@@ -202,7 +203,7 @@ final class ResponseCodec {
                         in.varlong(),
                         in.list(AgeMark::read),
                         GoneIds.read(in));
-            case TIMES -> new Response.Times(id, in.varlong(), in.list(TimeRange::read));
+            case TIMES -> new Response.Times(id, in.varlong(), in.varint(), in.list(TimeRange::read));
             case WINDOW -> new Response.Window(in.varint(), in.varint(), in.bool());
             case DEFERRED -> new Response.Deferred(id, in.bool());
             case TOKENS_SYNCED ->

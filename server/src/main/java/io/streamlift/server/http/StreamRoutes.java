@@ -145,13 +145,14 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
             return completedFuture(new Reply.Tail(client, caller, stream, start, false, create));
         }
         boolean tellsStart = time != null || from == StreamliftClient.END;
-        return (time == null ? completedFuture(from) : positionAt(stream, time))
-                .thenApply(
-                        position -> new Reply.Tail(client, caller, stream, TailStart.at(position), tellsStart, create));
+        return (time == null ? completedFuture(TailStart.at(from)) : startAt(stream, time))
+                .thenApply(start -> new Reply.Tail(client, caller, stream, start, tellsStart, create));
     }
 
-    private CompletableFuture<Long> positionAt(String stream, Instant time) {
-        return client.withDeadline(request.requester().timeLeft(DEADLINE)).positionAt(stream, time);
+    private CompletableFuture<TailStart> startAt(String stream, Instant time) {
+        return client.withDeadline(request.requester().timeLeft(DEADLINE))
+                .placeAt(stream, time)
+                .thenApply(place -> TailStart.resuming(place.position(), place.recoveryEpoch()));
     }
 
     private @Nullable Instant fromTime() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -39,6 +40,10 @@ class AfterRestoreTest {
             assertThat(resume(fresh, "0@2"))
                     .as("from a recovery after the backup")
                     .isEqualTo("410");
+            Instant later = Instant.ofEpochMilli(
+                    fresh.blocking.read("s", 4, 1).getFirst().timeMillis() + 1);
+            fill(fresh, "s", 1, 10);
+            fresh.cli("tail s --limit 1 --from-time " + later).succeeded();
             fresh.cli("stream confirm-reset --all").succeeded();
             assertThat(resume(fresh, "2")).isEqualTo("id: 3@" + epoch);
         }
