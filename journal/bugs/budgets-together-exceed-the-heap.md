@@ -8,6 +8,8 @@
 
 **Fix.** `HeapPlan` alone divides the heap. The ports' budgets keep their sizes, and share one `BudgetPool` of what the other parts leave. When that is exceeded, the budget that holds the most evicts. What cannot be evicted may take four fifths.
 
+At first the pool evicted a customer's small request, because it spared an attacker's large one that was still growing. It also measured strangers against a capacity that the budget could no longer reach.
+
 Fixed fractions that fit were rejected, since each limit would have fallen to a fifth. Letting budgets borrow from a common reserve was rejected too: whoever came first would keep it, and others' large requests would be refused.
 
 **Still open.** The bounds within the core's third are separate, and at their worst add up to about the whole heap. Cutting them to fit would lower the documented rates of appends and numbers of subscriptions, and was not tried.

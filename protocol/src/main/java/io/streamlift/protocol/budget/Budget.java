@@ -94,7 +94,12 @@ public final class Budget {
     synchronized boolean evictOneIfOver(long heapBytes) {
         boolean isOver = evictableHeapBytes() > heapBytes;
         if (isOver) {
-            chooseAccount().stalest().evict();
+            Account account = chooseAccount();
+            // Small requests must not go in place of one that is larger than all of them together.
+            if (account.frontRunner != null && 2 * account.frontRunner.amount > account.evictable) {
+                account.frontRunner = null;
+            }
+            account.stalest().evict();
         }
         return isOver;
     }
@@ -115,7 +120,7 @@ public final class Budget {
         Account anonymous = accounts.get(ANONYMOUS);
         long anonymousAmount = anonymous == null ? 0 : anonymous.evictable;
         boolean noOtherChoice = anonymousAmount == used() - pinned;
-        if (noOtherChoice || anonymousAmount > capacity / ANONYMOUS_FRACTION) {
+        if (noOtherChoice || anonymousAmount > Math.min(capacity, used()) / ANONYMOUS_FRACTION) {
             return requireNonNull(anonymous);
         }
         return Collections.max(

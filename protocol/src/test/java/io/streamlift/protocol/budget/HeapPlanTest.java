@@ -43,6 +43,21 @@ class HeapPlanTest {
         assertThat(connection.isClosed()).isFalse();
     }
 
+    @Test
+    void strangersGoFirstThoughTheirBudgetIsFarFromFull() {
+        BudgetPool pool = new BudgetPool(100);
+        Budget calls = pool.add(10_000, 1);
+        Budget.Share known = calls.open(() -> {}).identify("token");
+        known.hold(1);
+
+        for (int call = 0; call < 200; call++) {
+            calls.open(() -> {}).hold(1);
+        }
+
+        assertThat(calls.used()).isEqualTo(100);
+        assertThat(known.isClosed()).isFalse();
+    }
+
     private static void fill(Budget budget) {
         for (int share = 0; share < 200; share++) {
             budget.open(() -> {}).identify("greedy").hold(budget.capacity() / 200);

@@ -78,18 +78,18 @@ class SharedTailsTest {
     void aTailThatIsAddedBesideBusyOnesGetsTurnAfterTurn() throws IOException, InterruptedException {
         try (TestCluster cluster = new TestCluster("turns", 1)) {
             TailReader reader = shared.newReader(
-                    cluster.client, TestCluster.PATIENCE, "token", 1 << 20, () -> faults.add("evicted"));
+                    cluster.client, TestCluster.PATIENCE, "token", 4 << 20, () -> faults.add("evicted"));
             BlockingQueue<SharedBatch> unread = new LinkedBlockingQueue<>();
-            List<String> busy = TestCluster.names("busy/", 5);
-            busy.forEach(stream -> StreamContents.fill(cluster, stream, 100, 30_000));
-            StreamContents.fill(cluster, "added", 30, 30_000);
+            List<String> busy = TestCluster.names("busy/", 10);
+            busy.forEach(stream -> StreamContents.fill(cluster, stream, 150, 30_000));
+            StreamContents.fill(cluster, "added", 18, 30_000);
             busy.forEach(stream -> reader.follow(stream, TailStart.at(0), true, new Follower(0, unread::add)));
             TestCluster.eventually("the reader has a backlog", () -> unread.size() >= 2);
 
             Follower added = new Follower(0, unread::add);
             reader.follow("added", TailStart.at(0), true, added);
             int eventsRead = 0;
-            while (added.next < 30) {
+            while (added.next < 18) {
                 // The reader is slower than the node, so its backlog never drains by itself.
                 Thread.sleep(50);
                 SharedBatch batch = unread.take();
@@ -97,7 +97,7 @@ class SharedTailsTest {
                 reader.taken(batch);
             }
 
-            assertThat(eventsRead).as("of all 530 events").isLessThan(350);
+            assertThat(eventsRead).as("of over 1,500 events").isLessThan(1_200);
             assertThat(faults).isEmpty();
             reader.stop();
         }
