@@ -16,6 +16,6 @@
 
 A first version made "new" and "keeps up" two values of one state. On a slow machine new readers then passed for ones that keep up, and were never cleared. Another took a connection for busy once any call had finished a slice. But a thousand calls advance together, so none finishes one for seconds, and 221 were still evicted.
 
-**Tests.** Five cases of `TailMemoryTest`, and `SharedTailsTest.aTailThatIsAddedBesideBusyOnesGetsTurnAfterTurn`.
+**Tests.** Five cases of `TailMemoryTest`. `SharedTailsTest` checks that tails take turns, but passes with the third fault, which only the outside script shows.
 
 **Cost.** Readers that are catching up have three quarters of the memory.

@@ -3,6 +3,7 @@ package io.streamlift.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.AppendResult;
+import io.streamlift.client.ClientOptions;
 import io.streamlift.client.Events;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
@@ -76,15 +77,21 @@ class SharedTailsTest {
 
     @Test
     void aTailThatIsAddedBesideBusyOnesGetsTurnAfterTurn() throws IOException, InterruptedException {
-        try (TestCluster cluster = new TestCluster("turns", 1)) {
-            TailReader reader = shared.newReader(
-                    cluster.client, TestCluster.PATIENCE, "token", 4 << 20, () -> faults.add("evicted"));
+        // With windows that cannot grow, the busy tails never reach the reader's bound, which would pause them too.
+        try (TestCluster cluster = new TestCluster("turns", 1);
+                StreamliftClient client = StreamliftClient.connect(
+                        ClientOptions.of(cluster.local.process("node-1").address())
+                                .withSubscriptionWindowBytes(128 << 10))) {
+            TailReader reader =
+                    shared.newReader(client, TestCluster.PATIENCE, "token", 4 << 20, () -> faults.add("evicted"));
             BlockingQueue<SharedBatch> unread = new LinkedBlockingQueue<>();
             List<String> busy = TestCluster.names("busy/", 10);
             busy.forEach(stream -> StreamContents.fill(cluster, stream, 150, 30_000));
             StreamContents.fill(cluster, "added", 18, 30_000);
             busy.forEach(stream -> reader.follow(stream, TailStart.at(0), true, new Follower(0, unread::add)));
-            TestCluster.eventually("the reader has a backlog", () -> unread.size() >= 2);
+            TestCluster.eventually(
+                    "the reader has a backlog",
+                    () -> unread.stream().mapToInt(SharedBatch::sizeBytes).sum() >= 1_000_000);
 
             Follower added = new Follower(0, unread::add);
             reader.follow("added", TailStart.at(0), true, added);
