@@ -8,8 +8,10 @@
 
 **Fix.** A connection that was opened during the cut, and has stored an append or opened a subscription, is left alone for five minutes. Never closing it would keep a client for good on the small side of a partition, once it had come in by chance.
 
+The first form spared it also while the registry said that the other nodes were up. A test of the fix found 3 of 40 clients stuck there, so it now applies only when the registry is out of reach.
+
 **What remains.** Such a client still has to subscribe again every five minutes. No rule can suit both cases, since they look the same to the node.
 
-**Test.** `CutOffTest.itSparesALaterConnectionThatItServesInPart`.
+**Test.** `CutOffTest`.
 
 **Cost.** A client that settles on the small side of a partition, and is served there in part, looks for another node after five minutes instead of four seconds.

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A node that is cut off sends gRPC clients elsewhere. */
 class CutOffTest {
@@ -67,13 +69,15 @@ class CutOffTest {
         }
     }
 
-    @Test
-    void itSparesALaterConnectionThatItServesInPart() throws IOException {
-        settleOn(Reach.MINORITY);
+    @ParameterizedTest
+    @CsvSource({"MINORITY,7000,false", "ISOLATED,30000,true"})
+    void itSparesALaterConnectionThatItServesInPartOnlyIfTheRestMayBeDead(Reach reach, int millis, boolean closed)
+            throws IOException {
+        settleOn(reach);
         try (RawCaller caller = new RawCaller(node, cutOff)) {
             caller.send(GrpcFuzzTest.call("BatchAppend", GrpcFuzzTest.body(appendTo("s"), appendTo("sound"))));
 
-            assertThat(caller.isClosedWithin(7_000)).isFalse();
+            assertThat(caller.isClosedWithin(millis)).isEqualTo(closed);
         }
     }
 

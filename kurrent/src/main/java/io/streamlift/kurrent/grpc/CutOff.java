@@ -27,7 +27,7 @@ public final class CutOff {
     private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     private volatile boolean cutOff;
-    private boolean alone;
+    private volatile Reach reach = Reach.ENOUGH;
     private int checks;
     private int discoveries;
     private long discoveryNanos = System.nanoTime();
@@ -37,7 +37,7 @@ public final class CutOff {
     }
 
     public synchronized void observe(Reach reach) {
-        alone = reach == Reach.NOBODY;
+        this.reach = reach;
         checks = reach != Reach.ENOUGH ? Math.min(checks + 1, CHECKS_IN_A_ROW) : 0;
         cutOff = checks == CHECKS_IN_A_ROW;
     }
@@ -46,9 +46,14 @@ public final class CutOff {
         return cutOff;
     }
 
+    /** Whether this node and its peers may be all that is left. */
+    boolean mayBeBestChoice() {
+        return reach == Reach.MINORITY;
+    }
+
     /** Whether to send on a client that is choosing a node. One that keeps coming back has found no other, and is let in if this one may serve anything. */
     synchronized boolean turnsAwayDiscovery() {
-        if (!cutOff || alone) {
+        if (!cutOff || reach == Reach.NOBODY) {
             return cutOff;
         }
         long nowNanos = System.nanoTime();

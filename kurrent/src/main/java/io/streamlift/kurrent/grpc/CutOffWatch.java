@@ -77,7 +77,9 @@ final class CutOffWatch extends ChannelHandlerAdapter {
 
     private void check(Channel connection) {
         boolean cutOff = CutOff.of(connection).holds();
-        boolean spared = servedSince <= checks && checks - servedSince < CHECKS_WHILE_SERVED;
+        boolean spared = CutOff.of(connection).mayBeBestChoice()
+                && servedSince <= checks
+                && checks - servedSince < CHECKS_WHILE_SERVED;
         if (cutOff && (!wasCutOff || (!spared && (failed || oldWaits > 0)))) {
             GrpcServer.disconnect(connection);
         }

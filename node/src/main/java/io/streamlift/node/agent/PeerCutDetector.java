@@ -50,7 +50,7 @@ final class PeerCutDetector {
     /** Given the last result of {@link #tick}, which speaks only while the registry answers. Otherwise asking causes pings. */
     Reach reach(PeerCut cut) {
         if (!home.registryClient.isLongOutOfTouch()) {
-            return cut == PeerCut.ISOLATED ? Reach.MINORITY : Reach.ENOUGH;
+            return cut == PeerCut.ISOLATED ? Reach.ISOLATED : Reach.ENOUGH;
         }
         List<Integer> sample = sample();
         long reached = sample.stream().filter(home.peers::answers).count();

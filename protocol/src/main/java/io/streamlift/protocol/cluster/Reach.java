@@ -4,7 +4,9 @@ package io.streamlift.protocol.cluster;
 public enum Reach {
     /** The registry or most nodes. If only the registry, that does not hear the others either. */
     ENOUGH,
-    /** It is on the smaller side of a partition, and can serve only the streams that lie there. */
+    /** The registry, but not most of the nodes that the registry hears. So callers would surely fare better elsewhere. */
+    ISOLATED,
+    /** Only some peers. It is on the smaller side of a partition, or the registry and the other nodes are dead. */
     MINORITY,
     /** Neither the registry nor any peer, so it can serve nothing. */
     NOBODY
