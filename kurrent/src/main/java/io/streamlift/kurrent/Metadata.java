@@ -94,10 +94,10 @@ record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
     }
 
     /** The same JSON with those limits in place of its own. Null if it has them already, or is nothing that a set would take. */
-    static byte @Nullable [] withLimits(byte[] data, Retention limits) {
+    static byte @Nullable [] withLimits(byte[] data, long ageMillis, long count) {
         // Rounded up, so that setting it back deletes nothing early.
-        long maxAgeSeconds = Math.min(Math.ceilDiv(limits.maxAgeMillis(), 1_000), MAX_NUMBER);
-        long maxCount = Math.min(limits.maxCount(), MAX_NUMBER);
+        long maxAgeSeconds = Math.min(Math.ceilDiv(ageMillis, 1_000), MAX_NUMBER);
+        long maxCount = Math.min(count, MAX_NUMBER);
         try {
             Metadata own = parse(data);
             if (own.maxAgeMillis == 1_000 * maxAgeSeconds && own.maxCount == maxCount) {

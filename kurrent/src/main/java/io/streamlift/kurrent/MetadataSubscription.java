@@ -61,12 +61,7 @@ final class MetadataSubscription {
         }
         nextRevision = revision.position() + 1;
         beyondEnd = false;
-        String owner = Metadata.ownerOf(source.stream());
-        var shown = MetadataRead.forSubscriber(streams.client(), owner, revision)
-                .exceptionally(failure -> {
-                    throw Problem.about(owner, failure);
-                });
-        Problem.orElse(call, shown, event -> call.sendFramed(source.frames(List.of(event)), this::poll));
+        call.sendFramed(source.frames(List.of(MetadataRead.asMade(revision))), this::poll);
     }
 
     private void pause() {
