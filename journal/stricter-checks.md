@@ -84,3 +84,48 @@ An election passes through such a queue about eight times, and is given up after
 | `ChangeInDoubtTest` | A pause of 20 ms stepped around a stale answer. | The pause is gone. |
 | `NodeJs.runIsolated` | It skipped the test of the pods without root. | It never skips in continuous integration. |
 | `SeedsTest` | No seed had to reach a hand-back or the history channel. | Both are required. |
+
+## A second reading of the tests that changed after 70ac8b2b
+
+Every test, checker and harness that lost or changed a line was read by a model that had written none of them. Changes that only follow a new signature or path are left out.
+
+| looser without need | what had happened | now |
+|---|---|---|
+| `ExpectedEpochTest` | A new class of that name overwrote it, and so deleted its three tests of compare-and-set. | They are back, unchanged, and pass. The new ones are `UnheardEpochTest`. |
+| `RowsTest` | Its gaps went from 25 s to 26 s after it had failed. | Both are played. At 25 s and factor 3, one append of four is not delivered by a row, but must reach the tails within the same 20 ms. |
+
+| looser, with a reason | verdict |
+|---|---|
+| `ProvenDiskTest` | Two members restart in turn, where they restarted together. [A fix](bugs/two-old-members-prove-each-other.md) makes them wait, against promises 30 and 66. That case is now the known issue `two-members-restart-together-and-wait`. |
+| `RejoiningTest` | It asserts the same, but a member is suspended after the product's 10 s instead of 1 s. That avoids a known issue which has its own test. |
+| `TimeFaults`, `Keeping` | There are two more excuses for late expiry: a node that knows of no running peer, and the time until a recovery for events that the lost node never reported. Each is bounded by its fault. The first trusts the node's own view. |
+| `Vouching` | The simulated operator also vouches if one witness is retired and others have restarted, since the registry now waits there. `Excuses` forgives fewer old disks in return. |
+| `evicted-replica-changes.patch` | A scenario replaces its 2,000 seeds, so nothing shows that random runs would find it. |
+
+| as strict, or stricter | why |
+|---|---|
+| `RollingUpgradeTest`, `SteadyLoad` | It uses the real release, goes back by crashes, and checks reads, tails and a wave too. `--allow-unreplicated` is needed for that wave's streams, and the load's own have three copies. The division into steps kept every assertion, in order. Only the limit of five minutes now applies to each step. |
+| `KurrentTest` | The same three scripts run on one cluster, in the same order. |
+| `LateAbortTest` | It asserts its set-up, and the exact events. |
+| `UnmeasuredTime`, `Simulation`, `RetentionIssues`, `ReleasedDataTest`, the list of promises | They only excuse less, or add cases. The first release keeps all its checks, and the storm with a full disk comes after the others. |
+| `MassFailoverIssues`, deleted | It was expected to fail. `ElectionQueueTest` must pass, with the same seed, streams, callers and limit, though the callers have a queue of their own. |
+| `Intruders` | The wait begins again only while a node's port refuses connections. The limit of 60 s on serving a revoked token is the same. |
+| `EvenCopiesTest` | It goes by the retired id, since the name comes back. Its limits are the same. |
+| The simulator's `HandBackTest` | The test of reads has 2 ms of lag and a warm-up, and the same exact count. That of a hung witness counts questions too. |
+| `SmallHeapTest`, `hostile.test.js` | Readers of one stream now share its events, so stalled readers of many streams are what must be evicted. A reset of the one prompt reader fails the test, which shows that the evicted one had stalled. |
+| `Members`, `BadInputTest`, `ManyMachinesTest`, `RecordTableTest`, `RawCaller`, `Release`, `Hunt` | They choose ports differently, bound a wait, or take more cases. No assertion is lost. |
+
+**Three gaps of the earlier review.**
+- The rule `PAST_EPOCHS` now has a scenario in `FencingTest`, and the planted bug `past-joint-ballot-followed`. Only the scenario's own assertion catches it: the loss that the model shows has not been staged in the simulator.
+- The system's `HandBackTest` now has a case in which the copy is always old, and both events must be recovered from the true disk.
+- It still passes on one hand-back in five attempts. A heartbeat, or a witness that takes over 100 ms, rightly makes the copy old, and a test of real processes can rule out neither. Only the simulator demands a hand-back every time.
+
+**Changes that came later**, read in the same way.
+
+| test | verdict |
+|---|---|
+| `ReleasedSeedsTest` | Stricter on the whole. It compares every row that either build touched, which from an equal start is all that can differ, for two members and a further seed. It has two new exemptions: the first release's holds, which this build never reads, and the jobs of the member that restarted, until its next tick. The other member's jobs must match. |
+| The simulator's `HandBackTest` and `RetentionTest`, the system's `SalvageTest` | As strict. Each follows a new rule, and still asserts the old answer where that is due. |
+| `FullMemberTest` | It demands that an append be refused, where it demanded that a read fail, since such reads are now served. `FullAndBehindTest` judges them. |
+| The fault run's `Salvage` | As strict. A node's own recovery must keep every known event. |
+| `TailSetTest`, `TransportTest`, `TlsTest`, `RenewalTest` | Their constants follow the product's, and their assertions are the same. |

@@ -8,6 +8,6 @@
 
 **Fix.** That question now carries the expected epoch. A leader that is behind it asks the registry afresh before it answers.
 
-**Test.** `ExpectedEpochTest`.
+**Test.** `UnheardEpochTest`.
 
 **Cost.** While the registry is down, a change that names too high an epoch is refused, where it met a conflict. Released Java clients do not send the epoch, and get the fix with the new jar.

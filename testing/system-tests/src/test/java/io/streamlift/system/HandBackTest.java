@@ -41,13 +41,18 @@ class HandBackTest {
     void aCopyThatLacksOnlyTheLastAppendIsMadeWhole(@TempDir Path copies) throws Exception {
         boolean madeWhole = false;
         for (int attempt = 1; attempt <= ATTEMPTS && !madeWhole; attempt++) {
-            madeWhole = putBackACopy("hand-back-" + attempt, copies.resolve("copy-" + attempt));
+            madeWhole = putBackACopy("hand-back-" + attempt, copies.resolve("copy-" + attempt), true);
         }
         assertThat(madeWhole).isTrue();
     }
 
+    @Test
+    void afterACleanStopThatCopyIsOldAndTheTrueDiskHasBothEvents(@TempDir Path copies) throws Exception {
+        assertThat(putBackACopy("hand-back-old", copies.resolve("copy"), false)).isFalse();
+    }
+
     /** Says whether the copy was made whole. Otherwise it was recognised as old. */
-    private static boolean putBackACopy(String label, Path copy) throws Exception {
+    private static boolean putBackACopy(String label, Path copy, boolean crashes) throws Exception {
         List<String> stream = List.of("one");
         try (TestCluster cluster = new TestCluster(label, 4)) {
             cluster.appendToEach(stream);
@@ -57,22 +62,36 @@ class HandBackTest {
             owner.resume();
             ProcessHandle process = ProcessHandle.of(owner.pid().orElseThrow()).orElseThrow();
             cluster.appendToEach(stream);
-            // With no delay, since its next heartbeat would show the registry that the copy is old.
-            process.destroyForcibly();
-            owner.kill();
+            if (crashes) {
+                // With no delay, since its next heartbeat would show the registry that the copy is old.
+                process.destroyForcibly();
+                owner.kill();
+            } else {
+                owner.stop();
+            }
+            Path trueDisk = Path.of(copy + "-true");
+            owner.copyDataTo(trueDisk);
             owner.clearSharedMemory();
             owner.restoreDataFrom(copy);
 
             owner.launchKeepingOldDisk();
             eventually("the node is verified, or exits", () -> !owner.isRunning() || isVerified(cluster, owner));
 
-            if (!owner.isRunning()) {
+            boolean madeWhole = owner.isRunning();
+            if (!madeWhole) {
                 assertThat(owner.log()).content().contains("is old");
                 cluster.expectHalt(owner, "this is not the data directory");
-                return false;
+                if (crashes) {
+                    // Five attempts with a recovery each could outlast a test's time limit on a slow machine.
+                    return false;
+                }
+                owner.start();
+                eventually("the stream is lost", () -> cluster.status().lost() == 1);
+                cluster.cli("stream recover one --accept-data-loss --from-dir " + trueDisk.resolve("node"))
+                        .succeeded();
             }
             assertThat(cluster.readAll("one")).hasSize(2);
-            return true;
+            return madeWhole;
         }
     }
 

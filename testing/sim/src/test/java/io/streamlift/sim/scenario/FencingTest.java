@@ -9,6 +9,7 @@ import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Wire;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +47,34 @@ class FencingTest {
         late.mend();
 
         assertThat(cluster.await(stale)).isNotInstanceOf(Response.Appended.class);
+        cluster.healAndVerify();
+    }
+
+    /** The model shows a loss without this rule, once an old disk restarts twice in mid-move ({@code PAST_EPOCHS}). */
+    @Test
+    void aNodeThatKnowsOfThePromotionTakesNothingMoreUnderTheJointBallot() {
+        var cluster = SimulatedCluster.of(SEED, "a", "b", "c");
+        var a = cluster.node("a");
+        var stream = cluster.createStreamOn("a");
+        stream.appendAndAwaitAck(Move.TOO_LONG_TO_SKIP_SYNC);
+        new Move(cluster, stream, "a", "b").runTo(Move.Step.JOINT);
+        cluster.registry().endpoint().to(a.endpoint()).cut(Wire.Cut.DROPS);
+        cluster.runUntil(() -> stream.isSettledOn("a", "b"));
+        cluster.runFor(ofMillis(100));
+
+        // A request that names the new epoch has b look it up, while a hears of it from nobody.
+        var b = cluster.node("b");
+        b.endpoint().to(a.endpoint()).cut(Wire.Cut.HOLDS);
+        Request read = new Request.Read(1, stream.name(), stream.record().epoch(), false, 0, 1, false);
+        b.door().connect(_ -> {}).accept(List.of(read));
+        cluster.runFor(ofMillis(50));
+        assertThat(stream.inspectOn("b").record()).isEqualTo(stream.record());
+        assertThat(stream.inspectOn("a").record().isMoving()).isTrue();
+        var _ = a.door().append(stream, stream.prepare(Request.ANY_POSITION, "joint"), true);
+        cluster.runFor(ofMillis(50));
+
+        assertThat(stream.inspectOn("a").end()).isEqualTo(2);
+        assertThat(stream.inspectOn("b").end()).isEqualTo(1);
         cluster.healAndVerify();
     }
 }

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Streams at rest, which lead and follow as rows. Each test first makes sure that its stream is one. */
@@ -288,21 +289,22 @@ class RowsTest {
         cluster.healAndVerify();
     }
 
+    /** With gaps of 25 s at factor 3, one append meets an unfolded row. Its tails must get it just as soon. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 3})
-    void tailsStayOnARowThroughReadsSealsAndIdleMinutes(int factor) {
+    @CsvSource({"1, 25, 0", "3, 25, 1", "1, 26, 0", "3, 26, 0"})
+    void tailsStayOnARowThroughReadsSealsAndIdleMinutes(int factor, long gapSeconds, int mostUnfolded) {
         comeToRest(factor);
         List<SimTail> tails = List.of(stream.subscribe(0), stream.subscribe(Request.END));
+        long delivered = count("appends_delivered_by_rows");
 
         for (int round = 1; round <= 4; round++) {
-            cluster.runFor(ofSeconds(round * 26L));
-            long delivered = count("appends_delivered_by_rows");
+            cluster.runFor(ofSeconds(round * gapSeconds));
             stream.appendAndAwaitAck("x".repeat(600), "y");
             cluster.runFor(ofMillis(20));
             for (SimTail tail : tails) {
                 assertThat(tail.nextPosition()).isEqualTo(1 + 2L * round);
             }
-            assertThat(count("appends_delivered_by_rows")).isEqualTo(delivered + 1);
+            assertThat((int) (count("appends_delivered_by_rows") - delivered)).isBetween(round - mostUnfolded, round);
             stream.readAll();
         }
         cluster.healAndVerify();
