@@ -7,18 +7,18 @@ from episodes import EPISODES, episode
 from load import outcome, path, seen
 
 
-async def read_as_saved(copy, original, stream, t0, t1):
+async def read_as_saved(copy, original, stream, promises, t0, t1):
     events = []
     while True:
         status, reply = await copy.ask("GET", path(stream, f"/events?from={events[-1][0] + 1 if events else 0}"), seconds=30)
         if status != 200 or not reply["events"]:
             break
         events += map(seen, reply["events"])
-    copy.finding(88, status in (200, 404) or reply.get("error") == "deleted", f"the copy of {stream} cannot be read: {status} {reply}")
-    original.record(t="read", s=stream, via="java", saved=True, limit=len(events) + 1, back=False, t0=t0, t1=t1, ev=events, **outcome(status, reply), **{"from": 0})
+    copy.finding(promises, status in (200, 404) or reply.get("error") == "deleted", f"the copy of {stream} cannot be read: {status} {reply}")
+    original.record(t="read", s=stream, via="java", saved=promises, limit=len(events) + 1, back=False, t0=t0, t1=t1, ev=events, **outcome(status, reply), **{"from": 0})
 
 
-async def loads_through_a_power_cut(o, *command):
+async def loads_through_a_power_cut(o, promise, *command):
     """The command and every node die in its midst. It is then run again, twice."""
     for node in o.c.nodes:
         node.set(undo=1)
@@ -31,7 +31,7 @@ async def loads_through_a_power_cut(o, *command):
     await o.c.until(o.c.healthy, 60)
     for _ in range(2):
         code, lines = await o.c.command(*command, "--unpaced")
-        o.finding(88, code == 0, f"{command} was interrupted, and then exited with {code}: {lines[-3:]}")
+        o.finding(promise, code == 0, f"{command} was interrupted, and then exited with {code}: {lines[-3:]}")
 
 
 @episode
@@ -61,10 +61,10 @@ async def backups_in_a_storm(o):
     async with o.aside() as new:
         for group in groups:
             code, lines = await c.offline("backup", "verify", f"{folder}/{group}")
-            o.finding(87, code == 0, f"a backup that ended well does not verify: {lines[-300:]}")
-            await loads_through_a_power_cut(new, "backup", "restore", f"{folder}/{group}", "--factor", o.random.choice((1, 3)))
+            o.finding(89, code == 0, f"a backup that ended well does not verify: {lines[-300:]}")
+            await loads_through_a_power_cut(new, 90, "backup", "restore", f"{folder}/{group}", "--factor", o.random.choice((1, 3)))
             for stream in [s for s in o.load.created if s.startswith(f"{group}/")]:
-                await read_as_saved(new.c, c, stream, *spans[group])
+                await read_as_saved(new.c, c, stream, (87, 88, 90), *spans[group])
     shutil.rmtree(folder)
 
 
@@ -73,11 +73,11 @@ async def export_and_import(o):
     file, began = f"{o.c.dir}/export-{next(o.load.numbers)}.jsonl", now()
     code, lines = await o.c.command("export", file, "--prefix", "wave1/", seconds=120)
     ended = now()
-    if o.finding(87, code == 0, f"an export of a healthy cluster exited with {code}: {lines[-3:]}"):
+    if o.finding(95, code == 0, f"an export of a healthy cluster exited with {code}: {lines[-3:]}"):
         async with o.aside() as new:
-            await loads_through_a_power_cut(new, "import", file)
+            await loads_through_a_power_cut(new, 96, "import", file)
             for stream in [s for s in o.load.created if s.startswith("wave1/")]:
-                await read_as_saved(new.c, o.c, stream, began, ended)
+                await read_as_saved(new.c, o.c, stream, (95,), began, ended)
 
 
 @episode
@@ -94,10 +94,10 @@ async def salvage_after_a_power_cut(first):
             node.lose_unflushed_writes(o.random)
         await come_to_rest(o)
         began, (code, text) = now(), await c.offline("backup", "salvage", folder, *(node.data for node in c.nodes))
-        o.finding(89, code == 0, f"a salvage from every node's directory exited with {code}: {text[-600:]}")
+        o.finding(93, code == 0, f"a salvage from every node's directory exited with {code}: {text[-600:]}")
         await c.down()
         async with first.aside() as new:
             code, lines = await new.c.command("backup", "restore", folder, "--unpaced")
-            o.finding(89, code == 0, f"the restore of a salvage exited with {code}: {lines[-3:]}")
+            o.finding(93, code == 0, f"the restore of a salvage exited with {code}: {lines[-3:]}")
             for stream in list(o.load.created):
-                await read_as_saved(new.c, c, stream, began, now())
+                await read_as_saved(new.c, c, stream, (93,), began, now())

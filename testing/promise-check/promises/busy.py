@@ -1,7 +1,6 @@
 """A second cluster with clients and a record of its own, for episodes that change a cluster for good."""
 import asyncio, contextlib, json
 import checks
-from load import MOVING
 
 
 @contextlib.asynccontextmanager
@@ -33,7 +32,7 @@ async def busy_aside(first):
         load = o.load
         (load.rate, load.hot_rate), o.factors = rates, (1, 1, 3)
         await o.set_up()
-        o.background = [load.spawn(load.run()), *(load.spawn(o.keep_waving(group)) for group in MOVING)]
+        o.background = [load.spawn(load.run()), *(load.spawn(o.keep_waving(group)) for group in load.MOVING)]
         yield o
 
 

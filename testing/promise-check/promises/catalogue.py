@@ -3,7 +3,7 @@ import itertools, urllib.parse
 from asyncio import gather, sleep
 from cluster import SetUpFailed, now
 from episodes import EPISODES, episode
-from load import path
+from load import outcome, path
 
 
 async def in_a_storm(o, *steps, calm_seconds=3):
@@ -44,18 +44,27 @@ async def listing_in_a_storm(o):
         prefix = o.load.random.choice(("wave0/", "wave1/new", "del/", "keep/"))
         created, gone = {s for s in o.load.created if s.startswith(prefix)}, set(o.load.gone)
         if (names := await listing(o, prefix)) is not None:
-            o.finding(90, names == sorted(set(names)) and all(name.startswith(prefix) for name in names), f"the listing of {prefix} is out of order, repeats a name or has a foreign one")
-            o.finding(90, not gone & set(names), f"streams that had been deleted for good were listed: {sorted(gone & set(names))[:3]}")
+            o.finding(108, names == sorted(set(names)) and all(name.startswith(prefix) for name in names), f"the listing of {prefix} is out of order, repeats a name or has a foreign one")
+            o.finding(108, not gone & set(names), f"streams that had been deleted for good were listed: {sorted(gone & set(names))[:3]}")
             unlisted.update(created - gone - set(names))
         await sleep(0.2)
     await in_a_storm(o, list_once)
     for stream in unlisted:
-        o.finding(90, await o.get(stream) == "deleted", f"{stream} had been created before a listing began, and was left out of it")
+        o.finding(108, await o.get(stream) == "deleted", f"{stream} had been created before a listing began, and was left out of it")
 
 
 async def set_default(c, prefix, **fields):
-    status, table = await c.ask("GET", "/v1/retention-defaults", seconds=3)
-    return status == 200 and (await c.ask("PUT", "/v1/retention-defaults", {"prefix": prefix, "expected_version": table["version"]} | fields, 0))[0] == 200
+    """The load changes defaults too, so this is recorded with its changes, and is repeated after a conflict."""
+    for _ in range(20):
+        status, table = await c.ask("GET", "/v1/retention-defaults", seconds=3)
+        if status != 200:
+            break
+        began = now()
+        status, reply = await c.ask("PUT", "/v1/retention-defaults", {"prefix": prefix, "expected_version": table["version"]} | fields, 0)
+        c.record(t="defaults", t0=began, t1=now(), prefix=prefix, amount=[0, fields.get("max_count", 0)], exp=table["version"], version=reply.get("version"), **outcome(status, reply))
+        if status != 409:
+            return status == 200
+    return False
 
 
 @episode
@@ -83,7 +92,7 @@ async def default_limits_in_a_storm(o):
     for stream, counts in allowed.items():
         kept = (await c.ask("GET", path(stream, "/retention")))[1]
         count = kept.get("max_count", 0)
-        o.finding(91, count in counts and kept.get("first_position") == max(0, 40 - (count or 40)), f"{stream} was created under a default count in {counts}, and has {kept}")
+        o.finding(110, count in counts and kept.get("first_position") == max(0, 40 - (count or 40)), f"{stream} was created under a default count in {counts}, and has {kept}")
 
 
 @episode
@@ -113,9 +122,9 @@ async def rollout_in_a_storm(o):
     if not (await set_default(c, f"{group}/exempt/") and await set_default(c, f"{group}/", max_count=rolled_out, existing=True)):
         raise SetUpFailed("no default could be set")
     await gather(o.wave(group, 3), in_a_storm(o, set_own, calm_seconds=0))
-    if not o.finding(91, await c.until(has_ended, 120, 0.3), "a rollout had not ended two minutes after the last fault"):
+    if not o.finding(110, await c.until(has_ended, 120, 0.3), "a rollout had not ended two minutes after the last fault"):
         return
     for stream, counts in allowed.items():
         kept = (await c.ask("GET", path(stream, "/retention")))[1]
         firsts = {first_kept[stream]} if stream in first_kept else {40 - (count or 40) for count in counts}
-        o.finding((51, 91), kept.get("max_count", 0) in counts and kept.get("first_position") in firsts, f"after a rollout, {stream} should have a count in {counts} and begin at {firsts}, and has {kept}")
+        o.finding((51, 110), kept.get("max_count", 0) in counts and kept.get("first_position") in firsts, f"after a rollout, {stream} should have a count in {counts} and begin at {firsts}, and has {kept}")

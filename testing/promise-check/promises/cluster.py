@@ -113,6 +113,8 @@ class Server(Host):
             self.control = mmap.mmap(file.fileno(), 0)
 
     def set(self, **values):
+        if values.get("clock_seconds"):
+            self.cluster.record(t="clock", t0=now())
         for name, value in values.items():
             struct.pack_into("q", self.control, 8 * CONTROLS.index(name), int(value))
         self.cluster.say(f"{self}: {values}")
@@ -319,7 +321,7 @@ class Cluster:
         self.named = {server.name: server for server in self.servers}
         self.release, self.java_options = launcher(), f"-XX:-UsePerfData -Djava.io.tmpdir={directory}/disks"
         self.beside, self.rebooting, self.certs, self.tls, self.token = beside, False, None, None, None
-        self.record(t="begin", t0=self.began)
+        self.record(t="begin", t0=self.began, wall=time.time() - now())
         if beside:
             self.finding, self.say = beside.finding, lambda *words, loud=False: beside.say("aside:", *words, loud=loud)
 
@@ -340,6 +342,10 @@ class Cluster:
                 self.say(f"  promise {promise} is broken: {text}", loud=now() - self.complained.get(promise, -9) > 5)
                 self.complained[promise] = now()
         return held
+
+    def trial(self, promise):
+        """Records a fault by which that promise says that nothing is lost. The answers that follow judge it."""
+        self.record(t="trial", promise=promise, t0=now())
 
     def addresses(self, servers):
         return ",".join(f"{server.ip}:{self.port}" for server in servers)

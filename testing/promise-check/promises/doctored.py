@@ -15,7 +15,32 @@ def true_record():
 
     def append(t0, a, n=1, exp=None, **fields):
         return op("append", t0, a=a, n=n, exp=exp, **fields)
-    return {
+    def of(stream, entry):
+        return entry | {"s": stream}
+
+    def kept(t0, kind, epoch, count, first, end, **fields):
+        return op("change", t0, op=kind, exp=None, first=first, next=end, epoch=epoch, age=0, count=count) | fields
+    wider = {
+        "head": op("change", 6, op="head", exp=None, first=0, next=4), "heads": {"t": "heads", "via": "n1", "t0": 6, "t1": 6.1, "r": "ok", "ordered": True},
+        "since": read(6, None, (2, 3)) | {"time": 1002}, "until": read(6, None, (1, 0), True) | {"time": 1001}, "at": op("at", 6, time=1002, start=2),
+        "listing": {"t": "list", "prefix": "wave0/", "t0": 6, "t1": 6.1, "names": ["wave0/x"]}, "late listing": {"t": "list", "prefix": "wave0/", "t0": 203, "t1": 204, "names": []},
+        "backup": op("saved", 6, via="backup", ev=events(0, 1, 2, 3), first=0, next=4, age=0, count=0, rev=-1, m=None, read=7), "export": op("saved", 9, via="export", ev=events(1, 2, 3)),
+        "in a set": op("tail", 6, t1=7, opened=6.1, r="closed", set=True, slow=True, got=[[6.2, events(2, 3)]]) | {"from": 2},
+        "skipping": op("tail", 9, t1=9.5, via="java", opened=9.1, start=1, r="closed", got=[[9.2, events(1, 2, 3)]]) | {"from": 0},
+        "default": {"t": "defaults", "via": "n1", "t0": 1, "t1": 1.1, "r": "ok", "prefix": "xdfl/", "amount": [0, 3], "exp": 0, "version": 1},
+        "rival default": {"t": "defaults", "via": "n1", "t0": 1, "t1": 1.1, "r": "wrong_version", "prefix": "xdfl/", "amount": [0, 4], "exp": 0, "version": 1},
+        "defaults": {"t": "defaults", "via": "n1", "t0": 2, "t1": 2.1, "r": "ok", "all": {"xdfl/": [0, 3]}, "version": 1},
+        "born": of("xdfl/1", append(3, 1, first=0, next=1)), "its limits": of("xdfl/1", kept(4, "get", 1, 3, 0, 1)),
+        "l1": of("xlim/1", append(1, 1, first=0, next=1)), "l2": of("xlim/1", append(2, 2, 2, first=1, next=3)),
+        "limit": of("xlim/1", kept(3, "limit", 2, 2, 1, 3, amount=[0, 2, 0]) | {"in": 1}), "rival limit": of("xlim/1", kept(3, "limit", 2, 2, 1, 3, amount=[0, 9, 0], r="wrong_epoch") | {"in": 1}),
+        "limited": of("xlim/1", read(4, 0, (1, 2))), "limits": of("xlim/1", kept(4, "get", 2, 2, 1, 3)),
+        "set": of("xlim/1", op("meta", 5, m=1, exp=0, amount=[10, 0, 0], rev=0)), "set again": of("xlim/1", op("meta", 6, m=1, exp=0, amount=[10, 0, 0], rev=0)),
+        "metadata": of("xlim/1", op("meta", 7, rev=0, got=1)), "young": of("xlim/1", read(8, 0, (1, 2))), "expired": of("xlim/1", read(14, 0, ())),
+        "created": of("xlife/1", append(1, 1, exp="no_stream", first=0, next=1, api="grpc")), "exists": of("xlife/1", read(2, 0, (0,)) | {"api": "grpc"}),
+        "emptied": of("xlife/1", op("change", 3, op="delete", amount=None, exp="stream_exists", first=1, next=1)),
+        "too late": of("xlife/1", op("change", 3, op="delete", amount=None, exp="stream_exists", r="conflict", next=1)),
+        "anew": of("xlife/1", append(4, 2, 2, exp="no_stream", first=1, next=3, api="grpc"))}
+    return wider | {
         "first": append(1, 1, first=0, next=1), "pair": append(2, 2, 2, first=1, next=3), "winner": append(3, 3, exp=3, first=3, next=4),
         "loser": append(3, 4, exp=3, r="conflict", next=4), "refused": append(4, 5, r="refused"), "retry": append(5, 2, 2, first=1, next=3),
         "mixed": append(5, 6, mixed=True, r="invalid"), "read": read(6, 0, (0, 1, 2, 3)), "backward": read(6, None, (3, 2, 1, 0), True),
@@ -26,6 +51,7 @@ def true_record():
         "last": append(10, 7, first=4, next=5, via="java"), "old retry": append(200, 3, exp=3, first=3, next=4),
         "for good": op("change", 201, op="for_good", amount=None, exp=5, first=5, next=5), "gone": read(202, 0, ()) | {"r": "deleted"},
         "window": {"t": "window", "name": "", "promise": 28, "t0": 0, "t1": 20, "changes": [4], "down": [], "streams": ["wave0/x"]},
+        "power cut": {"t": "trial", "promise": 2, "t0": 5.5},
         "finding": {"t": "finding", "promise": 41, "held": True, "text": "", "t0": 1}}
 
 
@@ -46,8 +72,17 @@ LIES = [(1, "read", {"ev": ev((0, 64), (1, 128), (2, 129), (3, 448))}), (3, "fir
         (50, "after", {"ev": ev((0, 64), (1, 128), (2, 129), (3, 192))}), (51, "after", {"ev": ev((3, 192))}), (51, "truncate", {"r": "refused"}),
         (52, "truncate", {"exp": 3}), (52, "for good", {"exp": 4, "r": "unknown"}), (53, "gone", {"r": "ok"}), (53, "read", {"r": "deleted"}), (54, "truncate", {"next": 3}),
         (34, "for good", {"resent": [201.5], "t1": 212}), (34, "for good", {"resent": [211.5], "t1": 212}),
-        (9, "old retry", {"r": "unknown", "why": PLACE_IS_GONE}), (57, "loser", {"api": "grpc", "next": 3}), (57, "tail", {"api": "grpc", "r": "broken"}),
-        (87, "read", {"saved": True, "ev": ev((0, 64), (1, 128), (2, 129))})]
+        (9, "old retry", {"r": "unknown", "why": PLACE_IS_GONE}), (57, "loser", {"api": "grpc", "next": 3}), (57, "tail", {"api": "grpc", "r": "broken"})]
+LIES += [(107, "head", {"next": 3}), (107, "heads", {"ordered": False}), (109, "since", {"ev": ev((3, 192))}), (109, "since", {"ev": ev((1, 128), (2, 129))}), (109, "since", {"ev": []}),
+         (109, "until", {"ev": ev((0, 64))}), (109, "until", {"ev": ev((2, 129))}), (109, "at", {"start": 1}), (108, "listing", {"names": []}), (108, "late listing", {"names": ["wave0/x"]}),
+         (87, "backup", {"ev": ev((0, 64))}), (87, "backup", {"ev": ev((3, 192))}), (87, "backup", {"count": 5}), (4, "backup", {"t0": 1.5, "ev": ev((0, 64), (1, 128))}), (53, "backup", {"r": "deleted"}),
+         (50, "export", {"ev": ev((0, 64), (1, 128), (2, 129), (3, 192))}), (95, "export", {"ev": []}), (104, "in a set", {"got": [[6.2, ev((3, 192))]]}), (106, "in a set", {"from": 1}),
+         (138, "skipping", {"start": 0}), (111, "rival default", {"r": "ok"}), (111, "defaults", {"all": {}}), (111, "defaults", {"version": 0}), (111, "default", {"r": "refused"}),
+         (110, "its limits", {"count": 0}), (111, "rival limit", {"r": "ok", "count": 9, "epoch": 3}), (50, "limited", {"ev": ev((0, 64), (1, 128), (2, 129))}), (54, "limits", {"count": 0, "epoch": 3}),
+         (7, "limits", {"count": 9, "epoch": 3}), (43, "limits", {"epoch": 1}), (134, "set again", {"rev": 1}), (134, "metadata", {"rev": -1}), (134, "metadata", {"got": 2}),
+         (51, "young", {"ev": ev((2, 129))}), (51, "expired", {"ev": ev((1, 128), (2, 129))}), (16, "exists", {"r": "no_such_stream"}), (82, "too late", {"r": "ok", "first": 1}),
+         (136, "anew", {"exp": "stream_exists"}), (5, "emptied", {"r": "refused"}), (87, "read", {"saved": [87], "ev": ev((0, 64), (1, 128), (2, 129))}),
+         (2, "read", {"ev": ev((0, 64), (1, 128), (2, 129))}), (134, "metadata", {"rev": 7})]
 
 
 def self_test():

@@ -1,10 +1,11 @@
 """The operator, who keeps waves running, and the faults. Each episode starts from a healthy cluster."""
-import asyncio, collections, contextlib, os, shutil, traceback
+import asyncio, collections, contextlib, os, shutil, traceback, uuid
 from asyncio import gather, sleep
 from cluster import Cluster, SetUpFailed, now, sh
-from load import MOVING, Load, path
+from load import Load, path
 
 EPISODES, CARVE_OUTS = {}, []
+MAX_DESCRIBED = 100  # of one group at once. Only the cold streams are more
 
 
 def episode(play):
@@ -29,7 +30,7 @@ class Operator:
     # Waves
 
     async def set_up(self):
-        await gather(*(self.load.insist(self.load.new(s)) for streams in self.load.streams.values() for s in streams))
+        await gather(*(self.load.insist(self.load.new(s), via="java" if group == "cold" else None) for group, streams in self.load.streams.items() for s in streams))
         await gather(*(self.wave(group, 3) for group in ("steady", "quiet", "keep")))
         await self.c.command("settings", "--default-factor", 1)
         self.ids = {node: (await self.c.listed(node)).get("id") for node in self.c.nodes}
@@ -39,7 +40,9 @@ class Operator:
             factor = 3 if self.only_three else self.random.choice(self.factors)
             onto = self.random.sample(self.c.nodes, self.random.randint(factor, max(factor, 3))) if self.onto_allowed and self.random.random() < 0.7 else []
             await self.wave(group, factor, onto, meddle=self.random.random() < 0.15)
-            await sleep(self.random.random())
+            rested = now() + self.random.random() * self.load.MOVING[group]
+            while now() < rested and self.waving and not (self.only_three and self.reached[group] != 3):
+                await sleep(0.05)
 
     async def wave(self, group, factor, onto=(), meddle=False):
         c, names, upsets = self.c, [node.name for node in onto], self.upsets
@@ -52,10 +55,12 @@ class Operator:
         if meddle:
             await sleep(self.random.random())
             for order in self.random.choice((["pause", "resume"], ["cancel"])):
-                await c.ask("POST", f"{url}/{order}", seconds=200)
-                self.finding(42, True)
+                status, reply = await c.ask("POST", f"{url}/{order}", seconds=200)
+                if status == 200:
+                    wanted = {"pause": "paused", "resume": "running", "cancel": "cancelled"}[order]
+                    self.finding(42, reply.get("state") in (wanted, "done", "overruled"), f"a wave was told to {order}, and is {reply}")
                 await sleep(self.random.random())
-        while wave.get("state") not in ("done", "cancelled"):
+        while wave.get("state") not in ("done", "cancelled", "overruled"):
             await sleep(0.1)
             asked = now()
             status, reply = await c.ask("GET", url)
@@ -74,6 +79,7 @@ class Operator:
             return False
         self.finding(40, True)
         streams = [s for s in self.load.streams.get(group, []) if self.load.created.get(s, now()) < running_at and s not in self.load.gone]
+        streams = self.load.random.sample(streams, min(len(streams), MAX_DESCRIBED))
         records = await gather(*(self.load.describe(s) for s in streams))
         latest = [w["id"] for w in (await c.ask("GET", "/v1/waves"))[1].get("waves", []) if w["prefix"] == f"{group}/"][-1:]
         if latest != [wave["id"]]:  # a request that had ended "unknown" came late
@@ -98,7 +104,7 @@ class Operator:
 
         async def there():
             by_factor = (await self.c.status())["streams"].get("by_factor", {"1": 1})
-            if all(self.goals[group][0] == 3 for group in MOVING):
+            if all(self.goals[group][0] == 3 for group in self.load.MOVING):
                 return by_factor["1"] + by_factor["2"] == 0
         await gather(self.wave("own", 3), self.wave("keep", 3))
         if not await self.c.until(there, 90, 0.2):
@@ -151,6 +157,7 @@ class Operator:
         if not self.finding(31, await c.until(c.healthy, 90, 0.1), f"the cluster is not healthy 90 s after the fault: {summary(await c.status())}"):
             return False
         for node in c.nodes:
+            self.finding(118, await c.until(lambda: is_ready(node), 30), f"{node} is not ready 30 s after the cluster was healthy")
             if listed := await c.listed(node):
                 self.finding(27, listed["id"] == self.ids[node] or node in self.id_may_change, f"{node} lost its id, though its disk was sound")
                 self.upsets += listed["id"] != self.ids[node]
@@ -186,12 +193,13 @@ class Operator:
             self.load.rate, self.load.hot_rate = rates
 
     @contextlib.asynccontextmanager
-    async def aside(self, nodes=3, members=1, secure=False, heap_mib=600, java_options=""):
+    async def aside(self, nodes=3, members=1, secure=False, heap_mib=600, java_options="", release=None):
         """The operator of a second, small cluster, for what the first is too large for or would not survive."""
         self.serial += 1
         os.makedirs(directory := f"{self.c.dir}/{self.name}-{self.serial}")
         c = Cluster(directory, self.c.port, nodes, members, beside=self.c)
         c.java_options += f" {java_options}"
+        c.release = release or c.release
         for node in c.nodes:
             node.heap_mib = heap_mib
         async with self.quietly():
@@ -269,7 +277,7 @@ class Operator:
         """A stream that only the episode uses."""
         self.serial += 1
         group = f"own/{self.serial}"
-        await (self.load.insist(self.load.new(f"{group}/s")) if recorded else self.post(f"{group}/s", "base"))
+        await (self.load.insist(self.load.new(f"{group}/s")) if recorded else self.post(f"{group}/s", "base", id=str(uuid.uuid4())))
         if not await self.wave(group, factor, onto):
             raise SetUpFailed("a wave did not end")
         return f"{group}/s"
@@ -307,6 +315,10 @@ class Operator:
 
     def step_clock(self, server):
         server.set(clock_seconds=self.random.choice((-86400, -3600, -40, 40, 3600, 86400)))
+
+
+async def is_ready(server):
+    return (await server.http("GET", "/readyz"))[0] == 200
 
 
 def summary(status):
@@ -391,7 +403,7 @@ async def slow_disk(o):
 
 @episode
 async def client_loses_node(o):
-    with o.must_serve(28):
+    with o.must_serve(28), o.must_serve(115):
         await o.c.cut([o.node()], [o.c.java_host])
         await sleep(o.random.uniform(4, 16))
 
@@ -405,7 +417,7 @@ async def node_loses_registry(o):
             await harm()
             await sleep(8)
         shown = [n["state"] for n in (await c.status())["nodes"] if n["name"] == node.name][-1]
-        o.finding(49, shown == state, f"{node}, cut from the registry, is {shown} and not {state}")
+        o.finding((49, 116), shown == state, f"{node}, cut from the registry, is {shown} and not {state}")
         await o.settle()
         node = o.random.choice(o.others(node))
 
@@ -456,7 +468,7 @@ async def power_loss(o):
         await gather(*(server.stop() for server in servers))
     lost = {server: server.lose_unflushed_writes(o.random) for server in servers}
     o.c.say(f"writes lost: {lost}")
-    o.finding(2, True)
+    o.c.trial(2)
 
 
 @episode
@@ -663,7 +675,7 @@ async def registry_disk(o):
         shutil.rmtree(await harmed.swap_disk(copy))
         harmed.start()
         await sleep(8)
-    o.finding(25, True)
+    o.c.trial(25)
 
 
 @episode
@@ -677,7 +689,7 @@ async def registry_follower_disk_stalls(o):
         await other.stop("TERM")
         await o.registry_works(47, 12, f"after {other} was stopped, though all members had been listed as up while {stalled} could not flush")
     else:
-        o.finding(47, True)
+        o.c.trial(47)
 
 
 @episode
@@ -747,7 +759,7 @@ async def old_disk(o):
         await c.heal()
         if not node.running:
             await o.new_id(node, "an old disk")
-        o.finding(24, True)
+        o.c.trial(24)
 
 
 @episode
@@ -783,7 +795,7 @@ async def damaged_disk(o):
                     os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 4]), at)
         o.id_may_change.add(node)
         o.upsets += 1
-        o.finding(36, True)
+        o.c.trial(36)
 
 
 @episode
@@ -982,11 +994,11 @@ async def drain(o):
         o.finding(40, await c.until(done, 90), f"no wave took {group}/ to factor 3 in 90 s")
     o.repairing, cancelling = True, asyncio.ensure_future(keep_cancelling())
     async with o.all_at_three():
-        await gather(*map(back_at_three, MOVING))
+        await gather(*map(back_at_three, o.load.MOVING))
         (code, lines), _ = await gather(c.command("node", "drain", node, "--watch", seconds=120), crash())
         if o.finding(40, code == 0, f"the drain of {node} did not end in 120 s: {lines[-1:]}"):
             await node.stop()
-            streams = [s for streams in o.load.streams.values() for s in streams if s in o.load.created]
+            streams = [s for streams in o.load.streams.values() for s in streams[:MAX_DESCRIBED] if s in o.load.created]
             for stream, record in zip(streams, await gather(*(o.load.describe(s, 5) for s in streams))):
                 o.finding(41, not record or node.name not in record["nodes"], f"the drain of {node} is done, but {stream} is {record}")
             o.finding(41, (await c.command("node", "retire", node))[0] == 0, f"{node} was drained, but cannot be retired")

@@ -38,7 +38,7 @@ async def kurrent_statuses(o):
         word, rest = await o.load.call(op, stream, *words, grpc=o.node().name)
         positions = re.findall(r"\[(\d+),", rest) if op == "forward" and word == "ok" else [rest]
         got = " ".join([word, *positions])
-        o.finding(57, got == wanted or (" " not in wanted and word == wanted), f"{op} {words} got '{got[:200]}', not '{wanted}'")
+        o.finding((57, 137) if op == "all" else 57, got == wanted or (" " not in wanted and word == wanted), f"{op} {words} got '{got[:200]}', not '{wanted}'")
 
     def one():
         return str(next(o.load.numbers) * 64)
@@ -131,7 +131,7 @@ async def changes_that_race_or_lack_the_registry(first):
         c, load, [member] = o.c, o.load, o.c.members
         for _ in range(10):
             await o.post("raced", "x")
-            words = [word for word, _ in await gather(*(load.call("change", "raced", "delete", None, "exists") for _ in range(4)))]
+            words = [word for word, _ in await gather(*(load.call("change", "raced", "delete", None, "stream_exists") for _ in range(4)))]
             o.finding(82, words.count("ok") == 1 or ("ok" not in words and "unknown" in words), f"deletions that all expected the stream to exist got {words}")
         code, lines = await c.command("stream", "delete", "raced", "--expect", 99)
         o.finding(82, code == 3, f"a deletion that met a conflict exited with {code}: {lines}")

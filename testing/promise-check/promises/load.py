@@ -2,11 +2,9 @@
 import asyncio, collections, datetime, itertools, json, subprocess, urllib.parse, uuid
 from cluster import HERE, find_java, launcher, now, read_body, read_head, sh
 
-ERRORS = {(400, "malformed"): "invalid", (404, "no_such_stream"): "no_such_stream", (409, "wrong_position"): "conflict", (410, "lost"): "lost",
+ERRORS = {(400, "malformed"): "invalid", (404, "no_such_stream"): "no_such_stream", (409, "wrong_position"): "conflict", (409, "wrong_epoch"): "wrong_epoch", (409, "wrong_version"): "wrong_version", (410, "lost"): "lost",
           (410, "deleted"): "deleted", (503, "refused"): "refused", (504, "unknown"): "unknown"}
-GROUPS = {"steady": 60, "quiet": 40, "wave0": 30, "wave1": 30, "del": 16, "keep": 16, "hot": 1}
 GRPC = "grpc:"  # before a node's name, where a way to ask is wanted
-MOVING = ("wave0", "wave1", "del", "hot")  # the others stay at factor 3
 
 
 def event(key):
@@ -28,6 +26,10 @@ def seen(stored):
     return [stored["position"], key if same else -1, round(datetime.datetime.fromisoformat(stored["time"].replace("Z", "+00:00")).timestamp() * 1000)]
 
 
+def iso(millis):
+    return datetime.datetime.fromtimestamp(millis // 1000, datetime.timezone.utc).strftime("%Y-%m-%dT%H:%M:%S") + f".{millis % 1000:03}Z"
+
+
 def path(stream, rest=""):
     return f"/v1/streams/{urllib.parse.quote(stream, safe='')}{rest}"
 
@@ -41,9 +43,12 @@ def outcome(status, reply):
 
 
 class Load:
+    GROUPS = {"steady": 60, "quiet": 40, "wave0": 30, "wave1": 30, "del": 16, "keep": 16, "hot": 1}
+    MOVING = dict.fromkeys(("wave0", "wave1", "del", "hot"), 1)  # with the most seconds between two waves. The others stay at factor 3
+
     def __init__(self, cluster, random, rate, hot_rate):
         self.cluster, self.random, self.rate, self.hot_rate = cluster, random, rate, hot_rate
-        self.streams = {group: [f"{group}/{i}" for i in range(count)] for group, count in GROUPS.items()}
+        self.streams = {group: [f"{group}/{i}" for i in range(count)] for group, count in self.GROUPS.items()}
         self.end, self.created, self.gone = collections.defaultdict(int), {}, set()
         self.numbers, self.calls, self.listeners, self.tasks = itertools.count(1), itertools.count(1), {}, set()
         self.recent, self.conditional = collections.deque(maxlen=20000), []
@@ -126,15 +131,17 @@ class Load:
             entry |= {"r": "unknown", "wire": word} if word == "broken" else {"r": word}
             if word == "conflict":
                 entry["next"] = int(rest)
-            elif word != "ok":
+            elif word not in ("ok", "wrong_epoch"):
                 entry["why"] = rest[:200]
             elif entry["t"] == "read":
                 entry["ev"] = json.loads(rest)
-            else:
-                entry["first"], entry["next"] = map(int, rest.split())
+            elif rest != "done":
+                entry |= zip(("first", "next", "epoch", "age", "count"), map(int, rest.split()))
         else:
             status, reply = await self.cluster.named[entry["via"]].http(method, url, body, timeout, on_resend=lambda: entry.setdefault("resent", []).append(now()))
             entry |= outcome(status, reply) | {name: reply[f"{name}_position"] for name in ("first", "next") if f"{name}_position" in reply}
+            if "epoch" in reply:
+                entry |= {"epoch": reply["epoch"], "age": reply.get("max_age_seconds", 0), "count": reply.get("max_count", 0)}
             if status == 200 and entry["t"] == "read":
                 entry |= {"ev": [seen(stored) for stored in reply["events"]], "more": reply.get("more", False)}
             if status == 504 and entry["t"] == "append" and reply.get("ids") != [sent["id"] for sent in body["events"]]:
@@ -192,7 +199,9 @@ class Load:
         query = urllib.parse.urlencode(condition | ({"for_good": "true"} if op == "for_good" else {}))
         method, rest, body = {"truncate": ("POST", "/truncate", {"before": amount} | condition), "get": ("GET", "/retention", None),
                               "count": ("PUT", "/retention", ({"max_count": amount} if amount else {}) | condition)}.get(op, ("DELETE", query and f"?{query}", None))
-        entry = {"t": "change", "s": stream, "op": op, "amount": amount, "exp": expected, "via": via}
+        entry = {"t": "change", "s": stream, "op": op, "amount": amount, "exp": expected, "via": via} | ({"op": "limit", "amount": [0, amount or 0, 0], "in": None} if op == "count" else {})
+        if via.startswith(GRPC):
+            return await self.request(entry, ("tombstone" if op == "for_good" else "delete", stream, expected), None, None)
         return await self.request(entry, ("change", stream, op, amount, expected), method, path(stream, rest), body, timeout=14)
 
     async def describe(self, stream, seconds=0):
@@ -221,7 +230,7 @@ class Load:
             self.cluster.record(**entry, t1=now())
             if entry["r"] == "deleted":
                 return
-            start, resumed = entry["got"][-1][1][-1][0] + 1 if entry["got"] else entry.get("start", start), True
+            start, resumed = entry["got"][-1][1][-1][0] + 1 if entry["got"] else entry.get("start", start), resumed or bool(entry["got"])
             await asyncio.sleep(0.2)
 
     async def driver_tail(self, entry):
@@ -231,6 +240,10 @@ class Load:
             if word == "open":
                 if entry["opened"] is None:
                     entry["opened"], entry["start"] = now(), int(rest)
+            elif word == "skip":
+                entry.setdefault("skips", []).append([now(), int(rest)])
+            elif word == "caught":
+                entry["caught"] = entry.get("caught", 0) + 1
             elif word == "events":
                 entry["got"].append([now(), json.loads(rest)])
             else:
@@ -255,6 +268,8 @@ class Load:
     async def sse_tail(self, entry, resumed):
         node, start, writer = self.cluster.named[entry["via"]], entry["from"], None
         query, header = ("", f"Last-Event-ID: {start - 1}\r\n") if resumed and start else (f"?from={'end' if start is None else start}", "")
+        if "time" in entry:
+            query = f"?from_time={iso(entry['time'])}"
         try:
             reader, writer = await asyncio.open_connection(node.ip, self.cluster.port + 1)
             writer.write(f"GET {path(entry['s'], '/events')}{query} HTTP/1.1\r\nHost: {node.ip}\r\nAccept: text/event-stream\r\n{header}\r\n".encode())

@@ -243,7 +243,7 @@ async def registry_member_is_damaged(o):
         await (await c.registry_leader()).stop()
         await sleep(4)
         if member.running:
-            return o.finding(25, True)
+            return o.c.trial(25)
         await o.restart(*(other for other in c.members if other is not member and not other.running))
     await member.stop()
     shutil.rmtree(await member.swap_disk())

@@ -83,8 +83,17 @@ async def tail_resumes_after_a_recovery(o):
         o.finding(48, await o.get(stream) == ["base"], "a recovery did not keep exactly what the backup holds")
         await o.post(stream, "missed")
         await o.post(stream, "next")
-        code, text = await run("curl", "-sN", "-m", 3, "-H", "Accept: text/event-stream", "-H", "Last-Event-ID: 1", f"http://{node.ip}:{c.port + 1}{path(stream, '/events')}")
+
+        async def resume(last_id):
+            return (await run("curl", "-sN", "-m", 3, "-H", "Accept: text/event-stream", "-H", f"Last-Event-ID: {last_id}", f"http://{node.ip}:{c.port + 1}{path(stream, '/events')}"))[1]
+        text = await resume("1")
         o.finding((19, 83), "missed" in text or "lost" in text, "a subscriber that resumed after a recovery was given neither the event that had taken its last position nor an error")
+        o.finding(121, "lost" in text, f"a bare position beyond the cut of a recovery got {text[:200]}")
+        o.finding(121, "missed" in (text := await resume("0")), f"a tail from the cut of a recovery got {text[:200]}")
+        with_epoch = re.search(r"id: (1@\d+)", text)
+        o.finding(121, with_epoch and "next" in await resume(with_epoch[1]), "a tail that names the recovery's epoch did not go on")
+        await c.command("stream", "confirm-reset", "--all")
+        o.finding(121, '"next"' in (text := await resume("1")), f"after a confirmed reset, a bare position got {text[:200]}")
 
 
 @carve_out
@@ -164,7 +173,7 @@ async def monitoring(o):
                 o.finding(49, o.slowest_post_seconds > SLOW_APPEND_SECONDS, f"the console calls appends slow, and the slowest took {o.slowest_post_seconds:.3f} s")
                 await sleep(CONSOLE_WINDOW_SECONDS)
                 text = await page(watcher)
-            o.finding(49, ("All is well" in text) == bool(healthy) and ("stream is unreachable" in text) == bool(waiting), f"{what}, the console says {re.sub('<.*?>', ' ', text)[:300]}")
+            o.finding((49, 143), ("All is well" in text) == bool(healthy) and ("stream is unreachable" in text) == bool(waiting), f"{what}, the console says {re.sub('<.*?>', ' ', text)[:300]}")
 
         async def appends():
             return sum([(await metrics(node, "/metrics")).get("appends_total", 0) for node in c.nodes])
@@ -175,7 +184,7 @@ async def monitoring(o):
         await sleep(1.5)
         o.finding(49, (counted := await appends() - before) == 10, f"ten appends were counted as {counted}")
         await shows("with all well", 1, 0, 0)
-        o.finding(49, not (said := [line for node in c.nodes for line in open(node.log) if re.search("WARN|ERROR", line) and "--insecure" not in line]), f"a healthy node logged {said[:2]}")
+        o.finding((49, 145), not (said := [line for node in c.nodes for line in open(node.log) if re.search("WARN|ERROR", line) and "--insecure" not in line]), f"a healthy node logged {said[:2]}")
         for words, code in ((("append", replicated, "x"), 0), (("append", replicated, "x", "--expect", 0), 3), (("stream", "delete", replicated, "--expect", 0), 3)):
             o.finding(49, (got := (await c.command(*words))[0]) == code, f"{words} exited with {got}")
         await victim.stop("TERM")

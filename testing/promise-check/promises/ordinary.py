@@ -79,10 +79,10 @@ async def power_cut_that_one_does_not_survive(o, dead, promise):
     await restore_power(o, survivors)
     o.finding(promise, all(await gather(*(server.serving(20) for server in survivors))), "it held only after a vouch")
     code, said = await c.command("cluster", "vouch", "--registry", c.addresses(c.members))
-    if not o.finding(promise, code == 0, f"the operator could not vouch for the survivors of a power cut: {said}"):
+    if not o.finding((promise, 114), code == 0, f"the operator could not vouch for the survivors of a power cut: {said}"):
         return
     serving = await gather(sleep(VOUCH_TAKES_EFFECT_SECONDS, True), *(node.serving(VOUCH_TAKES_EFFECT_SECONDS) for node in o.others(dead)))
-    if o.finding(promise, all(serving), f"not every node served {VOUCH_TAKES_EFFECT_SECONDS} s after the operator had vouched, with {dead} dead"):
+    if o.finding((promise, 114), all(serving), f"not every node served {VOUCH_TAKES_EFFECT_SECONDS} s after the operator had vouched, with {dead} dead"):
         with o.must_serve(promise, dead):
             await o.registry_works(30, 8, f"after a power cut that {dead} did not survive")
             await sleep(10)

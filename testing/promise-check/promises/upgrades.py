@@ -1,4 +1,4 @@
-"""A rolling upgrade, to the made-up release of testing/releases/next."""
+"""The upgrade from the first release, and a rolling one to the made-up release of testing/releases/next."""
 import glob, os, shutil, zipfile
 from asyncio import ensure_future, gather, sleep
 from busy import busy_aside, come_to_rest
@@ -8,11 +8,25 @@ from episodes import episode
 NEXT = "testing/releases/next"
 
 
+async def install_this_build(folder):
+    await sh("cp", "-R", os.path.dirname(launcher()), f"{folder}/bin")
+    await sh("cp", "-R", os.path.dirname((await sh(launcher(), "classpath")).split(":")[0]), f"{folder}/lib")
+
+
+async def install_first_release(folder):
+    """Returns the launcher of its own jars, with the libraries of this build."""
+    os.mkdir(folder)
+    await install_this_build(folder)
+    for jar in glob.glob(f"{folder}/lib/streamlift-*.jar"):
+        os.remove(jar)
+    await sh("tar", "xf", "testing/releases/fc342921/jars.tar.xz", "-C", f"{folder}/lib")
+    return f"{folder}/bin/streamlift"
+
+
 async def install_next_release(folder):
     """Returns its launcher. The compiler copies a constant into each class that names it, so those are compiled again too."""
     patch = open(f"{NEXT}/changes.patch").read()
-    await sh("cp", "-R", os.path.dirname(launcher()), f"{folder}/bin")
-    await sh("cp", "-R", os.path.dirname((await sh(launcher(), "classpath")).split(":")[0]), f"{folder}/lib")
+    await install_this_build(folder)
     sources = [name for name in glob.glob("*/src/main/java/**/*.java", recursive=True) if f"+++ b/{name}" in patch or "ClusterVersion.CURRENT" in open(name).read()]
     await sh("cp", "--parents", *sources, folder)
     await sh("patch", "--force", "-p1", "-d", folder, stdin=patch)
@@ -35,14 +49,14 @@ async def upgrade_and_finalize(first):
         c, version = o.c, (await o.c.status())["cluster_version"]
 
         async def roll(server, release):
-            with o.must_serve(92, server):
+            with o.must_serve(101, server):
                 await server.stop(o.random.choice(("TERM", "KILL")))
                 c.release = release
                 await o.settle()
 
         async def finalize_is_refused(straggler):
             code, _ = await c.command("cluster", "finalize")
-            o.finding(92, code != 0 and (await c.status())["cluster_version"] == version, f"the version was raised though {straggler} last ran the older release")
+            o.finding(102, code != 0 and (await c.status())["cluster_version"] == version, f"the version was raised though {straggler} last ran the older release")
         node, member = o.node(), o.random.choice(c.members)
         for server in o.others(member, among=c.servers):
             await roll(server, newer)
@@ -59,13 +73,41 @@ async def upgrade_and_finalize(first):
         confirmed = (await finalizing)[0] == 0
         await o.settle()
         confirmed = confirmed or (await c.command("cluster", "finalize"))[0] == 0
-        o.finding(92, confirmed and (await c.status())["cluster_version"] == version + 1, "every server runs the newer release, and the version was not raised")
+        o.finding(102, confirmed and (await c.status())["cluster_version"] == version + 1, "every server runs the newer release, and the version was not raised")
         for server in (node, member):
             await server.stop()
             c.release = older
             server.start()
             server.may_exit = True
-            o.finding((70, 92), await server.exited(40), f"the older release runs on the directory of {server} after the finalize")
+            o.finding((70, 102), await server.exited(40), f"the older release runs on the directory of {server} after the finalize")
             await roll(server, newer)
         await come_to_rest(o)
         await gather(*map(o.load.read_back, list(o.load.created)))
+
+
+@episode
+async def upgrade_from_the_first_release(o):
+    first_release = await install_first_release(f"{o.c.dir}/first-release-{next(o.load.numbers)}")
+    async with o.aside(release=first_release) as o:
+        c, names = o.c, [f"u/{i}" for i in range(40)]
+        c.release = launcher()
+        await gather(*(o.post(name, os.urandom(2000).hex(), id=str(uuid.uuid4())) for name in names * 5))
+        await c.ask("POST", path("u/0", "/truncate"), {"before": 2})
+        wave = (await c.ask("POST", "/v1/waves", {"prefix": "u/", "factor": 3, "cap_bytes_per_second": 50_000}))[1]
+
+        async def held():
+            return [[(e["position"], e["id"], e["time"], e["data"]) for e in reply.get("events", [])] for _, reply in await gather(*(c.ask("GET", path(name, "/events")) for name in names))]
+
+        async def done():
+            return (await c.ask("GET", f"/v1/waves/{wave['id']}"))[1].get("state") == "done"
+        before, node = await held(), o.node()
+        await node.stop("TERM")
+        node.start()
+        alone = await node.serving(10)
+        await node.stop("TERM")
+        c.release = first_release
+        o.finding(100, not alone and await o.restart(node), "a lone node of the new release served, or the old one does not start after it")
+        c.release = launcher()
+        for servers in (c.nodes, c.members):
+            await gather(*(server.stop("TERM") for server in servers))
+        o.finding((70, 99), await o.restart(*c.servers) and await held() == before and await c.until(done, 90, 1), "after the upgrade, events differ or the wave does not end")
