@@ -103,6 +103,7 @@ public final class ClientSession {
         ShardContext context = shard.context();
         Request request = received.request();
         long nowNanos = context.host.nanoTime();
+        caller.noteUnread(nowNanos - arrivedNanos);
         long clockMillis = (nowNanos - acceptedNanos) / 1_000_000;
         if (clockMillis > received.deadlineMillis() && Request.Deadline.appliesTo(request)) {
             // The client may only have misjudged the clock.

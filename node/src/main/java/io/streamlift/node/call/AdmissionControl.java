@@ -56,6 +56,9 @@ public final class AdmissionControl {
     private double latelyAdmitted;
     private int mostActiveCalls;
     private boolean refused;
+    private int promptRequests;
+    private int lateRequests;
+    private int connections;
 
     public AdmissionControl(Replies replies, NodeLoad load, Turn turn, Stats stats, long limitBytes) {
         this.load = load;
@@ -125,7 +128,11 @@ public final class AdmissionControl {
     public LoadMonitor.Sample tick(long elapsedMillis, long loopMillis, long diskMillis) {
         latelyAdmitted *= StrictMath.exp(-elapsedMillis / MEMORY_MILLIS);
         boolean slow = slowCalls.tick(turn.nowNanos(), openCalls);
-        var sample = new LoadMonitor.Sample(elapsedMillis, loopMillis, diskMillis, mostActiveCalls, refused, slow);
+        var input = new LoadMonitor.Input(promptRequests, lateRequests, connections);
+        var sample =
+                new LoadMonitor.Sample(elapsedMillis, loopMillis, diskMillis, mostActiveCalls, refused, slow, input);
+        promptRequests = 0;
+        lateRequests = 0;
         mostActiveCalls = 0;
         refused = false;
         return sample;
@@ -146,6 +153,18 @@ public final class AdmissionControl {
         long most = Math.max(MIN_SUBSCRIPTIONS, 2 * limitBytes / SUBSCRIPTION_BYTES);
         // One that is ended to make room still counts until it has left every queue.
         return subscriptions <= most || (subscriptions <= most + most / 8 && subscribers.makeRoomFor(newcomer));
+    }
+
+    void countConnections(int change) {
+        connections += change;
+    }
+
+    void noteUnread(long nanos) {
+        if (nanos > LoadMonitor.Input.LATE_NANOS) {
+            lateRequests++;
+        } else {
+            promptRequests++;
+        }
     }
 
     void countSubscriptions(int change) {

@@ -12,6 +12,7 @@ public final class Caller {
     private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
     final AdmissionControl intake;
     final Object identity;
+    private boolean counted;
 
     Caller(Replies.Client client, Object identity, AdmissionControl intake) {
         this.client = client;
@@ -21,6 +22,13 @@ public final class Caller {
 
     public void send(Response response) {
         client.send(response);
+    }
+
+    /** Notes how long one of its requests has waited to reach the shard. */
+    public void noteUnread(long nanos) {
+        intake.countConnections(counted ? 0 : 1);
+        counted = true;
+        intake.noteUnread(nanos);
     }
 
     public void credit(long id, int bytes) {
@@ -53,6 +61,8 @@ public final class Caller {
     }
 
     public void close() {
+        intake.countConnections(counted ? -1 : 0);
+        counted = false;
         List.copyOf(subscriptions.values()).forEach(Subscription::cancel);
     }
 }

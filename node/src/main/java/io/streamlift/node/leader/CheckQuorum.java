@@ -12,8 +12,11 @@ import io.streamlift.protocol.cluster.StreamRecord;
 final class CheckQuorum {
     private static final long STUCK_MILLIS = 1_200;
 
-    /** When no client waits, so that a slow moment does not undo background work. */
+    /** When no client waits, so that a slow moment does not undo background work, or when most members are slow. */
     private static final long UNHURRIED_STUCK_MILLIS = 8_000;
+
+    /** An election waits for two flushes in turn, and each may first wait for one that is under way. */
+    private static final int ANSWERS_PER_STEP = 4;
 
     private static final long JOINT_CONFIRM_MILLIS = 500;
 
@@ -81,7 +84,17 @@ final class CheckQuorum {
         long idleMillis = Math.min(
                 nowMillis - reachedMillis,
                 phase instanceof Phase.Electing(var election) ? election.idleMillis() : Long.MAX_VALUE);
-        return idleMillis > (inDemand ? STUCK_MILLIS : UNHURRIED_STUCK_MILLIS);
+        return idleMillis > UNHURRIED_STUCK_MILLIS
+                || (inDemand && idleMillis > STUCK_MILLIS && mostAnswerWithin(idleMillis / ANSWERS_PER_STEP));
+    }
+
+    /** If no majority is that quick, another leader or another election would be as slow, and would have to begin afresh. */
+    private boolean mostAnswerWithin(long millis) {
+        long ownMillis = Math.max(shard.journal.lastWaitMillis(), shard.journal.waitNanos() / 1_000_000);
+        return replica.record()
+                .quorum()
+                .majority(node -> shard.peers.isAlive(node)
+                        && (node == shard.self() ? ownMillis : shard.peers.answerMillis(node)) <= millis);
     }
 
     /** P7: the stream may be growing on a copy of this node's disk. */

@@ -19,6 +19,9 @@ final class FailureDetector {
     /** A peer whose link has just come back is not trusted with streams, however fit it says that it is. */
     static final long STEADY_MILLIS = 2_000;
 
+    /** What each pong keeps of the slowest answer before it. Half is forgotten in a second. */
+    private static final double ANSWER_DECAY = 0.9;
+
     /** How many other links are tried when one stalls, to learn which end is at fault. */
     private static final int LINKS_TO_COMPARE = 3;
 
@@ -89,6 +92,9 @@ final class FailureDetector {
         peer.echoedMillis = pong.pingedMillis();
         // Twice, since what is about as old as that may or may not have been flushed.
         peer.answeredBeforeMillis = pong.pingedMillis() - 2L * pong.diskMillis();
+        long roundTripMillis = Math.clamp(turn.nowMillis() - pong.pingedMillis(), 0, DOWN_AFTER_MILLIS);
+        peer.answerMillis =
+                Math.max(roundTripMillis + pong.diskMillis(), (long) (ANSWER_DECAY * (double) peer.answerMillis));
         peer.heardAt = table.awakeMillis;
         peer.everAnswered = true;
         peer.stalls.answered();

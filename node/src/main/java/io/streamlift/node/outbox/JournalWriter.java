@@ -18,6 +18,9 @@ public final class JournalWriter {
     /** A flush that takes this long means a stalled disk, and the node stops claiming to be alive. */
     private static final long STALL_NANOS = 1_000_000_000;
 
+    /** A disk whose every flush is slow gets up to this long. Otherwise no stream could be led while most disks are like it. */
+    private static final long MOST_STALL_NANOS = 3_000_000_000L;
+
     private static final int MAX_BATCH_BYTES = 4 << 20;
 
     private static final class Batch {
@@ -40,6 +43,9 @@ public final class JournalWriter {
     private long flushingBytes;
     private long worstWaitNanos;
     private long lastWaitNanos;
+    private long flushedNanos;
+    private long lastFlushNanos;
+    private long stallNanos = STALL_NANOS;
 
     public JournalWriter(
             Host host, ShardStorage storage, LocalWatermark localWatermark, Turn turn, Stats stats, long position) {
@@ -49,6 +55,7 @@ public final class JournalWriter {
         this.turn = turn;
         this.stats = stats;
         this.durablePosition = position;
+        this.flushedNanos = host.nanoTime();
     }
 
     /** Applies the change to the state and adds it to the open batch. Returns the bytes that it takes there. */
@@ -115,10 +122,21 @@ public final class JournalWriter {
         durablePosition = position;
         flushingBytes -= batch.sizeBytes;
         long waitNanos = host.nanoTime() - batch.submittedNanos;
+        notePace(batch.submittedNanos + waitNanos, waitNanos);
         worstWaitNanos = Math.max(worstWaitNanos, waitNanos);
         lastWaitNanos = waitNanos;
         stats.flushed(batch.submittedNanos, batch.submittedNanos + waitNanos);
         batch.waiters.forEach(Runnable::run);
+    }
+
+    /** Batches that end together have shared one flush. It takes two slow flushes in a row to raise the limit, so one stall does not. */
+    private void notePace(long nowNanos, long waitNanos) {
+        long flushNanos = Math.min(waitNanos, nowNanos - flushedNanos);
+        flushedNanos = nowNanos;
+        if (flushNanos >= waitNanos / 8) {
+            stallNanos = Math.clamp(2 * Math.min(flushNanos, lastFlushNanos), STALL_NANOS, MOST_STALL_NANOS);
+            lastFlushNanos = flushNanos;
+        }
     }
 
     /** A position of the node's journal that covers all that this shard knows to be durable. */
@@ -130,8 +148,9 @@ public final class JournalWriter {
         return flushingBytes + buffer.size();
     }
 
+    /** A batch also waits for the flushes ahead of it, and a disk that goes on completing those is only slow. */
     public boolean isStalled() {
-        return waitNanos() > STALL_NANOS;
+        return waitNanos() > stallNanos && host.nanoTime() - flushedNanos > stallNanos;
     }
 
     /** The longest that a batch has waited for the disk since this was last asked, or is waiting now. */

@@ -32,6 +32,9 @@ final class Peer implements PacketLossDetector.Link {
     /** It has answered all that was sent before this time, unless that or the answer was lost. */
     long answeredBeforeMillis = Long.MIN_VALUE;
 
+    /** How long its slower answers have lately taken: the round trip of a ping, and the wait for its disk. */
+    long answerMillis;
+
     long changedAt = -WATCH_MILLIS;
     long missedUsAt = -WATCH_MILLIS;
 

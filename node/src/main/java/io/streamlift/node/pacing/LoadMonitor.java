@@ -1,6 +1,7 @@
 package io.streamlift.node.pacing;
 
 import io.streamlift.node.peer.Connectivity;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.registry.Fitness;
 
@@ -40,6 +41,11 @@ public final class LoadMonitor {
     private static final double CUT_FOR_REFUSALS = 0.8;
     private static final double GROWTH = 1.15;
 
+    /** A queue in the sockets shows only a second after the window that caused it, so for a while after one the window grows slowly. */
+    private static final double WARY_GROWTH = 1.02;
+
+    private static final long WARY_MILLIS = 10_000;
+
     private static final long LATE_MILLIS = 100;
 
     /** One stall counts for no more than this, however long it was. It makes the shard busy, and it takes three to be slow. */
@@ -70,7 +76,16 @@ public final class LoadMonitor {
             long diskMillis,
             int mostOpenCalls,
             boolean refused,
-            boolean slowCalls) {}
+            boolean slowCalls,
+            Input input) {}
+
+    /** How many requests came in, by how long they had lain unread, and how many connections there are to send more. */
+    public record Input(int prompt, int late, int connections) {
+        public static final Input NONE = new Input(0, 0, 0);
+
+        /** A quarter of the wait at which a change is refused as stale. */
+        public static final long LATE_NANOS = Limits.MAX_UNREAD_MILLIS * 1_000_000 / 4;
+    }
 
     private volatile double window = Response.Window.LEAST;
     private volatile Fitness fitness = Fitness.BUSY;
@@ -82,6 +97,8 @@ public final class LoadMonitor {
     volatile Connectivity connectivity = Connectivity.UNKNOWN;
 
     private int lateTicks;
+    private int unreadTicks;
+    private long sinceCrowdedMillis = WARY_MILLIS;
     private long limitedMillis;
     private long calmMillis;
     private long promptMillis;
@@ -144,7 +161,8 @@ public final class LoadMonitor {
     /** Returns whether the window was cut, or kept from growing. */
     private boolean steerWindow(Sample sample) {
         lateTicks = sample.loopMillis() > WANTED_LOOP_MILLIS ? Math.min(lateTicks + 1, STANDING_TICKS) : 0;
-        double factor = GROWTH;
+        sinceCrowdedMillis += sample.elapsedMillis();
+        double factor = sinceCrowdedMillis < WARY_MILLIS ? WARY_GROWTH : GROWTH;
         if (sample.mostOpenCalls() >= CROWD) {
             double least = lateTicks < STANDING_TICKS && sample.mostOpenCalls() < STALL_CROWD ? 1 : DEEPEST_CUT;
             factor = Math.clamp(Math.sqrt(WANTED_LOOP_MILLIS / Math.max(1, sample.loopMillis())), least, factor);
@@ -155,7 +173,24 @@ public final class LoadMonitor {
         if (sample.refused()) {
             factor = Math.min(factor, CUT_FOR_REFUSALS);
         }
-        window = Math.clamp(window * factor, Response.Window.LEAST, Response.Window.MOST);
+        double floor = Math.min(window, Response.Window.LEAST);
+        if (hasQueueInSockets(sample.input())) {
+            // Many connections can keep such a queue standing with the least window each, until every request is stale.
+            factor = DEEPEST_CUT;
+            floor = Math.min(
+                    floor, Math.max(1, CROWD / Math.max(1, sample.input().connections())));
+            sinceCrowdedMillis = floor < Response.Window.LEAST ? 0 : sinceCrowdedMillis;
+        }
+        window = Math.clamp(window * factor, floor, Response.Window.MOST);
         return factor <= 1;
+    }
+
+    /** Such requests are not open yet, and never will be once they are stale. What a pause has left is read within a few ticks. */
+    private boolean hasQueueInSockets(Input input) {
+        boolean late = input.late() > input.prompt();
+        if (late || input.prompt() > 0) {
+            unreadTicks = late ? Math.min(unreadTicks + 1, STANDING_TICKS) : 0;
+        }
+        return late && unreadTicks == STANDING_TICKS;
     }
 }

@@ -55,7 +55,7 @@ public final class NodeLoad {
     /** A power of two, so that it seldom changes. It shrinks with the window of requests, so that tails yield to appends. */
     private int subscriptionWindow(int requests) {
         int share = Math.min(OPENING_PER_SHARD * shards.size() / Math.max(1, subscribers), requests / 8);
-        return Math.max(Response.Window.LEAST_SUBSCRIPTIONS, Integer.highestOneBit(share));
+        return Integer.highestOneBit(Math.max(share, Math.clamp(requests / 4, 1, Response.Window.LEAST_SUBSCRIPTIONS)));
     }
 
     public Response.Window window() {

@@ -109,16 +109,64 @@ class LoadMonitorTest {
         run(3_000, 0, 300, 0);
         for (int second = 0; second < 600; second++) {
             run(950, 0, 0, 0);
-            monitor.tick(new LoadMonitor.Sample(50, 0, 0, 0, false, true));
+            monitor.tick(new LoadMonitor.Sample(50, 0, 0, 0, false, true, LoadMonitor.Input.NONE));
         }
 
         assertThat(monitor.fitness()).isEqualTo(Fitness.BUSY);
     }
 
+    @Test
+    void aCrowdThatTheLoopCannotEvenReadIsHeldBackUntilItsRequestsAreFresh() {
+        run(5_000, 0, 0, 0);
+        // 256 connections each offer 20 requests a second, and may send a window a second. The loop reads 2,000 a
+        // second.
+        double unread = 0;
+        int staleTicks = 0;
+        for (int tick = 0; tick < 2_400; tick++) {
+            unread = Math.max(0, unread + 256 * Math.min(20, monitor.window()) / 20.0 - 100);
+            double waitSeconds = unread / 2_000;
+            staleTicks += waitSeconds >= 2 ? 1 : 0;
+            read(waitSeconds > 0.5, 256);
+        }
+
+        assertThat(staleTicks).isZero();
+        run(15_000, 0, 0, 0);
+        assertThat(monitor.window()).isEqualTo(Response.Window.MOST);
+    }
+
+    @Test
+    void whatAPauseHasLeftInTheSocketsDoesNotCutTheWindow() {
+        run(5_000, 0, 0, 0);
+
+        for (int tick = 0; tick < 4; tick++) {
+            read(true, 256);
+        }
+
+        assertThat(monitor.window()).isEqualTo(Response.Window.MOST);
+    }
+
+    @Test
+    void aFewConnectionsWhoseRequestsLieUnreadKeepTheLeastWindowAndMakeTheNodeBusy() {
+        run(5_000, 0, 0, 0);
+
+        for (int tick = 0; tick < 100; tick++) {
+            read(true, 8);
+        }
+
+        assertThat(monitor.window()).isEqualTo(Response.Window.LEAST);
+        assertThat(monitor.fitness()).isEqualTo(Fitness.BUSY);
+    }
+
+    private void read(boolean late, int connections) {
+        var input = new LoadMonitor.Input(late ? 0 : 100, late ? 100 : 0, connections);
+        monitor.tick(new LoadMonitor.Sample(50, 0, 0, 0, false, false, input));
+    }
+
     private void run(long millis, long loopMillis, long diskMillis, int openCalls) {
         long tickMillis = 50 + loopMillis;
         for (long passed = 0; passed < millis; passed += tickMillis) {
-            monitor.tick(new LoadMonitor.Sample(tickMillis, loopMillis, diskMillis, openCalls, false, false));
+            monitor.tick(new LoadMonitor.Sample(
+                    tickMillis, loopMillis, diskMillis, openCalls, false, false, LoadMonitor.Input.NONE));
         }
     }
 }

@@ -21,7 +21,7 @@ class NodeLoadTest {
 
     private void runWithLoopLateBy(long millis) {
         for (int tick = 0; tick < 60; tick++) {
-            load.tick(0, new LoadMonitor.Sample(50, millis, 0, 1_000, false, false));
+            load.tick(0, new LoadMonitor.Sample(50, millis, 0, 1_000, false, false, LoadMonitor.Input.NONE));
         }
     }
 }

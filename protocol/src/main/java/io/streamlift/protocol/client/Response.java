@@ -160,7 +160,7 @@ public sealed interface Response {
      * @param slow whether the node would rather have other members serve its replicated streams
      */
     record Window(int requests, int subscriptions, boolean slow) implements Response {
-        /** The least that a node grants, and what a new connection may assume. Smaller windows would destroy batching. */
+        /** What a new connection may assume. Less destroys batching, so a node grants less only to a crowd that it cannot even read. */
         public static final int LEAST = 32;
 
         public static final int MOST = 8_192;

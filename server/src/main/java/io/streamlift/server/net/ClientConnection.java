@@ -319,8 +319,8 @@ final class ClientConnection extends Connection implements ClientLink {
     /** The answer to a request that the node must not serve, or null. */
     private @Nullable Response refusalOf(Request request, long waitedNanos) {
         if (!(request instanceof Request.FetchView)) {
-            // The core does this too, but the gate passes some requests to the registry by itself.
-            return ClientSession.refusalIfStale(request, waitedNanos);
+            // The gate passes some of these to the registry by itself. The core must see the rest, to judge its load.
+            return request instanceof Request.Administer ? ClientSession.refusalIfStale(request, waitedNanos) : null;
         }
         if (viewsOwed.get() >= MAX_VIEWS_OWED || !isWritable()) {
             return new Response.Failure(request.id(), ErrorCode.REFUSED, "too many views are unsent");

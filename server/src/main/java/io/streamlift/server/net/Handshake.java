@@ -188,7 +188,14 @@ final class Handshake extends ChannelInboundHandlerAdapter {
      */
     private void admitWhenThereIsRoom(Hello.Reply reply, Endpoint node, Caller caller, NativePort.Lane lane) {
         Intake intake = lane.fromClients();
-        if (!channel.isActive() || !intake.hasRoom(() -> admitWhenThereIsRoom(reply, node, caller, lane))) {
+        Runnable admit = () -> admit(reply, node, caller, lane);
+        intake.queueGreeting(admit);
+        var _ = channel.closeFuture().addListener(_ -> intake.forgetGreeting(admit));
+    }
+
+    private void admit(Hello.Reply reply, Endpoint node, Caller caller, NativePort.Lane lane) {
+        Intake intake = lane.fromClients();
+        if (!channel.isActive()) {
             return;
         }
         // Its first read is counted in advance, so that a crowd is let in a few at a time.

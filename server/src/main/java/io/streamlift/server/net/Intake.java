@@ -2,7 +2,7 @@ package io.streamlift.server.net;
 
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
@@ -30,7 +30,9 @@ public final class Intake {
     private final LongSupplier clock;
     private final int leastBytes;
     private final int mostBytes;
-    private final Set<Runnable> waiting = new LinkedHashSet<>();
+    private final SequencedSet<Runnable> waiting = new LinkedHashSet<>();
+    private final SequencedSet<Runnable> greetings = new LinkedHashSet<>();
+    private int markersSinceGreeting;
     private int limitBytes;
     private long unmarkedBytes;
     private long markedBytes;
@@ -80,14 +82,42 @@ public final class Intake {
         return false;
     }
 
+    /**
+     * Runs {@code admit} when there is room for a new client. Those that are connected go first: behind a crowd of greetings they would
+     * hear nothing for so long that they would join it. The newest greeting goes first, since the oldest is about to be given up.
+     */
+    void queueGreeting(Runnable admit) {
+        greetings.add(admit);
+        shareRoom();
+    }
+
+    void forgetGreeting(Runnable admit) {
+        greetings.remove(admit);
+    }
+
     private void passed(long bytes, long sentNanos) {
         boolean late = clock.getAsLong() - sentNanos > LATE_NANOS;
         limitBytes = Math.clamp(late ? limitBytes / 2 : limitBytes + limitBytes / 8, leastBytes, mostBytes);
         markedBytes -= bytes;
-        if (!isFull() && !waiting.isEmpty()) {
-            List<Runnable> resumed = List.copyOf(waiting);
-            waiting.clear();
-            resumed.forEach(Runnable::run);
+        // A flood must not lock new clients out.
+        if (!isFull() && !greetings.isEmpty() && ++markersSinceGreeting >= MARKERS_PER_LIMIT) {
+            admitGreeting();
         }
+        shareRoom();
+    }
+
+    /** One that takes all the room, and wants more, goes to the back. */
+    private void shareRoom() {
+        while (!isFull() && !waiting.isEmpty()) {
+            waiting.removeFirst().run();
+        }
+        while (!isFull() && !greetings.isEmpty()) {
+            admitGreeting();
+        }
+    }
+
+    private void admitGreeting() {
+        markersSinceGreeting = 0;
+        greetings.removeLast().run();
     }
 }

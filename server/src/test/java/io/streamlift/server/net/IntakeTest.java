@@ -3,9 +3,11 @@ package io.streamlift.server.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 /** One loop, whose sockets are never empty. Whatever a peer sends waits for a pass, and an election takes a dozen. */
@@ -53,6 +55,60 @@ class IntakeTest {
         pass(0, 1_000_000_000);
 
         assertThat(resumed[0]).isTrue();
+    }
+
+    @Test
+    void aConnectedClientDoesNotWaitBehindACrowdOfGreetings() {
+        List<String> served = fillSlowLoop();
+        for (int i = 0; i < 300; i++) {
+            intake.queueGreeting(taking("greeting " + i, served));
+        }
+        assertThat(intake.hasRoom(taking("request", served))).isFalse();
+
+        runLateUntil(() -> served.size() == 3);
+
+        assertThat(served).containsExactly("request", "greeting 299", "greeting 298");
+    }
+
+    @Test
+    void aFloodLocksOutNeitherOtherConnectionsNorNewOnes() {
+        List<String> served = fillSlowLoop();
+        flood(served);
+        assertThat(intake.hasRoom(taking("request", served))).isFalse();
+        intake.queueGreeting(taking("greeting", served));
+        Runnable gone = taking("gone", served);
+        intake.queueGreeting(gone);
+        intake.forgetGreeting(gone);
+
+        runLateUntil(() -> served.size() == 10);
+
+        assertThat(served).contains("request", "greeting").doesNotContain("gone");
+    }
+
+    private List<String> fillSlowLoop() {
+        pass(100);
+        intake.handedOut(LEAST_BYTES);
+        return new ArrayList<>();
+    }
+
+    private Runnable taking(String name, List<String> served) {
+        return () -> {
+            served.add(name);
+            intake.handedOut(LEAST_BYTES);
+        };
+    }
+
+    private void flood(List<String> served) {
+        while (intake.hasRoom(() -> flood(served))) {
+            taking("flood", served).run();
+        }
+    }
+
+    private void runLateUntil(BooleanSupplier done) {
+        while (!done.getAsBoolean()) {
+            nowNanos += 100_000_000;
+            tasks.remove().run();
+        }
     }
 
     private int pass(long microsForARequest) {
