@@ -19,6 +19,9 @@ final class FailureDetector {
     /** A peer whose link has just come back is not trusted with streams, however fit it says that it is. */
     static final long STEADY_MILLIS = 2_000;
 
+    /** A link that passes only small packets is of no use, so a ping is large this often, and a peer comes back only by a large one. */
+    private static final long PADDED_PING_MILLIS = 900;
+
     /** What each pong keeps of the slowest answer before it. Half is forgotten in a second. */
     private static final double ANSWER_DECAY = 0.9;
 
@@ -139,7 +142,13 @@ final class FailureDetector {
                 peer.unansweredSince = table.awakeMillis;
             }
             boolean missed = peer.down || peer.shunned || table.awakeMillis - peer.changedAt < STEADY_MILLIS;
-            outbox.add(peer.pending, new PeerMessage.Ping(shard, turn.nowMillis(), missed, timeQuestion));
+            var ping = new PeerMessage.Ping(shard, turn.nowMillis(), missed, timeQuestion);
+            if (peer.down || table.awakeMillis - peer.paddedAt >= PADDED_PING_MILLIS) {
+                peer.paddedAt = table.awakeMillis;
+                outbox.addPadded(peer.pending, ping);
+            } else {
+                outbox.add(peer.pending, ping);
+            }
         }
     }
 

@@ -26,6 +26,7 @@ final class Peer implements PacketLossDetector.Link {
     long watchedUntil;
     long heardAt;
     long pingedAt = -FailureDetector.PING_MILLIS;
+    long paddedAt;
     long unansweredSince = -1;
     long echoedMillis = Long.MIN_VALUE;
 

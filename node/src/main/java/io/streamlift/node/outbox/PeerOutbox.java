@@ -70,6 +70,15 @@ final class PeerOutbox {
         flushIfFull(pending);
     }
 
+    /** Sends the message in a frame that needs a packet of full size. */
+    void addPadded(Pending pending, PeerMessage message) {
+        if (membership.hasThirdVersion()) {
+            open(pending);
+            PeerFrame.pad(pending.frame);
+        }
+        add(pending, message);
+    }
+
     private void open(Pending pending) {
         if (pending.frame.size() == 0) {
             unflushed.add(pending);

@@ -18,6 +18,9 @@ public final class Wire {
     /** As a real sender's queue, what is held for a cut wire is bounded. */
     private static final long MAX_HELD_BYTES = 32 << 20;
 
+    /** After this long, a node gives up a connection to a peer that takes nothing. */
+    private static final long HUNG_NANOS = 10_000_000_000L;
+
     private final World world;
     private final Dice dice;
     private final ArrayDeque<Runnable> held = new ArrayDeque<>();
@@ -27,6 +30,8 @@ public final class Wire {
     private long lastArrivalNanos;
     private long lateUntilNanos;
     private long lagNanos;
+    private int mostBytes = Integer.MAX_VALUE;
+    private long hungUntilNanos;
 
     Wire(World world, Dice dice) {
         this.world = world;
@@ -35,6 +40,12 @@ public final class Wire {
 
     /** Carries a message that may be lost, repeated, delayed or overtaken. */
     public void carry(int bytes, Runnable arrival) {
+        if (bytes > mostBytes && world.nowNanos() >= hungUntilNanos) {
+            hungUntilNanos = world.nowNanos() + HUNG_NANOS;
+        }
+        if (world.nowNanos() < hungUntilNanos) {
+            return;
+        }
         if (cut == Cut.HOLDS && heldBytes + bytes <= MAX_HELD_BYTES) {
             heldBytes += bytes;
             held.add(() -> carry(bytes, arrival));
@@ -76,9 +87,18 @@ public final class Wire {
         lagNanos = lag.toNanos();
     }
 
+    /** As a wrong MTU does: a connection works until its first larger message, and then hangs. */
+    public void passOnlyUpTo(int bytes) {
+        mostBytes = bytes;
+    }
+
     /** Whether messages may be lost, or some that were sent may still be held up. */
     public boolean isHindered() {
-        return cut != null || lagNanos > 0 || !weather.equals(Weather.FAIR) || lateUntilNanos > world.nowNanos();
+        return cut != null
+                || mostBytes < Integer.MAX_VALUE
+                || lagNanos > 0
+                || !weather.equals(Weather.FAIR)
+                || lateUntilNanos > world.nowNanos();
     }
 
     public long heldBytes() {
@@ -88,6 +108,8 @@ public final class Wire {
     void heal() {
         weather = Weather.FAIR;
         lagNanos = 0;
+        mostBytes = Integer.MAX_VALUE;
+        hungUntilNanos = 0;
         mend();
     }
 
@@ -127,6 +149,7 @@ public final class Wire {
         }
 
         public void send(int bytes, Runnable arrival) {
+            broken |= bytes > mostBytes;
             if (broken) {
                 return;
             }

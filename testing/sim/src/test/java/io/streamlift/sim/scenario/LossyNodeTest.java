@@ -8,8 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Wire;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nothing waits for a minority, also if that minority is neither up nor down. */
 class LossyNodeTest {
@@ -65,6 +68,29 @@ class LossyNodeTest {
         losing = false;
         cluster.runFor(ofSeconds(20));
 
+        assertThat(stream.inspectOn("a").leading()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aNodeThatPassesOnlySmallPacketsLeadsNothingUntilItIsMended(boolean inbound) {
+        SimStream stream = writtenStream();
+        var narrow = cluster.node("a").endpoint();
+        for (String name : List.of("b", "c")) {
+            var peer = cluster.node(name).endpoint();
+            (inbound ? peer.to(narrow) : narrow.to(peer)).passOnlyUpTo(1_450);
+        }
+        cluster.runFor(ofSeconds(3));
+        var traffic = new Traffic(cluster, stream, ofMillis(100));
+
+        for (int i = 0; i < 70; i++) {
+            assertThat(stream.inspectOn("a").leading()).isFalse();
+            cluster.runFor(ofMillis(500));
+        }
+
+        assertThat(traffic.slowest()).isLessThan(ofSeconds(2));
+        cluster.network().heal();
+        cluster.runFor(ofSeconds(20));
         assertThat(stream.inspectOn("a").leading()).isTrue();
     }
 

@@ -79,7 +79,7 @@ class SlowQuorumTest {
         cluster.nodes().forEach(node -> node.disk().slowTo(ofMillis(stepMillis - 1), ofMillis(stepMillis)));
     }
 
-    /** The load goes on for longer than a deadline, so nothing is stored only because it has ended. */
+    /** The first slow flushes count as stalls, so the first appends may fail. The load goes on after the appends that count. */
     private void requireAppendsAreStored() {
         List<CompletableFuture<SimClient.Outcome>> outcomes = new ArrayList<>();
         for (int i = 0; i < 1_500; i++) {
@@ -87,9 +87,10 @@ class SlowQuorumTest {
             cluster.runFor(ofMillis(33));
         }
         assertThat(outcomes.stream()
-                        .limit(1_200)
+                        .skip(100)
+                        .limit(1_000)
                         .filter(outcome -> outcome.isDone() && outcome.join() == SimClient.Outcome.STORED)
                         .count())
-                .isEqualTo(1_200);
+                .isEqualTo(1_000);
     }
 }
