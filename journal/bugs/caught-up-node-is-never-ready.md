@@ -10,6 +10,8 @@
 
 **Not chosen.** Dropping the report once the streams have a live majority would bring the first bug back, because an idle stream stays behind. A scan of the node's own replicas misses the streams that were created while it was away, and would elect a leader for every stream of the dead node.
 
-**Tests.** `StatusTest.aNodeCatchesUpAndIsReadyWithoutTheLeaderWhoseEventsItMissed`, and the test after it for a majority that is down. The rule decides only a status, so no model has it.
+**Two more cases.** An outside test of this fix found the node ready while behind if that leader had been retired, or had started and crashed again. Both ended its report. A starting node now heeds a retired leader's report too, and a new process inherits the names until it has been through its replicas.
+
+**Tests.** `StatusTest.aNodeCatchesUpAndIsReadyWithoutTheLeaderWhoseEventsItMissed`, and the two tests after it. The rule decides only a status, so no model has it.
 
 **Cost.** Such a start makes each live peer read the states of all its replicas once. The registry has one new answer and one new command, so the fix waits for `cluster finalize`.

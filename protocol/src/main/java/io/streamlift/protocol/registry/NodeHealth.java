@@ -80,8 +80,8 @@ public record NodeHealth(
         return with(lagging, found);
     }
 
-    public NodeHealth withCaughtUp(int peer) {
-        return with(lagging.filter(node -> node != peer), cut);
+    public NodeHealth withLagging(NodeList behind) {
+        return with(behind, cut);
     }
 
     private NodeHealth with(NodeList behind, PeerCut found) {

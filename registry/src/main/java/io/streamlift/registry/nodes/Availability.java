@@ -52,7 +52,7 @@ public final class Availability {
     private void heedLastReport(NodeEntry down, NodeList quorum) {
         quorum.filter(down.health.lagging()::contains).stream().forEach(id -> {
             laggedBehindDownPeer.set(id);
-            if (nodes.get(id).bootedMillis >= down.heardMillis) {
+            if (!down.isRetired() && nodes.get(id).bootedMillis >= down.heardMillis) {
                 startedBehindDownPeer.set(id);
             }
         });
@@ -89,8 +89,9 @@ public final class Availability {
         return new MissedLeaders(members.filter(missed), members.filter(id -> id != node && nodes.isUp(id)), nowMillis);
     }
 
-    private static boolean isDown(NodeEntry node) {
-        return !node.isUp() && !node.isRetired();
+    /** A retired node never returns, so its report is heeded only if its peers have another way to end it. */
+    private boolean isDown(NodeEntry node) {
+        return !node.isUp() && (!node.isRetired() || nodes.canCatchUpWithoutLeaders());
     }
 
     private Readiness of(int node, BitSet behindDownPeer) {

@@ -54,7 +54,7 @@ public final class NodeLifecycle {
                 .filter(id -> nodes.exists(id)
                         && !nodes.isUp(id)
                         && nodes.get(id).heardMillis < report.missed().asOfMillis())
-                .forEach(id -> nodes.setHealth(id, nodes.get(id).health.withCaughtUp(report.node())));
+                .forEach(id -> nodes.strikeFromLagging(id, report.node()));
         return new RegistryReply.Done("noted");
     }
 

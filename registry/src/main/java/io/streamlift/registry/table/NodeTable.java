@@ -224,13 +224,25 @@ public final class NodeTable {
         edit(id).restarts = restarts;
     }
 
+    public boolean canCatchUpWithoutLeaders() {
+        return globals.hasThirdVersion();
+    }
+
+    public void strikeFromLagging(int leader, int peer) {
+        NodeEntry node = edit(leader);
+        node.health = node.health.withLagging(node.health.lagging().filter(id -> id != peer));
+    }
+
     public void setHealth(int id, NodeHealth health) {
         NodeEntry node = edit(id);
         boolean wasLastResort = node.isLastResort();
         PeerCut cutBefore = node.health.cut();
         boolean tookAppends = takesAppends(id);
         boolean hasFilled = health.full() && !node.health.full() && !globals.isFirstRelease();
-        node.health = health;
+        // Until a node has been through its replicas, only its last process knows who lags behind it.
+        node.health = health.audited() || !canCatchUpWithoutLeaders()
+                ? health
+                : health.withLagging(health.lagging().union(node.health.lagging()));
         if (cutBefore == PeerCut.NONE && (health.cut() != PeerCut.NONE || hasFilled)) {
             node.downMillis = globals.nowMillis;
         }

@@ -89,6 +89,34 @@ class StatusTest {
                         .toList());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void itCatchesUpFirstThoughThatLeaderIsRetiredOrHasCrashedAgain(boolean retired) {
+        SimStream stream = cluster.createStreamOn("a");
+        stream.moveAndAwaitSettled("a", "b", "c");
+        b.stop();
+        cluster.runFor(ofSeconds(2));
+        stream.appendAndAwaitAck("missed");
+        cluster.runFor(ofSeconds(2));
+        a.kill();
+        if (!retired) {
+            a.start();
+            cluster.runUntil(a::isServing);
+            a.kill();
+        }
+        cluster.runFor(ofSeconds(10));
+        b.start();
+        cluster.runFor(ofSeconds(5));
+        if (retired) {
+            a.retire();
+        }
+
+        cluster.runUntil(() -> cluster.registry().isReady(b));
+
+        c.pause();
+        assertThat(stream.inspectOn("b").end()).isEqualTo(1);
+    }
+
     @Test
     void aNodeIsNotReadyWhileEveryHolderOfWhatItMissedIsDown() {
         List<SimStream> streams = replicated(3);
