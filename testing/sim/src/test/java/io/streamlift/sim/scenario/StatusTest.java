@@ -92,11 +92,11 @@ class StatusTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void itCatchesUpFirstThoughThatLeaderIsRetiredOrHasCrashedAgain(boolean retired) {
-        SimStream stream = cluster.createStreamOn("a");
-        stream.moveAndAwaitSettled("a", "b", "c");
+        List<SimStream> streams = replicated(30);
+        cluster.runFor(ofSeconds(20));
         b.stop();
         cluster.runFor(ofSeconds(2));
-        stream.appendAndAwaitAck("missed");
+        appendToAll(streams);
         cluster.runFor(ofSeconds(2));
         a.kill();
         if (!retired) {
@@ -114,7 +114,7 @@ class StatusTest {
         cluster.runUntil(() -> cluster.registry().isReady(b));
 
         c.pause();
-        assertThat(stream.inspectOn("b").end()).isEqualTo(1);
+        assertThat(streams).allSatisfy(stream -> assertThat(stream.inspectOn("b").end()).isEqualTo(2));
     }
 
     @Test
