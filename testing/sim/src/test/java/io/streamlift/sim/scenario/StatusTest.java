@@ -114,7 +114,8 @@ class StatusTest {
         cluster.runUntil(() -> cluster.registry().isReady(b));
 
         c.pause();
-        assertThat(streams).allSatisfy(stream -> assertThat(stream.inspectOn("b").end()).isEqualTo(2));
+        assertThat(streams)
+                .allSatisfy(stream -> assertThat(stream.inspectOn("b").end()).isEqualTo(2));
     }
 
     @Test
