@@ -19,6 +19,12 @@ final class FailureDetector {
     /** A peer whose link has just come back is not trusted with streams, however fit it says that it is. */
     static final long STEADY_MILLIS = 2_000;
 
+    /** A link that passes only small packets is of no use, so a ping is large this often, and a peer comes back only by a large one. */
+    private static final long PADDED_PING_MILLIS = 900;
+
+    /** What each pong keeps of the slowest answer before it. Half is forgotten in a second. */
+    private static final double ANSWER_DECAY = 0.9;
+
     /** How many other links are tried when one stalls, to learn which end is at fault. */
     private static final int LINKS_TO_COMPARE = 3;
 
@@ -89,6 +95,9 @@ final class FailureDetector {
         peer.echoedMillis = pong.pingedMillis();
         // Twice, since what is about as old as that may or may not have been flushed.
         peer.answeredBeforeMillis = pong.pingedMillis() - 2L * pong.diskMillis();
+        long roundTripMillis = Math.clamp(turn.nowMillis() - pong.pingedMillis(), 0, DOWN_AFTER_MILLIS);
+        peer.answerMillis =
+                Math.max(roundTripMillis + pong.diskMillis(), (long) (ANSWER_DECAY * (double) peer.answerMillis));
         peer.heardAt = table.awakeMillis;
         peer.everAnswered = true;
         peer.stalls.answered();
@@ -133,7 +142,13 @@ final class FailureDetector {
                 peer.unansweredSince = table.awakeMillis;
             }
             boolean missed = peer.down || peer.shunned || table.awakeMillis - peer.changedAt < STEADY_MILLIS;
-            outbox.add(peer.pending, new PeerMessage.Ping(shard, turn.nowMillis(), missed, timeQuestion));
+            var ping = new PeerMessage.Ping(shard, turn.nowMillis(), missed, timeQuestion);
+            if (peer.down || table.awakeMillis - peer.paddedAt >= PADDED_PING_MILLIS) {
+                peer.paddedAt = table.awakeMillis;
+                outbox.addPadded(peer.pending, ping);
+            } else {
+                outbox.add(peer.pending, ping);
+            }
         }
     }
 
