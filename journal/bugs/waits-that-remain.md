@@ -1,14 +1,36 @@
-# Waits that remain beside a full disk or a cut link
+# Waits that remain beside dead witnesses, a stopped registry or a cut link (open)
 
-**Found by** a review of the known issues of 70ac8b2b. None of these is fixed, and each has a test in `FrozenStreamIssues` that is expected to fail.
+**Found by** a review of the known issues of 70ac8b2b. Each has a test in `FrozenStreamIssues` that is expected to fail.
+The same review found three waits that have since been ended or shortened: beside [a full member](full-member-holds-reads.md), for [a hand-back](hand-back-waits-for-a-link.md), and for [a retirement](retirement-waits-for-an-unanswered-peer.md).
 
-**A full member that lags cannot stand in.** With another member dead, a restarted leader serves no reads. The review suggested that the full member confirm reads. It does already, and a leader that runs on serves them.
-A restarted one does not know whether its last append was committed. If it hid that append, it might hide an acknowledged event. If it showed it from its one disk and then died, the other two could elect a leader without it.
-A reserve for catching up would cover only a backlog that fits in it. What is left to try is serving reads without a committed mark when the sealed commit point is the end of the log. That changes a rule of replication, and was not attempted.
+## A sole owner whose process restarts waits for witnesses that are down
 
-**No fix was attempted for these:**
+**Tried, in the model.** The machine's shared memory stands in for the witnesses, as it does for replicated streams. `witnesses.pml` then serves the stream without an acknowledged event (`MACHINE_STANDS_IN`). The first release [had that rule](../starting-without-witnesses.md).
 
-- A sole owner whose process restarts waits for witnesses that are down.
-- It also waits for witnesses that hold its last events and reach only the registry.
-- A stream at factor 1 does not move to a node that its owner cannot reach. The wave now [names the link](drain-never-ends-beside-a-cut-link.md).
-- A dead node is not retired while [no answer of the registry can reach one of its peers](retirement-waits-for-an-unanswered-peer.md).
+**No safe fix exists while a machine may be put back with its memory.** In one history, the process crashes. In another, the machine is snapshotted at that same moment, acknowledges an append with its witnesses before its next heartbeat, is put back, and then crashes.
+The disk, the shared memory and the registry are the same in both, and only the witnesses know the difference. So a node that serves in the first history gives an acknowledged position to another event in the second.
+Stopping on later testimony, as the review suggested, would report that fork but not undo it. Telling the registry before each acknowledgement would put it on the path of every append.
+
+## A change of retention holds a stream while the registry is down
+
+**No fix was built.** These designs were weighed.
+
+| design | why not |
+|---|---|
+| Take appends during a conditional deletion | The registry may have made it, and would then have [deleted an acknowledged event](deletion-takes-later-appends.md). The model's `DOUBT_ON_PROPOSER` shows that loss. |
+| A restarted leader serves by its old record | The truncation may have been made and answered, and its events would return. |
+| It serves by the record that it proposed | The registry may have refused the change, and the hidden events would then return. |
+| It journals the proposal, and serves the pages that are the same either way | This looks safe, but needs a new stored field. A read from the start of the stream would still wait, and so would appends during a deletion. |
+| The stream's log decides, and the registry is told afterwards | This would end the wait. But the record, its metadata and its epoch change in one compare-and-set that moves and recoveries compete for, and a recovery takes deletions from the registry. It is a new design for retention. |
+
+As long as the registry decides, a request that was lost and one whose answer was lost look the same to the quorum, and call for different answers.
+
+## A stream at factor 1 does not move to a node that its owner cannot reach
+
+The stream serves meanwhile, and the wave [names the link](drain-never-ends-beside-a-cut-link.md). **A safe fix exists, but none was built.**
+
+| design | why not |
+|---|---|
+| Move it in two steps, by a node that reaches both | It puts events on a node that `--onto` left out, and a cancelled wave leaves them there. The registry knows only of links that are in use, so a stream could be copied from one dead end to the next. |
+| Relay replication through a third node | This is the right fix. But failure detection, fencing and repair all take a peer's answers as proof of the direct link, so each would have to tell the two paths apart. |
+| Copy it through the registry | It is the only path if the owner reaches no peer, but whole streams would compete with heartbeats and lookups. |
