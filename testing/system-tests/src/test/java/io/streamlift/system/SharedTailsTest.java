@@ -3,6 +3,7 @@ package io.streamlift.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.AppendResult;
+import io.streamlift.client.ClientOptions;
 import io.streamlift.client.Events;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
@@ -13,12 +14,15 @@ import io.streamlift.client.sharing.TailMemory;
 import io.streamlift.client.sharing.TailReader;
 import io.streamlift.client.sharing.TailStart;
 import io.streamlift.protocol.stream.StoredEvent;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -68,6 +72,41 @@ class SharedTailsTest {
                     () -> !faults.isEmpty() || followers.stream().allMatch(follower -> follower.next == ROUNDS));
             assertThat(faults).isEmpty();
             TestCluster.eventually("each stream has one subscription", () -> shared.subscriptions() == streams.size());
+        }
+    }
+
+    @Test
+    void aTailThatIsAddedBesideBusyOnesGetsTurnAfterTurn() throws IOException, InterruptedException {
+        // With windows that cannot grow, the busy tails never reach the reader's bound, which would pause them too.
+        try (TestCluster cluster = new TestCluster("turns", 1);
+                StreamliftClient client = StreamliftClient.connect(
+                        ClientOptions.of(cluster.local.process("node-1").address())
+                                .withSubscriptionWindowBytes(128 << 10))) {
+            TailReader reader =
+                    shared.newReader(client, TestCluster.PATIENCE, "token", 4 << 20, () -> faults.add("evicted"));
+            BlockingQueue<SharedBatch> unread = new LinkedBlockingQueue<>();
+            List<String> busy = TestCluster.names("busy/", 10);
+            busy.forEach(stream -> StreamContents.fill(cluster, stream, 150, 30_000));
+            StreamContents.fill(cluster, "added", 18, 30_000);
+            busy.forEach(stream -> reader.follow(stream, TailStart.at(0), true, new Follower(0, unread::add)));
+            TestCluster.eventually(
+                    "the reader has a backlog",
+                    () -> unread.stream().mapToInt(SharedBatch::sizeBytes).sum() >= 1_000_000);
+
+            Follower added = new Follower(0, unread::add);
+            reader.follow("added", TailStart.at(0), true, added);
+            int eventsRead = 0;
+            while (added.next < 18) {
+                // The reader is slower than the node, so its backlog never drains by itself.
+                Thread.sleep(50);
+                SharedBatch batch = unread.take();
+                eventsRead += batch.events().size();
+                reader.taken(batch);
+            }
+
+            assertThat(eventsRead).as("of over 1,500 events").isLessThan(1_200);
+            assertThat(faults).isEmpty();
+            reader.stop();
         }
     }
 
