@@ -14,7 +14,9 @@
 | The node recovers its streams by itself, where that gives nothing up | Chosen. |
 
 **Fix.** Once it serves, a node asks the registry about the directory that it last set aside (`RecoveryCommands.checkReturned`). That must reach the farewell of a proven node, which a stand-in has retired.
-The node then runs the command's own recovery on that id's streams at factor 1 or 2 (`ReturnedDisk`). It accepts no damage and no empty stream, and it confirms the reset of subscribers, since no position changes its event.
+The node then runs the command's own recovery on that id's streams at factor 1 or 2 (`ReturnedDisk`). It accepts no damage and no empty stream, and it asks for no reset of subscribers, since no position changes its event.
+
+**A mistake in the first fix.** The reset was confirmed by a second request. An outside test showed that the stream's node never heard of that, so a tail from a bare position needed the registry. A kill between the two requests would have left the reset unconfirmed. The recovery itself now says that it is whole.
 
 **What remains.** After a crash, the true disk cannot be told from a copy that lacks its last flush: witnesses drop the events of a node that is retired. The operator must then order the recovery.
 So it is for streams that were created on the stand-in, whose directory the mount hides.

@@ -14,7 +14,15 @@ import org.jspecify.annotations.Nullable;
 record RecoveryPolicy(
         boolean allowsEmpty,
         @Nullable OnDamage onDamage,
-        @Nullable OnCount onCount) {
+        @Nullable OnCount onCount,
+        boolean isWhole) {
+    /** For a copy that is known to have the stream's end. A limit on the count then hides what it hid before. */
+    static final RecoveryPolicy WHOLE = new RecoveryPolicy(false, null, OnCount.SHOW, true);
+
+    RecoveryPolicy(boolean allowsEmpty, @Nullable OnDamage onDamage, @Nullable OnCount onCount) {
+        this(allowsEmpty, onDamage, onCount, false);
+    }
+
     enum OnDamage {
         KEEP_EVENTS,
         KEEP_POSITIONS,

@@ -4,12 +4,10 @@ import io.streamlift.cli.session.Session;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.client.ErrorCode;
-import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.RegistryReply;
-import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.Identity;
 import io.streamlift.storage.disk.SetAsideDirectory;
@@ -88,11 +86,11 @@ public final class ReturnedDisk {
         }
         try (OldDirectory directory = new OldDirectory(path, status.cluster(), LOG::warn)) {
             requireWhole(identity, directory.journalEnd());
-            // The copy has the stream's end, so a limit on the count hides what it hid before.
-            var policy = new RecoveryPolicy(false, null, RecoveryPolicy.OnCount.SHOW);
             var finder = new CopyFinder(session, status, List.of(directory), LOG::warn);
             return recoverAll(
-                    identity.node(), status, new StreamRecoverer(session, status, finder, policy, null, true));
+                    identity.node(),
+                    status,
+                    new StreamRecoverer(session, status, finder, RecoveryPolicy.WHOLE, null, true));
         }
     }
 
@@ -113,7 +111,8 @@ public final class ReturnedDisk {
                 List<CompletableFuture<RecoveryResult>> begun = page.streams().stream()
                         .filter(stream -> stream.record().factor() <= 2
                                 && status.needsRecovery(stream.record().quorum()))
-                        .map(stream -> CompletableFuture.supplyAsync(() -> recover(recoverer, stream), threads)
+                        .map(stream -> CompletableFuture.supplyAsync(
+                                        () -> recoverer.recover(stream).result(), threads)
                                 .exceptionally(failure -> RecoveryResult.brokeOff(stream, failure)))
                         .toList();
                 for (CompletableFuture<RecoveryResult> each : begun) {
@@ -129,15 +128,5 @@ public final class ReturnedDisk {
         }
         LOG.info("Recovered {} streams whole from {}, and {} are left", recovered, path, left);
         return left == 0;
-    }
-
-    /** No position changes its event, so subscribers need no reset, unless an earlier recovery asks for one. */
-    private RecoveryResult recover(StreamRecoverer recoverer, StreamEntry stream) {
-        RecoveryResult result = recoverer.recover(stream).result();
-        StreamRecord lost = stream.record();
-        if (result.recovered() && !lost.recovery().awaitsReset()) {
-            session.ask(new AdminRequest.ConfirmReset(stream.stream(), lost.epoch() + 1), RegistryReply.Records.class);
-        }
-        return result;
     }
 }

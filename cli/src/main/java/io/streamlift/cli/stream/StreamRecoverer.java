@@ -200,7 +200,7 @@ final class StreamRecoverer {
                 + NEWS_PATIENCE.plusMillis(Limits.ID_MEMORY_MILLIS).toNanos();
         while (true) {
             try {
-                session.ask(request, RegistryReply.Records.class);
+                session.ask(policy.isWhole() ? request.asWhole() : request, RegistryReply.Records.class);
                 return;
             } catch (StreamliftException e) {
                 if (!String.valueOf(e.getMessage()).contains(RegistryReply.RecoveryWait.TOO_EARLY)

@@ -8,12 +8,10 @@ import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
-import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.registry.StreamCondition;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,25 +100,15 @@ public final class DeletedStreamRecovery {
         String name = home.membership.names(NodeList.of(home.self()));
         AdminRequest.Recover recovery =
                 RecoveryPlan.of(lost.record(), List.of()).request(stream, name, home.self(), home.membership.boot());
-        change(stream, RecoveryCheck.complete(recovery, 0, true), made -> {
-            if (made) {
-                // It has no subscribers.
-                change(stream, new AdminRequest.ConfirmReset(stream, recovery.epoch() + 1), _ -> done.run());
-            } else {
-                due = true;
-                done.run();
-            }
-        });
-    }
-
-    private void change(StreamName stream, RegistryRequest request, Consumer<Boolean> made) {
-        home.host.ask(request, reply -> {
+        home.host.ask(RecoveryCheck.complete(recovery.asWhole(), 0, true), reply -> {
             if (reply instanceof RegistryReply.Records) {
                 ShardContext shard = shards.get(shards.indexOf(stream)).context();
                 shard.host.execute(() -> shard.registryClient.lookUpFresh(
                         stream, shard.registryClient.unlessDisplaced(record -> shard.replicas.learn(stream, record))));
+            } else {
+                due = true;
             }
-            made.accept(reply instanceof RegistryReply.Records);
+            done.run();
         });
     }
 }

@@ -219,6 +219,7 @@ public sealed interface AdminRequest extends RegistryRequest {
      * @param end the rank of that copy
      * @param losesIds whether that copy lacks deleted events that may be young enough to be retried. The request is then
      *     rejected until no append from before the loss can be retried any more
+     * @param isWhole whether no position changes its event, so that subscribers need no reset. Needs the third cluster version
      */
     record Recover(
             StreamName stream,
@@ -229,8 +230,22 @@ public sealed interface AdminRequest extends RegistryRequest {
             int nodeId,
             int boot,
             Rank end,
-            boolean losesIds)
+            boolean losesIds,
+            boolean isWhole)
             implements AdminRequest {
+        public Recover(
+                StreamName stream,
+                int epoch,
+                String node,
+                long source,
+                long firstPosition,
+                int nodeId,
+                int boot,
+                Rank end,
+                boolean losesIds) {
+            this(stream, epoch, node, source, firstPosition, nodeId, boot, end, losesIds, false);
+        }
+
         /** A recovery that does not say where its copy ends, as older logs have it. */
         public Recover(
                 StreamName stream, int epoch, String node, long source, long firstPosition, int nodeId, int boot) {
@@ -240,6 +255,10 @@ public sealed interface AdminRequest extends RegistryRequest {
         /** A recovery onto whatever that node holds, as older logs have it. */
         public Recover(StreamName stream, int epoch, String node, long source, long firstPosition) {
             this(stream, epoch, node, source, firstPosition, 0, 0);
+        }
+
+        public Recover asWhole() {
+            return new Recover(stream, epoch, node, source, firstPosition, nodeId, boot, end, losesIds, true);
         }
     }
 

@@ -54,6 +54,8 @@ final class AdminRequestCodec {
     /** Is set in the same number. */
     private static final long LOSES_IDS = 1L << 32;
 
+    private static final long IS_WHOLE = 2 * LOSES_IDS;
+
     private static final int FORCE = 1;
     private static final int ACCEPT_DATA_LOSS = 2;
 
@@ -340,7 +342,8 @@ final class AdminRequestCodec {
         out.fixed64(recover.source());
         out.varint(recover.firstPosition());
         out.varint(recover.nodeId());
-        out.varint(recover.boot() | HAS_END | (recover.losesIds() ? LOSES_IDS : 0));
+        out.varint(
+                recover.boot() | HAS_END | (recover.losesIds() ? LOSES_IDS : 0) | (recover.isWhole() ? IS_WHOLE : 0));
         recover.end().write(out);
     }
 
@@ -355,7 +358,7 @@ final class AdminRequestCodec {
         }
         int nodeId = in.varint();
         long boot = in.varlong();
-        if (boot < 0 || boot >= 2 * LOSES_IDS) {
+        if (boot < 0 || boot >= 2 * IS_WHOLE) {
             throw new MalformedException("no boot has the number " + boot);
         }
         Rank end = (boot & HAS_END) == 0 ? Rank.UNKNOWN : Rank.read(in);
@@ -368,6 +371,7 @@ final class AdminRequestCodec {
                 nodeId,
                 (int) (boot & (HAS_END - 1)),
                 end,
-                (boot & LOSES_IDS) != 0);
+                (boot & LOSES_IDS) != 0,
+                (boot & IS_WHOLE) != 0);
     }
 }

@@ -92,7 +92,7 @@ final class RecoveryCommands {
         if (checked != null) {
             requireRetriesOver(checked, quorum);
             long cut = cutOf(checked, record);
-            next = next.withCuts(cut, Math.min(cut, last.unconfirmedCut()));
+            next = next.withCuts(cut, request.isWhole() ? last.unconfirmedCut() : Math.min(cut, last.unconfirmedCut()));
             owedFactor = Math.max(record.factor(), row.owedFactor());
         }
         StreamRecord recovered = recovered(record, request, node, next);

@@ -33,15 +33,13 @@ class ReturnedDiskTest {
 
             eventually("none is lost", () -> cluster.status().lost() == 0);
             for (String stream : STREAMS) {
-                eventually(
-                        "its subscribers need no reset",
-                        () -> !cluster.client
-                                .blocking()
-                                .describe(stream)
-                                .record()
-                                .recovery()
-                                .awaitsReset());
+                assertThat(cluster.blocking.describe(stream).record().recovery().awaitsReset())
+                        .isFalse();
             }
+            var record = cluster.blocking.describe("one/1").record();
+            assertThat(record.epoch())
+                    .as("no later epoch, of which its node would not hear")
+                    .isEqualTo(record.recovery().epoch());
             cluster.appendToEach(STREAMS);
             STREAMS.forEach(stream -> assertThat(cluster.readAll(stream)).hasSize(3));
         }

@@ -105,7 +105,7 @@ final class DiskFaults {
         Operator.within(
                 Duration.ofSeconds(12), () -> nodes.stream().allMatch(node -> !node.isRunning() || node.isServing()));
         List<LocalProcess> joined =
-                nodes.stream().filter(LocalProcess::isRunning).toList();
+                nodes.stream().filter(LocalProcess::isServing).toList();
         if (!replace || joined.isEmpty()) {
             mount(nodes);
             return;
