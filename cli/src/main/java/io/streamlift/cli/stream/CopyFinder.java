@@ -86,10 +86,23 @@ final class CopyFinder {
                 survivors,
                 plan.restsOnUnfinishedCopies(holder -> mayBeSyncNode(holder, stream)),
                 plan.showsNoEvent() && quorum.all(id -> survivors.contains(id) || hasLastDiskOf(id)),
-                2 * quorum.count(id -> holders.stream().anyMatch(holder -> mayBeLatestOf(id, holder))) >= quorum.size(),
+                2
+                                * quorum.count(id -> !mayHaveForgotten(id, quorum)
+                                        && holders.stream().anyMatch(holder -> mayBeLatestOf(id, holder)))
+                        >= quorum.size(),
                 holders.stream()
                         .filter(holder -> quorum.all(id -> !mayBeLatestOf(id, holder)))
                         .toList());
+    }
+
+    /** Whether the member runs on a disk that nobody has shown to be its latest. */
+    private boolean mayHaveForgotten(int member, NodeList quorum) {
+        ClusterStatus.NodeStatus node = status.nodes().get(member - 1);
+        return node.info().state() != NodeInfo.State.RETIRED
+                && (!node.proven()
+                        || quorum.count(id ->
+                                        status.nodes().get(id - 1).unvouched().contains(member))
+                                > 0);
     }
 
     /** Whether a directory is that node's, and not an old state of it, which might predate the stream or its first event. */

@@ -40,6 +40,11 @@ final class EndedProcesses {
                 });
     }
 
+    /** Whether {@link #confirm} would succeed. Tells the registry nothing. */
+    static boolean hasEnded(NodeInfo node) {
+        return node.state() == NodeInfo.State.RETIRED && isVacant(node.address());
+    }
+
     /** Whether the address is this machine's, and nothing listens there. */
     private static boolean isVacant(String hostAndPort) {
         try (ServerSocket listener = new ServerSocket()) {

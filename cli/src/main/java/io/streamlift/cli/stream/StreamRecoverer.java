@@ -93,6 +93,15 @@ final class StreamRecoverer {
         try {
             return session.ask(question, RegistryReply.RecoveryWait.class).millis();
         } catch (StreamliftException e) {
+            if (mayStillServe(e) && !accepted) {
+                NodeList retired = stream.record()
+                        .quorum()
+                        .filter(id -> ReplicaReport.infoOf(status, id).state() == NodeInfo.State.RETIRED);
+                if (retired.all(id -> EndedProcesses.hasEnded(ReplicaReport.infoOf(status, id)))) {
+                    return Limits.ID_MEMORY_MILLIS;
+                }
+                throw e;
+            }
             if (!mayStillServe(e)
                     || stream.record().quorum().count(id -> ended.confirm(ReplicaReport.infoOf(status, id))) == 0) {
                 throw e;

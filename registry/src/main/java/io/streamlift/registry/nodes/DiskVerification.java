@@ -64,6 +64,9 @@ final class DiskVerification {
     /** Every node whose panel is closed or that is owed testimony, and perhaps others, so that a heartbeat need not look at them all. */
     private final BitSet closed = new BitSet();
 
+    /** Rises whenever a node may have come to be owed a last word. */
+    private long closedAsOf;
+
     DiskVerification(Tables tables) {
         this.tables = tables;
         nodes = tables.nodes;
@@ -288,8 +291,19 @@ final class DiskVerification {
     /** The closed panels that wait for this member. */
     List<WitnessSet.Closing> inquiriesOf(int member) {
         List<WitnessSet.Closing> inquiries = new ArrayList<>();
+        if (closedAsOf != tables.globals.viewVersion + tables.globals.clusterVersion) {
+            closedAsOf = tables.globals.viewVersion + tables.globals.clusterVersion;
+            closed.set(1, nodes.all().size() + 1);
+        }
         for (int id = closed.nextSetBit(0); id >= 0; id = closed.nextSetBit(id + 1)) {
             NodeEntry node = nodes.get(id);
+            NodeList owing = Testimonies.owingLastWord(nodes, node);
+            if (!owing.isEmpty()) {
+                if (owing.contains(member)) {
+                    inquiries.add(new WitnessSet.Closing(id, node.panel.version()));
+                }
+                continue;
+            }
             if ((!node.isPanelClosed() && node.disk.owed.isEmpty()) || node.isRetired()) {
                 closed.clear(id);
                 continue;
@@ -412,6 +426,12 @@ final class DiskVerification {
             return;
         }
         NodeEntry node = nodes.get(disk.node());
+        if (Testimonies.owingLastWord(nodes, node).contains(member) && testimony.version() == node.panel.version()) {
+            nodes.edit(node.id()).testified = node.testified.union(NodeList.of(member));
+            if (disk.boot() == node.boot) {
+                node.witnessedPosition = Math.max(node.witnessedPosition, disk.position());
+            }
+        }
         if (node.disk.isOwedTestimonyBy(member)) {
             setOwed(node, node.disk.owed.stream().map(owed -> owed.with(member, testimony)));
         }

@@ -59,6 +59,7 @@ public final class FormerMajorities {
         require(
                 node.isRetired(),
                 "node '" + node.name() + "' (id " + id + ") is not retired; start it, or retire it first");
+        UnfencedQuorum.mayHaveServedUntilNow(tables, each -> each.id() == id && UnfencedQuorum.existsWith(tables, id));
         nodes.edit(id).knownViewVersion = tables.globals.viewVersion;
         return new RegistryReply.Done("node '" + node.name() + "' (id " + id + ") counts as stopped");
     }

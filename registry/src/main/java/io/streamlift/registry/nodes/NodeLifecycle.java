@@ -89,6 +89,9 @@ public final class NodeLifecycle {
                 nodes.all().forEach(node -> nodes.edit(node.id()).downMillis = tables.globals.nowMillis);
             }
             nodes.setState(id, NodeInfo.State.UP);
+            UnfencedQuorum.mayHaveServedUntilNow(
+                    tables,
+                    owner -> owner.isWitnessedBy(id) && nodes.get(id).knownViewVersion < owner.retiredViewVersion);
         }
     }
 
@@ -98,6 +101,8 @@ public final class NodeLifecycle {
             // An operator drains a machine, whatever becomes of its disk meanwhile.
             nodes.setDraining(id, true);
         }
+        UnfencedQuorum.mayHaveServedUntilNow(
+                tables, old -> old.info.address().equals(nodes.get(id).info.address()));
         List<NodeList> slots = nodes.slots();
         if (predecessor != null && !predecessor.isRetired()) {
             markRetired(predecessor.id());
@@ -161,6 +166,9 @@ public final class NodeLifecycle {
         nodes.setState(id, NodeInfo.State.RETIRED);
         nodes.edit(id).lossViewVersion = tables.globals.viewVersion;
         nodes.edit(id).retiredViewVersion = tables.globals.isFirstRelease() ? 0 : tables.globals.viewVersion;
+        if (nodes.hasThirdVersion() && !nodes.get(id).isPanelClosed()) {
+            nodes.edit(id).testified = NodeList.EMPTY;
+        }
         tables.drops.removeAll(id);
         waves.retired(id);
     }

@@ -11,7 +11,7 @@ import io.streamlift.registry.table.UnverifiedDisk;
  * be acknowledged, so each such set must be accounted for: by one of it that has run on since, or else by all of it. The word of a
  * witness that has restarted is only as good as its own disk, which may be an old copy too.
  */
-final class Testimonies {
+public final class Testimonies {
     private final NodeTable nodes;
 
     Testimonies(NodeTable nodes) {
@@ -61,6 +61,16 @@ final class Testimonies {
                 && owner.isWitnessedBy(witness.id())
                 && canTestify(witness, owner)
                 && !(owner.isPanelClosed() && owner.testified.contains(witness.id()));
+    }
+
+    /** The witnesses of a retired node that have yet to say how far its journal came, by which a recovery judges its copies. */
+    public static NodeList owingLastWord(NodeTable nodes, NodeEntry owner) {
+        return nodes.hasThirdVersion() && owner.isRetired() && !owner.farewell && !owner.isPanelClosed()
+                ? owner.panel
+                        .members()
+                        .union(owner.formerPanel.members())
+                        .filter(id -> !nodes.get(id).isRetired() && !owner.testified.contains(id))
+                : NodeList.EMPTY;
     }
 
     /** Whether it has restarted since the owner last reported all of its journal. Never so before the third version. */

@@ -271,7 +271,8 @@ final class Member implements AutoCloseable {
             }
             throw new IOException(
                     "cannot load " + directory.path() + ": " + e
-                            + ". If it is damaged, start the member on an empty directory, and it will rejoin",
+                            + ". If its disk is full or cannot be written, mend that and start again. If the files are damaged and"
+                            + " the other members have a leader, keep them, and start this one on an empty directory",
                     e);
         }
     }

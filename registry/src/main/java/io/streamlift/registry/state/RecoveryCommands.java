@@ -18,11 +18,13 @@ import io.streamlift.protocol.registry.RegistryReply.RecoveryWait;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.command.Rejection;
+import io.streamlift.registry.nodes.Testimonies;
 import io.streamlift.registry.nodes.UnfencedQuorum;
 import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Row;
+import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Forced recoveries of lost streams, and the operator's word that their subscribers were reset. */
 final class RecoveryCommands {
+    /** Witnesses that run testify within a second or two. */
+    private static final long LAST_WORD_MILLIS = 3_000;
+
     private final Tables tables;
     private final NodeTable nodes;
     private final RecordChanges changes;
@@ -78,7 +83,7 @@ final class RecoveryCommands {
             return new RegistryReply.Unavailable("a majority of the nodes of stream '" + stream
                     + "' has yet to report that it has stopped serving it");
         }
-        RegistryReply obstacle = tables.globals.hasThirdVersion() ? obstacleFromOldNodes(stream, quorum) : null;
+        RegistryReply obstacle = tables.globals.hasThirdVersion() ? obstacleFromOldNodes(stream) : null;
         if (obstacle != null) {
             return obstacle;
         }
@@ -104,8 +109,8 @@ final class RecoveryCommands {
     }
 
     /** Null if the stream's old nodes can acknowledge nothing any more. Those that are in touch are about to report as much. */
-    private @Nullable RegistryReply obstacleFromOldNodes(StreamName stream, NodeList quorum) {
-        UnfencedQuorum unfenced = new UnfencedQuorum(nodes, quorum, lossViewVersion(quorum));
+    private @Nullable RegistryReply obstacleFromOldNodes(StreamName stream) {
+        UnfencedQuorum unfenced = new UnfencedQuorum(nodes, Shape.of(tables.records.stored(stream)));
         if (unfenced.among(_ -> true).isEmpty()) {
             return null;
         }
@@ -166,12 +171,19 @@ final class RecoveryCommands {
 
     RegistryReply witnessedPosition(int node) {
         require(nodes.exists(node), "no node has that id");
+        long now = tables.globals.nowMillis;
+        if (now - nodes.get(node).downMillis < LAST_WORD_MILLIS
+                && Testimonies.owingLastWord(nodes, nodes.get(node))
+                                .count(id -> nodes.get(id).mayBeRunning(now))
+                        > 0) {
+            return new RegistryReply.Unavailable("the node's witnesses are about to say how far it came");
+        }
         return new RegistryReply.WitnessedPosition(nodes.get(node).witnessedPosition);
     }
 
     RegistryReply waitOf(StreamName stream) {
         NodeList quorum = tables.records.stored(stream).record().quorum();
-        RegistryReply obstacle = nodes.needsRecovery(quorum) ? obstacleFromOldNodes(stream, quorum) : null;
+        RegistryReply obstacle = nodes.needsRecovery(quorum) ? obstacleFromOldNodes(stream) : null;
         return obstacle != null ? obstacle : new RecoveryWait(waitMillis(quorum));
     }
 
@@ -185,7 +197,7 @@ final class RecoveryCommands {
     }
 
     private long lossViewVersion(NodeList quorum) {
-        return quorum.stream().mapToLong(id -> nodes.get(id).lossViewVersion).reduce(0, Math::max);
+        return UnfencedQuorum.lossViewVersionOf(nodes, quorum);
     }
 
     /** The new epoch keeps the quorum, as a change of retention does. A move is left for its leader to end. */

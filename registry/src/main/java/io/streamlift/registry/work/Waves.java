@@ -257,7 +257,9 @@ public final class Waves {
             return usual;
         }
         NodeList goal = new Targets(tables.nodes, this).forWave(wave, stream, usual);
-        return goal.isEmpty() ? usual : goal;
+        return goal.isEmpty() || (tables.globals.hasThirdVersion() && tables.nodes.awaitsTestimony(goal))
+                ? usual
+                : goal;
     }
 
     /** The row with all that upgrades decide of it brought up to date. */

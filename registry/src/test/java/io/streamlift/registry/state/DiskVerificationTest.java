@@ -3,6 +3,7 @@ package io.streamlift.registry.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.Retire;
 import io.streamlift.protocol.registry.DiskStanding;
 import io.streamlift.protocol.registry.DiskWatermark;
@@ -10,6 +11,9 @@ import io.streamlift.protocol.registry.NodeRequest.Boot;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Booted;
 import io.streamlift.protocol.registry.RegistryReply.Rejected;
+import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +57,21 @@ class DiskVerificationTest {
         scene.node(1).boot++;
 
         assertThat(scene.beat(scene.node(1)).disk()).isEqualTo(DiskStanding.AWAITS_WITNESSES);
+    }
+
+    @Test
+    void aWavePutsNoNewStreamOnANodeThatWaitsForItsWitnesses() {
+        Scene scene = afterAPowerCut(4, 6_000);
+        scene.startTogether(List.of(scene.node(1), scene.node(2), scene.node(4)));
+        scene.pass(2_000);
+        assertThat(scene.beat(scene.node(1)).disk()).isEqualTo(DiskStanding.AWAITS_WITNESSES);
+        scene.create(2, "new/1");
+        scene.ask(new AdminRequest.StartWave(
+                scene.token(), WaveSpec.of(Selection.ofPrefix("new/"), 1).withOnto(List.of("n1"))));
+
+        scene.create(2, "new/2");
+
+        assertThat(scene.record(StreamName.of("new/2")).quorum()).isEqualTo(NodeList.of(2));
     }
 
     @Test

@@ -12,6 +12,7 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.ConfirmReset;
 import io.streamlift.protocol.registry.AdminRequest.Recover;
 import io.streamlift.protocol.registry.NodeRequest.CheckedRecovery;
+import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Records;
 import io.streamlift.protocol.stream.StreamName;
@@ -153,6 +154,57 @@ class RecoveryCommandsTest {
         scene.node(witnesses.get(0)).running = true;
         scene.pass(1_000);
         assertThat(scene.ask(recover)).isInstanceOf(Records.class);
+    }
+
+    @Test
+    void aFollowerThatHadHeardOfAnothersRetirementDoesNotFenceTheirLeader() {
+        scene.create(1, "s");
+        Recover recover = new Recover(STREAM, scene.move(STREAM, 1, 2, 3, 4, 5).epoch(), "n5", 7, 0);
+        scene.node(1).running = false;
+        scene.retire(2);
+        scene.pass(2_000);
+        scene.retire(3);
+        scene.retire(1);
+        scene.pass(10_000);
+
+        assertThat(scene.rejection(recover)).contains("confirm-stopped 1 2 3");
+    }
+
+    @Test
+    void aSoleMemberInAMoveCanServeWithItsNextQuorumInPlaceOfItsWitnesses() {
+        scene.create(1, "s");
+        scene.pass(2_000);
+        scene.change(1, new RecordChange.Plan(STREAM, 1, NodeList.of(1, 2), 0));
+        scene.node(2).running = false;
+        scene.retire(1);
+        scene.pass(10_000);
+
+        assertThat(scene.rejection(new Recover(STREAM, 2, "n3", 7, 0))).contains("confirm-stopped 1`");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theWaitForRetriesBeginsOnlyOnceTheOldNodesAreFenced(boolean byTheOperator) {
+        scene.create(1, "s");
+        scene.pass(2_000);
+        NodeList witnesses = scene.node(1).panel.members();
+        witnesses.stream().forEach(id -> scene.node(id).running = false);
+        scene.retire(1);
+        scene.pass(300_000);
+        var timedFromBefore = new CheckedRecovery(LOSING_IDS, scene.view().version(), 0, 0);
+
+        if (byTheOperator) {
+            scene.ask(new AdminRequest.ConfirmStopped(1));
+        } else {
+            witnesses.stream().forEach(id -> scene.node(id).running = true);
+        }
+
+        scene.pass(239_000);
+        assertThat(scene.ask(new AdminRequest.GetRecoveryWait(STREAM))).isNotEqualTo(new RegistryReply.RecoveryWait(0));
+        scene.pass(3_000);
+        assertThat(scene.rejection(timedFromBefore)).contains("too early");
+        assertThat(scene.ask(new CheckedRecovery(LOSING_IDS, scene.view().version(), 0, 0)))
+                .isInstanceOf(Records.class);
     }
 
     @ParameterizedTest

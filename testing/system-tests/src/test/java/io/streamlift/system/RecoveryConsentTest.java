@@ -71,8 +71,31 @@ class RecoveryConsentTest {
                 cluster.cli("stream recover s --accept-data-loss").failedSaying("node confirm-stopped");
             }
 
+            cluster.cli("stream recover s").failedSaying("--accept-data-loss");
+            try (Socket one = takePortOf(silent.getFirst());
+                    Socket other = takePortOf(silent.getLast())) {
+                assertThat(List.of(one, other)).allMatch(Socket::isBound);
+                // The dry run has recorded nothing.
+                cluster.cli("stream recover s --accept-data-loss").failedSaying("node confirm-stopped");
+            }
+
             cluster.cli("stream recover s --accept-data-loss").succeeded();
             assertThat(cluster.readAll("s")).hasSize(1);
+        }
+    }
+
+    @Test
+    void aRunningMemberWhoseDiskIsUnprovenMayHaveLagged() throws Exception {
+        try (TestCluster cluster = new TestCluster("recovery-unproven", 2)) {
+            cluster.appendToEach(List.of("s"));
+            cluster.wave("", 2);
+            LocalProcess survivor = cluster.local.process("node-1");
+            cluster.local.kill(cluster.local.nodes());
+            survivor.clearSharedMemory();
+            survivor.start();
+            cluster.cli("node retire node-2 --force").succeeded();
+
+            cluster.cli("stream recover s").failedSaying("may have lagged");
         }
     }
 

@@ -295,6 +295,14 @@ public final class SimNode implements CopyHolder {
         cluster.excuses().diskLost(id);
     }
 
+    /** Cuts the power, and leaves a directory that has heard of no later cluster version than that. */
+    public void crashKnowingVersion(int version) {
+        var storage = Objects.requireNonNull(life).storage;
+        var identity = Objects.requireNonNull(storage.identity());
+        storage.save(identity.booted(Objects.requireNonNull(identity.cluster()), id, identity.boot(), version));
+        crash();
+    }
+
     /** Whether the running process holds events of a node that it witnesses. */
     public boolean holdsOthersEvents() {
         return life != null && !life.storage.heldEvents().isEmpty();

@@ -134,6 +134,29 @@ class RecoveryWaitTest {
         assertThat(stream.readAll()).containsExactly("newer");
     }
 
+    @Test
+    void theWitnessesOfARetiredNodeShowThatACopyFromAfterItsLastHeartbeatIsOld() {
+        SimNode a = cluster.node("a");
+        var question = new AdminRequest.GetWitnessedPosition(a.id());
+        stream.appendAndAwaitAck("reported");
+        cluster.runFor(ofSeconds(3));
+        cluster.cut(a.endpoint(), cluster.registry().endpoint());
+        cluster.registry().stop();
+        stream.appendAndAwaitAck("x".repeat(50_000));
+        cluster.runFor(ofSeconds(1));
+        a.crash();
+        cluster.registry().start();
+        cluster.runFor(ofSeconds(10));
+        assertThat(((RegistryReply.WitnessedPosition) cluster.registry().administer(question)).position())
+                .isLessThan(50_000);
+
+        a.retire();
+        cluster.runFor(ofSeconds(3));
+
+        assertThat(((RegistryReply.WitnessedPosition) cluster.registry().administer(question)).position())
+                .isGreaterThan(50_000);
+    }
+
     private void assertThatRetriesFailDuring(Append append, Runnable recovery) {
         List<CompletableFuture<SimClient.Outcome>> retries = new ArrayList<>();
         for (int seconds : new int[] {1, 60, 110}) {

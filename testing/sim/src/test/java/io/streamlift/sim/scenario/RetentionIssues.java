@@ -1,6 +1,7 @@
 package io.streamlift.sim.scenario;
 
 import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -8,6 +9,7 @@ import io.streamlift.client.core.RetentionChange;
 import io.streamlift.node.log.Creations;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.sim.check.Append;
 import io.streamlift.sim.cluster.SimClient;
@@ -61,6 +63,29 @@ class RetentionIssues {
         cluster.runUntil(() -> !answers.isEmpty());
 
         assertThat(answers.getFirst()).isNotInstanceOf(Response.Appended.class);
+    }
+
+    @Test
+    void aTruncationThatEndedUnknownDoesNotLandAfterAnotherLeaderHasServed() {
+        SimulatedCluster three = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream replicated = three.createStreamOn("a");
+        replicated.appendAndAwaitAck("first", "second");
+        replicated.moveAndAwaitSettled("a", "b", "c");
+        three.runFor(ofSeconds(3));
+        List<RecordChange> asked = new ArrayList<>();
+        three.registry().onAsked(asked::add);
+        three.registry().slowBy(ofMinutes(2));
+        var truncation = replicated.retain(Request.ANY_POSITION, new RetentionChange(1, null, false));
+        three.runUntil(() -> !asked.isEmpty());
+        three.node("a").crash();
+        assumeTrue(!(three.await(truncation) instanceof Response.Retained), "the truncation ends unknown");
+        assumeTrue(replicated.readAll().contains("first"));
+
+        three.runFor(ofMinutes(3));
+        three.node("a").start();
+        three.runFor(ofSeconds(30));
+
+        assertThat(replicated.readAll()).contains("first");
     }
 
     @Test

@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.VouchAdvice;
 import io.streamlift.sim.cluster.Backup;
@@ -55,6 +56,25 @@ class VouchTest {
         vouchAndRequireServing();
 
         assertThat(stream.readAll()).startsWith("first", "missed by b");
+    }
+
+    @Test
+    void aLaterStartOnADirectoryFromBeforeTheThirdVersionInheritsNoVouch() {
+        stream.appendAndAwaitAck("first");
+        cluster.runFor(ofSeconds(3));
+        a.crashKnowingVersion(ClusterVersion.SECOND);
+        cluster.nodes().forEach(SimNode::crash);
+        a.start();
+        cluster.runFor(ofSeconds(1));
+        assertThat(a.isServing()).isFalse();
+        var _ = cluster.vouching().vouch();
+
+        a.killProcess();
+        a.start();
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(a.isServing()).isTrue();
+        assertThat(stream.tryReadAll()).isEmpty();
     }
 
     @Test
