@@ -55,6 +55,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -72,6 +73,7 @@ public final class NodeServer {
     private static final int TAIL_WINDOW_BYTES = 128 << 10;
 
     private static final long PROOF_PATIENCE_MILLIS = 30_000;
+    private static final long LAST_STEP_PATIENCE_MILLIS = 10_000;
     private static final long PROOF_CHECK_MILLIS = 500;
     private static final long TOKEN_CHECK_MILLIS = 100;
 
@@ -91,6 +93,7 @@ public final class NodeServer {
     private final HttpApi http;
     private final Node node;
     private final CompletableFuture<Endpoint> serving = new CompletableFuture<>();
+    private volatile boolean inLastStep;
     private volatile boolean stopping;
     private @Nullable StreamliftClient ownClient;
 
@@ -222,6 +225,21 @@ public final class NodeServer {
         var _ = serving.thenRun(() -> awaitProof(PROOF_PATIENCE_MILLIS, thread::start));
     }
 
+    /**
+     * Adds a last step to the start, which runs on a thread of its own once the native port serves. The HTTP port says that the node is
+     * starting until the step ends, or for {@link #LAST_STEP_PATIENCE_MILLIS}. The client has every right, and must not be closed.
+     */
+    public void endStartWith(Consumer<Supplier<StreamliftClient>> step) {
+        inLastStep = true;
+        var _ = serving.thenRun(() -> {
+            acceptor.schedule(LAST_STEP_PATIENCE_MILLIS, () -> inLastStep = false);
+            Thread.ofPlatform().name("start").daemon().start(() -> {
+                step.accept(this::ownClient);
+                inLastStep = false;
+            });
+        });
+    }
+
     /** Batches count the work of a follower too. */
     private long requestsServed() {
         Map<String, Long> stats = node.stats().snapshot();
@@ -276,7 +294,7 @@ public final class NodeServer {
     }
 
     private boolean isServing() {
-        return serving.isDone() && !stopping;
+        return serving.isDone() && !inLastStep && !stopping;
     }
 
     /** Made on first use, so that a node whose HTTP API is unused keeps no connections for it. */

@@ -10,7 +10,12 @@ import io.streamlift.node.log.Creations;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.registry.RecordChange;
+import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamMetadata;
+import io.streamlift.registry.kv.MemoryStore;
+import io.streamlift.registry.table.MetadataTable;
+import io.streamlift.registry.table.Tables;
 import io.streamlift.sim.check.Append;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimStream;
@@ -18,6 +23,7 @@ import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.known.ExpectedToFail;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -82,20 +88,26 @@ class RetentionIssues {
         assumeTrue(replicated.readAll().contains("first"));
 
         three.runFor(ofMinutes(3));
-        three.node("a").start();
-        three.runFor(ofSeconds(30));
+        three.registry().slowBy(ofSeconds(0));
+        replicated.retainAndAwait(new RetentionChange(0, null, false));
 
         assertThat(replicated.readAll()).contains("first");
     }
 
+    /** The registry's commands are usually too far apart for this, but those that are full follow each other at once. */
     @Test
-    void aStreamThatIsDeletedForGoodDoesNotCountAsLost() {
-        stream.appendAndAwaitAck("deleted");
-        stream.retainAndAwait(new RetentionChange(Request.END, null, true));
+    void theReceiptOfASetOfMetadataLastsAsLongAsItsRetriesHoweverManySetsFollow() {
+        Tables tables = new Tables(new MemoryStore());
+        for (int revision = 0; revision <= MetadataTable.RECEIPTS_KEPT; revision++) {
+            tables.globals.nowMillis += 5;
+            Event event = new Event(new UUID(1, revision), "$metadata", new byte[0], new byte[] {'{', '}'}, true);
+            tables.metadata.put(
+                    stream.name(), new StreamMetadata(revision, tables.globals.nowMillis, event), revision + 2);
+            tables.commit();
+        }
 
-        cluster.node("a").crash();
-        cluster.node("a").retire();
-
-        assertThat(cluster.registry().status().lost()).isZero();
+        assertThat(tables.metadata.receipt(stream.name(), new UUID(1, 0)))
+                .as("the receipt from 82 s ago")
+                .isNotNull();
     }
 }

@@ -1,0 +1,13 @@
+# Four limits of the core that stay
+
+**Found by** a review of the faults that the manual of 70ac8b2b admits. Each now has a test that is expected to fail. No fix was built for any of them.
+
+**A reverted machine passes for a paused one** (`PutBackIssues`). Where nobody in reach heard more, [no fix is possible](machine-put-back-with-its-memory.md). Two further cases could be narrowed.
+A peer that has restarted remembers only what it witnessed at factor 1. Saving what it has heard of every node would help, but a power cut takes the end of that unless it is flushed before each acknowledgement. And a node that stays cut off until it has run and written as much as it lost overtakes both counters. Registry members avoid that by counting what each has heard of the other, which for nodes needs a new field in every frame.
+
+**A lone survivor of the registry that lacks a command stops for good** (`lone-registry-survivor-stops-for-good`). [Going on cannot be made right](no-way-on-from-a-registry-that-is-behind.md). Its directory is marked unfit but not changed further, and no copy of it could serve either, since the same node would refuse that one too.
+What `--trust-this-directory` spoils is only its use as a voter, should a newer directory turn up. That one has all of its records, and can be trusted alone. A salvage could take metadata and settings from the unfit directory, but could not say that they are the latest.
+
+**A truncation that ended "unknown" lands later** (`RetentionIssues`). That is what "unknown" means, and no reader sees a deleted event return. To prevent it, a majority would have to store the intent first, and the next leader would then have to wait for the registry. Changes whose late effect would be wrong, such as conditional deletions, pay that price already. A request that is held up before it reaches any leader would land late even so.
+
+**The receipt for a set of metadata is lost after 16,384 later sets** (`RetentionIssues`). Within four minutes, that takes 68 sets a second on one stream, which is possible only while the registry's commands are full and so are not spaced out. Keeping receipts by their age would fix it. A set of fc342921 is likewise looked for only among that release's last 1,000, which matters only for a retry that outlasts the restart of the whole cluster.
