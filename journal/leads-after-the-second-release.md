@@ -9,4 +9,4 @@ These are suspected, or were seen and not followed up.
 - Other callers' small batches may pass one caller's large batch in `TailMemory` for ever. Evicting one of many readers of a shared batch frees almost nothing.
 - Seen once: damage among expired events hid sound ones.
 
-These changed rules of the registry have tests but no model: crash loops, and a restored stream's first epoch.
+One changed rule of the registry has tests but no model: a restored stream's first epoch.

@@ -1,5 +1,9 @@
 package io.streamlift.registry.table;
 
+import io.streamlift.protocol.Limits;
+import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
 import io.streamlift.protocol.registry.MetadataReceipt;
 import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
@@ -16,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * a node learns the epoch that its next change must name only once the last has been applied.
  */
 public final class MetadataTable {
-    /** Sets of one stream need a command each, and commands are 15 ms apart. So this many cover four minutes of retries. */
+    /** A stream keeps this many receipts, and any earlier ones whose sets may still be retried. */
     public static final int RECEIPTS_KEPT = 1 << 14;
 
     /** Replaced revisions are kept for subscribers, who look once a second. This many take almost four seconds to set. */
@@ -29,9 +33,13 @@ public final class MetadataTable {
     private static final int ID_BY_REVISION = 2;
     private static final int REPLACED = 3;
 
-    private final Meta meta;
+    private record Issued(UUID id, long keptUntilMillis) {}
 
-    MetadataTable(Meta meta) {
+    private final Meta meta;
+    private final Globals globals;
+
+    MetadataTable(Meta meta, Globals globals) {
+        this.globals = globals;
         this.meta = meta;
     }
 
@@ -79,15 +87,34 @@ public final class MetadataTable {
             out.u8(ID_BY_REVISION);
             out.varint(metadata.revision() % RECEIPTS_KEPT);
         });
-        UUID oldest = meta.get(ringKey, WireReader::uuid);
-        if (oldest != null) {
-            meta.delete(receiptKey(stream, oldest));
+        List<Issued> kept = new ArrayList<>();
+        for (Issued earlier : Objects.requireNonNullElse(meta.get(ringKey, MetadataTable::readIssued), List.<Issued>of())) {
+            if (globals.nowMillis < earlier.keptUntilMillis()) {
+                kept.add(earlier);
+            } else {
+                meta.delete(receiptKey(stream, earlier.id()));
+            }
         }
         UUID id = metadata.event().id();
+        kept.add(new Issued(id, globals.nowMillis + Limits.ID_MEMORY_MILLIS));
         var receipt = new MetadataReceipt(metadata.revision(), epoch, StreamMetadata.checksumOf(metadata.event()));
-        meta.put(ringKey, out -> out.uuid(id));
+        meta.put(ringKey, out -> kept.forEach(each -> {
+            out.uuid(each.id());
+            if (globals.hasThirdVersion()) {
+                out.varint(each.keptUntilMillis());
+            }
+        }));
         meta.put(receiptKey(stream, id), receipt::write);
         meta.put(latestKey(stream), metadata::write);
+    }
+
+    /** Before the third version, a place in the ring has one id and no time. */
+    private static List<Issued> readIssued(WireReader in) {
+        List<Issued> all = new ArrayList<>();
+        while (in.hasMore()) {
+            all.add(new Issued(in.uuid(), in.hasMore() ? in.varlong() : 0));
+        }
+        return all;
     }
 
     public void remove(StreamName stream) {

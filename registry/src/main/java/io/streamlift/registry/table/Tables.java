@@ -39,7 +39,7 @@ public final class Tables {
         tokens = new TokenTable(meta);
         certificates = new CertificateTable(meta);
         tickets = new TicketTable(meta);
-        metadata = new MetadataTable(meta);
+        metadata = new MetadataTable(meta, globals);
         retentionDefaults = new RetentionDefaultTable(meta);
     }
 

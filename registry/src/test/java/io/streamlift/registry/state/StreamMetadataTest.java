@@ -79,10 +79,27 @@ class StreamMetadataTest {
     void onlyTheOldestReceiptMakesRoom() {
         for (int revision = 0; revision <= MetadataTable.RECEIPTS_KEPT; revision++) {
             scene.change(1, set(STREAM, revision + 1, metadata(revision)));
+            if (revision == 1) {
+                scene.pass(241_000);
+            }
         }
 
         assertThat(ask(STREAM, 0).receipt()).isNull();
         assertThat(ask(STREAM, 1).receipt()).isNotNull();
+    }
+
+    @Test
+    void aReceiptLastsAsLongAsItsRetriesHoweverManySetsFollow() {
+        for (int revision = 0; revision <= 2 * MetadataTable.RECEIPTS_KEPT; revision++) {
+            scene.change(1, set(STREAM, revision + 1, metadata(revision)));
+            if (revision == MetadataTable.RECEIPTS_KEPT) {
+                assertThat(ask(STREAM, 0).receipt()).isNotNull();
+                scene.pass(241_000);
+            }
+        }
+
+        assertThat(ask(STREAM, 0).receipt()).isNull();
+        assertThat(ask(STREAM, MetadataTable.RECEIPTS_KEPT).receipt()).isNull();
     }
 
     @Test

@@ -93,21 +93,4 @@ class RetentionIssues {
 
         assertThat(replicated.readAll()).contains("first");
     }
-
-    /** The registry's commands are usually too far apart for this, but those that are full follow each other at once. */
-    @Test
-    void theReceiptOfASetOfMetadataLastsAsLongAsItsRetriesHoweverManySetsFollow() {
-        Tables tables = new Tables(new MemoryStore());
-        for (int revision = 0; revision <= MetadataTable.RECEIPTS_KEPT; revision++) {
-            tables.globals.nowMillis += 5;
-            Event event = new Event(new UUID(1, revision), "$metadata", new byte[0], new byte[] {'{', '}'}, true);
-            tables.metadata.put(
-                    stream.name(), new StreamMetadata(revision, tables.globals.nowMillis, event), revision + 2);
-            tables.commit();
-        }
-
-        assertThat(tables.metadata.receipt(stream.name(), new UUID(1, 0)))
-                .as("the receipt from 82 s ago")
-                .isNotNull();
-    }
 }

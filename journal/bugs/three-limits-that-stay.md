@@ -1,4 +1,4 @@
-# Four limits of the core that stay
+# Three limits of the core that stay
 
 **Found by** a review of the faults that the manual of 70ac8b2b admits. Each now has a test that is expected to fail. No fix was built for any of them.
 
@@ -9,5 +9,3 @@ A peer that has restarted remembers only what it witnessed at factor 1. Saving w
 What `--trust-this-directory` spoils is only its use as a voter, should a newer directory turn up. That one has all of its records, and can be trusted alone. A salvage could take metadata and settings from the unfit directory, but could not say that they are the latest.
 
 **A truncation that ended "unknown" lands later** (`RetentionIssues`). That is what "unknown" means, and no reader sees a deleted event return. To prevent it, a majority would have to store the intent first, and the next leader would then have to wait for the registry. Changes whose late effect would be wrong, such as conditional deletions, pay that price already. A request that is held up before it reaches any leader would land late even so.
-
-**The receipt for a set of metadata is lost after 16,384 later sets** (`RetentionIssues`). Within four minutes, that takes 68 sets a second on one stream, which is possible only while the registry's commands are full and so are not spaced out. Keeping receipts by their age would fix it. A set of fc342921 is likewise looked for only among that release's last 1,000, which matters only for a retry that outlasts the restart of the whole cluster.
