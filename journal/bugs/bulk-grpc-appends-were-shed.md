@@ -6,11 +6,13 @@
 
 **Cause.** To reach the appends of other streams, a BatchAppend read past those of a stalled stream, and dropped all but 4 MiB of them.
 
-**Fix.** Nothing is dropped. The call reads on while half of the node's memory for gRPC is free, and is held back after that. The stalled bytes are now summed by a timer, which replaced five places that kept a running total.
+**Fix.** Nothing is dropped. The call reads on for up to half of the node's memory for gRPC, and is held back after that. The stalled bytes are now summed by a timer, which replaced five places that kept a running total.
 
 **Failed and rejected.** The first patch gave a call with only one stream 10 s instead of 2 s. One earlier append to another stream defeated that, as did a longer restart.
 Dropping only when another stream waits cannot work, since what waits is unknown until it has been read. Refusing a stream's later appends after a dropped one has no end, since the node cannot tell which were sent before the caller heard of the failure.
 
-**Test.** `StalledStreamTest.aBacklogOutlastsAShortOutageWholeAndInOrder`.
+The backlog then made its call the largest holder, and an outside test had it evicted by 25 reads. It is now pinned.
+
+**Tests.** `StalledStreamTest.aBacklogOutlastsAShortOutageWholeAndInOrder` and `aCallIsNotEvictedForWhatItHasPinned`.
 
 **Cost.** A backlog beyond that memory delays the same client's other appends until its deadlines pass. One ordered channel and bounded memory leave only a choice between that and dropping.

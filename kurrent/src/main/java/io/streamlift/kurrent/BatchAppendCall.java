@@ -90,7 +90,7 @@ final class BatchAppendCall implements Receiver {
     /** What is owed and waits for another append's parts. Holding the caller back for it would hold those back too. */
     private long blockedBytes;
 
-    /** What was owed for stalled streams when they were last looked for. */
+    /** What was owed for stalled streams when they were last looked for, or 0 if the node had no memory to spare. */
     private long stalledBytes;
 
     private boolean stallCheckIsDue;
@@ -194,9 +194,11 @@ final class BatchAppendCall implements Receiver {
     private void findStalled() {
         stallCheckIsDue = false;
         long nowNanos = System.nanoTime();
-        stalledBytes = lines.values().stream()
+        long bytes = lines.values().stream()
                 .mapToLong(line -> line.stalledBytes(nowNanos))
                 .sum();
+        // Before the next streams count as stalled, the call may take its usual bound, and what is already on its way.
+        stalledBytes = bytes > 0 && call.pin(bytes, MAX_OWED_BYTES * 5 / 4) ? bytes : 0;
         owe(0);
     }
 
@@ -346,7 +348,7 @@ final class BatchAppendCall implements Receiver {
             return;
         }
         long excessBytes = owedBytes - blockedBytes - MAX_OWED_BYTES;
-        call.setReading(excessBytes < 0 || (excessBytes < stalledBytes && call.hasMemoryToSpare()));
+        call.setReading(excessBytes < stalledBytes);
         if ((excessBytes >= 0 || stalledBytes > 0) && !stallCheckIsDue && !call.hasEnded()) {
             stallCheckIsDue = true;
             var _ = call.thread().schedule(this::findStalled, STALL_CHECK_MILLIS, TimeUnit.MILLISECONDS);

@@ -28,23 +28,31 @@ record MetadataRead(StreamliftClient client, String stream, long from, int limit
     CompletableFuture<List<StoredEvent>> run() {
         return client.metadata(stream)
                 .read(from, limit, backward)
+                .thenApply(page -> page.stream().map(MetadataRead::asMade).toList())
                 .thenCompose(page -> page.isEmpty() && !backward && from > 0
                         ? completedFuture(page)
                         : limitsInForce(client, stream).thenCompose(limits -> show(limits, page)));
     }
 
-    /** A revision as it was set. One that a change of limits made shows those that are in force. */
-    static CompletableFuture<StoredEvent> forSubscriber(StreamliftClient client, String stream, StoredEvent revision) {
-        return StreamMetadata.isOfNewLimits(revision.event())
-                ? limitsInForce(client, stream)
-                        .thenApply(limits -> requireNonNullElse(withLimits(revision, limits), revision))
-                : completedFuture(revision);
+    /** A revision as it was set. One that a change of limits made shows those in its data. */
+    static StoredEvent asMade(StoredEvent revision) {
+        Event event = revision.event();
+        StreamMetadata.NewLimits limits = StreamMetadata.newLimitsIn(event);
+        if (limits == null) {
+            return revision;
+        }
+        byte[] data = requireNonNullElse(
+                Metadata.withLimits(event.data(), limits.maxAgeMillis(), limits.maxCount()), event.data());
+        return new StoredEvent(
+                revision.position(),
+                revision.timeMillis(),
+                new Event(event.id(), event.type(), new byte[0], data, event.json()));
     }
 
     /** Null if it needs no change. */
     private static @Nullable StoredEvent withLimits(StoredEvent revision, Retention limits) {
         Event event = revision.event();
-        byte[] data = Metadata.withLimits(event.data(), limits);
+        byte[] data = Metadata.withLimits(event.data(), limits.maxAgeMillis(), limits.maxCount());
         return data == null || limits.deleted()
                 ? null
                 : new StoredEvent(

@@ -24,6 +24,8 @@ public final class Call {
     private final Shares shares;
     private final Outbox outbox;
     private Runnable onProgress = () -> {};
+    private Budget.@Nullable Share pinned;
+    private long pinnedBytes;
     private boolean opened;
     private volatile boolean ended;
 
@@ -290,13 +292,34 @@ public final class Call {
         return shares.memory().hold(bytes);
     }
 
-    /** Whether the node's calls together hold so little that this one may keep more than it needs. */
-    public boolean hasMemoryToSpare() {
-        return shares.memory().isBudgetHalfFree();
+    /**
+     * Exempts so many of the bytes that it holds from eviction, as far as the budget allows. They wait for the node and not for the
+     * caller, so they must not cost it its call. Returns whether that worked, and {@code nextBytes} more would be allowed too.
+     */
+    public boolean pin(long bytes, long nextBytes) {
+        if (pinned == null) {
+            pinned = shares.memory().openForPinning();
+            whenGone(pinned::close);
+        }
+        long more = bytes - pinnedBytes;
+        if (more > 0 && pinned.mayPin(more)) {
+            shares.memory().release(more);
+            if (pinned.pin(more)) {
+                pinnedBytes = bytes;
+            } else {
+                hold(more);
+            }
+        }
+        return pinnedBytes >= bytes && pinned.mayPin(nextBytes);
     }
 
     public void release(long bytes) {
-        shares.memory().release(bytes);
+        long unpinned = Math.min(bytes, pinnedBytes);
+        if (unpinned > 0 && pinned != null) {
+            pinnedBytes -= unpinned;
+            pinned.release(unpinned);
+        }
+        shares.memory().release(bytes - unpinned);
     }
 
     private void end(@Nullable CallException failure) {

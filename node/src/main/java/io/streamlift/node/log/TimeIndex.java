@@ -58,6 +58,26 @@ public record TimeIndex(List<TimeRange> ranges) {
                 .toList());
     }
 
+    /** Ranges for all those positions. Events that could not be read are taken to lie, sorted, between their neighbours' times. */
+    public List<TimeRange> covering(long from, long toExclusive) {
+        List<TimeRange> all = new ArrayList<>();
+        long position = from;
+        long before = 0;
+        for (TimeRange range : between(from, toExclusive).ranges) {
+            long after = range.earliestMillis();
+            if (position < range.from()) {
+                all.add(new TimeRange(position, range.from(), Math.min(before, after), Math.max(before, after), 0));
+            }
+            all.add(range);
+            position = range.endExclusive();
+            before = range.latestMillis();
+        }
+        if (position < toExclusive) {
+            all.add(new TimeRange(position, toExclusive, before, Long.MAX_VALUE, 0));
+        }
+        return all;
+    }
+
     /** Adds those of the events that it does not cover yet. */
     TimeIndex with(long firstPosition, EventBlock events) {
         List<TimeRange> all = new ArrayList<>(ranges);

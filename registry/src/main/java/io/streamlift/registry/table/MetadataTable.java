@@ -1,14 +1,15 @@
 package io.streamlift.registry.table;
 
 import io.streamlift.protocol.Limits;
-import java.util.Objects;
-import java.util.ArrayList;
-import java.util.List;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.MetadataReceipt;
 import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -68,12 +69,17 @@ public final class MetadataTable {
         }
     }
 
-    /** Raises the revision, if the stream has one, since the record of that epoch has other limits. */
-    public void noteNewLimits(StreamName stream, int epoch) {
+    /** Raises the revision, if the stream has one here or in {@code name$$}, since that record has other limits. */
+    public void noteNewLimits(StreamName stream, StreamRecord record, boolean hasOldStream) {
         StreamMetadata latest = latest(stream);
-        if (latest != null) {
+        if (latest != null || hasOldStream) {
+            var limits = new StreamMetadata.NewLimits(
+                    record.retention().maxAgeMillis(), record.retention().maxCount());
             keepLatest(stream);
-            put(stream, latest.afterNewLimits(), epoch);
+            put(
+                    stream,
+                    (latest == null ? StreamMetadata.IN_OLD_STREAM : latest).afterNewLimits(limits),
+                    record.epoch());
         }
     }
 
@@ -88,7 +94,8 @@ public final class MetadataTable {
             out.varint(metadata.revision() % RECEIPTS_KEPT);
         });
         List<Issued> kept = new ArrayList<>();
-        for (Issued earlier : Objects.requireNonNullElse(meta.get(ringKey, MetadataTable::readIssued), List.<Issued>of())) {
+        for (Issued earlier :
+                Objects.requireNonNullElse(meta.get(ringKey, MetadataTable::readIssued), List.<Issued>of())) {
             if (globals.nowMillis < earlier.keptUntilMillis()) {
                 kept.add(earlier);
             } else {
@@ -98,12 +105,14 @@ public final class MetadataTable {
         UUID id = metadata.event().id();
         kept.add(new Issued(id, globals.nowMillis + Limits.ID_MEMORY_MILLIS));
         var receipt = new MetadataReceipt(metadata.revision(), epoch, StreamMetadata.checksumOf(metadata.event()));
-        meta.put(ringKey, out -> kept.forEach(each -> {
-            out.uuid(each.id());
-            if (globals.hasThirdVersion()) {
-                out.varint(each.keptUntilMillis());
-            }
-        }));
+        meta.put(
+                ringKey,
+                out -> kept.forEach(each -> {
+                    out.uuid(each.id());
+                    if (globals.hasThirdVersion()) {
+                        out.varint(each.keptUntilMillis());
+                    }
+                }));
         meta.put(receiptKey(stream, id), receipt::write);
         meta.put(latestKey(stream), metadata::write);
     }
