@@ -1,6 +1,6 @@
 # A node that was restarted under load stayed down
 
-**Eased, and not shown to be cured.**
+**Eased here. [Two more cycles](crowd-is-never-read-in-time.md) were fixed later.**
 
 **What.** A two-core node with 262,000 streams at factor 1, 43,000 subscriptions and 272 client connections was killed, and started again 20 s later. It served after 5 s. Ten seconds on it was refusing requests, and
 the registry went on listing it as down for five minutes, while `/healthz` said that it served. It reached its limit of 16,000 connections. At one look 6,500 had been closed by the other end and not yet by it, many with bytes unread.

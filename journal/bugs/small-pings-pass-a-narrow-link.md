@@ -8,7 +8,7 @@
 
 **Fix.** About one ping a second is padded to 1,600 bytes, and so is every ping to a peer that is down. The link then hangs within a second, and counts as cut until large packets pass.
 
-**Test.** `LossyNodeTest.aNodeThatPassesOnlySmallPacketsLeadsNothingUntilItIsMended`, for each direction.
+**Test.** `LossyNodeTest.aNodeThatPassesOnlySmallPacketsLeadsNothingUntilItIsMended`, for each direction. The episode was not played again. With real processes and one writer over HTTP, no append took a second, with or without the fix.
 
 **Cost.** Each loop sends about 2 KB a second more to each peer that it watches. The padding is a new part of a peer's frame, so the fix waits for `cluster finalize`. A cluster whose links all drop large packets now replicates nothing, where it used to hang at each large message.
 
