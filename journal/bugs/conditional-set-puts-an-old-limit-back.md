@@ -10,7 +10,9 @@
 
 Giving such streams a real revision was rejected: a default's rollout would add rows for millions of streams, and first sets that expect "no stream" would fail. Using the hash for all streams would have needed no registry rule, but revisions would no longer rise.
 
-**Not covered.** Metadata that is still in the first release's `name$$` keeps its revision until its next set. A set that expects "no stream" lifts limits that its caller has not seen, which deletes nothing.
+An outside test found two faults in the first version. A subscriber was shown today's limits in old revisions, so each now stores its own. And metadata in the first release's `name$$` kept its revision. The registry cannot read that, so it now leaps to one billion.
+
+**Not covered.** Before `cluster finalize` the revision stays as it is. A set that expects "no stream" lifts limits that its caller has not seen, which deletes nothing.
 
 **Tests.** `StreamMetadataTest.limitsThatAreChangedInAnotherWayMakeARevision` and `MetadataTest.aFirstSetDoesNotPutBackALimitThatHasChangedSinceItsGet`.
 

@@ -179,9 +179,24 @@ public final class MetadataAccess {
         if (latest != null) {
             boolean inRange =
                     backward ? from == StreamliftClient.END || from >= latest.revision() : from <= latest.revision();
+            if (inRange && latest.hasItsDataInOldStream()) {
+                return readOldStream(known, StreamliftClient.END, 1, true)
+                        .thenApply(old -> List.of(withDataOf(old, latest)));
+            }
             return completedFuture(inRange ? List.of(latest.asEvent()) : List.of());
         }
         return readOldStream(known, from, limit, backward);
+    }
+
+    private static StoredEvent withDataOf(List<StoredEvent> lastSet, StreamMetadata revision) {
+        Event event = revision.event();
+        byte[] data = lastSet.isEmpty()
+                ? new byte[] {'{', '}'}
+                : lastSet.get(0).event().data();
+        return new StoredEvent(
+                revision.revision(),
+                lastSet.isEmpty() ? 0 : lastSet.get(0).timeMillis(),
+                new Event(event.id(), event.type(), event.metadata(), data, true));
     }
 
     private CompletableFuture<List<StoredEvent>> readOldStream(

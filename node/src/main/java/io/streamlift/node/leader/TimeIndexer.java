@@ -1,41 +1,94 @@
 package io.streamlift.node.leader;
 
 import io.streamlift.node.call.Call;
+import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.log.TimeIndex;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.NodeList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 
-/** Answers a question for a stream's {@link TimeIndex}, after reading what that lacks. If a call runs out of time, the next goes on from there. */
+/** Answers questions for a stream's {@link TimeIndex}, after reading what that lacks. One scan serves them all, and outlasts those that time out. */
 final class TimeIndexer {
-    private TimeIndexer() {}
+    private record Question(Call call, long first, long end) {}
 
-    static void serve(ShardContext shard, Replica replica, Call call, Expiry expiry) {
-        if (!expiry.refusesInDoubt(call)) {
-            fillGaps(
-                    shard,
-                    replica,
-                    call,
-                    expiry.firstKept(),
-                    replica.log().committed().position());
+    private final ShardContext shard;
+    private final Replica replica;
+    private final List<Question> waiting = new ArrayList<>(1);
+    private boolean scanning;
+    private long firstKept;
+
+    TimeIndexer(ShardContext shard, Replica replica) {
+        this.shard = shard;
+        this.replica = replica;
+    }
+
+    void serve(Call call, Expiry expiry) {
+        if (expiry.refusesInDoubt(call)) {
+            return;
+        }
+        waiting.removeIf(question -> question.call.isAnswered());
+        waiting.add(
+                new Question(call, expiry.firstKept(), replica.log().committed().position()));
+        if (!scanning) {
+            scanning = true;
+            firstKept = expiry.firstKept();
+            fillGapsFrom(firstKept);
+        }
+        if (!call.isAnswered()) {
+            call.keepDeadline(Call.DEADLINE_MILLIS);
         }
     }
 
-    private static void fillGaps(ShardContext shard, Replica replica, Call call, long first, long end) {
+    private void fillGapsFrom(long position) {
         TimeIndex times = replica.state().times();
-        long firstKept = Math.max(first, replica.log().floor());
-        long from = times.firstGapFrom(firstKept);
-        if (from >= end) {
-            call.answer(new Response.Times(
-                    call.id(),
-                    end,
+        long from = times.firstGapFrom(Math.max(position, replica.log().floor()));
+        long end = waiting.getLast().end;
+        if (from < end) {
+            read(from, times.endOfGapAt(from, end), false);
+        } else {
+            finish(question -> question.call.answer(new Response.Times(
+                    question.call.id(),
+                    question.end,
                     replica.record().recovery().epoch(),
-                    times.between(first, end).ranges()));
-        } else if (!call.timeOutIfOverdue(shard.nowMillis(), replica.record())) {
-            PageReader.fetch(shard, replica, call, from, times.endOfGapAt(from, end), false, events -> {
-                shard.replicas.indexTimes(replica, firstKept, from, events);
-                fillGaps(shard, replica, call, first, end);
-            });
+                    times.covering(question.first, question.end))));
         }
+    }
+
+    /** Reads a page of a gap. If the only copy is damaged, it reads the rest of the gap from the other end, up to the damage. */
+    private void read(long from, long toExclusive, boolean backward) {
+        StreamLog log = replica.log();
+        shard.history.events(replica, from, toExclusive, backward, Limits.PAGE_BYTES, () -> true, events -> {
+            if (!log.equals(replica.log())) {
+                finish(question -> question.call.redirect(replica.record(), NodeList.NOBODY));
+            } else if (events.count() > 0) {
+                long first = backward ? toExclusive - events.count() : from;
+                shard.replicas.indexTimes(replica, firstKept, first, events);
+                if (first > from) {
+                    read(from, first, true);
+                } else {
+                    fillGapsFrom(first + events.count());
+                }
+            } else if (from < log.floor()) {
+                fillGapsFrom(from);
+            } else if (replica.record().nodes().size() > 1) {
+                finish(question -> question.call.failToRead(replica.record(), shard.self()));
+            } else if (backward) {
+                fillGapsFrom(toExclusive);
+            } else {
+                read(from, toExclusive, true);
+            }
+        });
+    }
+
+    private void finish(Consumer<Question> answer) {
+        List<Question> all = List.copyOf(waiting);
+        waiting.clear();
+        scanning = false;
+        all.stream().filter(question -> !question.call.isAnswered()).forEach(answer);
     }
 }

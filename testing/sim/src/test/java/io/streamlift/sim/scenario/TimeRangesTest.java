@@ -54,6 +54,19 @@ class TimeRangesTest {
         }
     }
 
+    @Test
+    void damageToTheOnlyCopyLeavesLaterEventsSearchable() {
+        stream.appendAndAwaitAck("x".repeat(20_000));
+        cluster.runFor(Duration.ofMinutes(6));
+        for (int flips = 0; flips < 5; flips++) {
+            cluster.node("a").rotHistory();
+        }
+        stream.appendAndAwaitAck("sound");
+        assertThat(cluster.node("a").canRead(stream, 0)).isFalse();
+
+        assertThat(times().ranges()).extracting(TimeRange::from).containsExactly(0L, 1L);
+    }
+
     private Response.Times times() {
         return (Response.Times)
                 cluster.client().callUnchecked((core, to) -> core.times(stream.name(), TIMEOUT_MILLIS, to));
