@@ -10,4 +10,4 @@
 
 **Test.** `BackupClockTest`. A test with real processes was given up, since the local cluster can set only the clocks of nodes.
 
-**Cost.** A fast clock at the registry's leader makes restored events count as younger by as much. If the slow machine leads the registry too, no right clock is asked, and the bug remains.
+**Cost.** A fast clock at the registry's leader makes restored events count as younger by as much. A slow machine that leads the registry too needed [a later fix](restore-misjudges-ages.md).

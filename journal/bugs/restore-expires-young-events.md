@@ -6,7 +6,7 @@
 
 **Cause.** Their ages were counted from their times.
 
-**Fix.** The leader tells a backup its measured ages, and a restore lowers the time of day that it sends with each import by the lag. No event counts as older than its own time. Inferring the lag from the age limit was rejected, since it misses smaller errors. A salvage still goes by the times.
+**Fix.** The leader tells a backup its measured ages, and a restore lowers the time of day that it sends with each import by the lag. No event counts as older than its own time. Inferring the lag from the age limit was rejected, since it misses smaller errors. [A later fix](restore-misjudges-ages.md) sends the births themselves, and covers salvages.
 
 **Test.** `BackupTest.eventsThatASlowClockStampedKeepTheirAges`.
 

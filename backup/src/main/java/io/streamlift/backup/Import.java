@@ -15,6 +15,7 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.ImportedBirths;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireWriter;
@@ -156,7 +157,7 @@ public final class Import {
                 TargetStream target = targetOf(pending);
                 for (int from = 0; from < events.size(); ) {
                     EventBlock page = pageOf(events.subList(from, events.size()));
-                    target.put(pending.firstUnsent() + from, page, 0);
+                    target.put(pending.firstUnsent() + from, page, ImportedBirths.NONE);
                     from += page.count();
                 }
                 pending.unseen =

@@ -9,6 +9,7 @@ import io.streamlift.protocol.registry.MetadataReceipt;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.GoneIds;
+import io.streamlift.protocol.stream.ImportedBirths;
 import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.UUID;
@@ -68,10 +69,10 @@ final class PacedStream implements StreamSource {
         return page;
     }
 
-    /** As {@link Transfer#importEvents(long, EventBlock, long)}. */
-    void store(long position, EventBlock events, long lagMillis) {
+    /** As {@link Transfer#importEvents(long, EventBlock, ImportedBirths)}. */
+    void store(long position, EventBlock events, ImportedBirths births) {
         pacer.transfer(
-                events.sizeBytes(), () -> stream.importEvents(position, events, lagMillis), _ -> events.sizeBytes());
+                events.sizeBytes(), () -> stream.importEvents(position, events, births), _ -> events.sizeBytes());
     }
 
     void restoreMetadata(StreamMetadata saved) {

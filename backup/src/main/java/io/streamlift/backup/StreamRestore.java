@@ -9,6 +9,7 @@ import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.ImportedBirths;
 import io.streamlift.protocol.stream.StreamMetadata;
 import java.util.Objects;
 
@@ -48,13 +49,13 @@ final class StreamRestore {
         if (existed) {
             requireSameRecord();
         }
-        AgedSender sender = new AgedSender(target, saved.births());
+        RestoredBirths restoredBirths = new RestoredBirths(saved.births(), System.currentTimeMillis());
         events.read(saved, (position, piece) -> {
-            int present = target.compare(position, piece);
-            sender.skip(piece.slice(0, present));
+            ImportedBirths births = restoredBirths.next(position, piece);
+            int present = target.compare(position, piece, births);
             if (present < piece.count()) {
                 settleMetadata();
-                sender.send(position + present, piece.slice(present, piece.count()));
+                target.put(position + present, piece.slice(present, piece.count()), births.from(present));
             }
         });
         if (state.nextPosition() > saved.nextPosition() && !saved.extents().isEmpty()) {
@@ -62,7 +63,7 @@ final class StreamRestore {
         }
         settleMetadata();
         if (saved.hasOnlyExpired() && state.nextPosition() < saved.firstPosition()) {
-            stream.store(saved.firstPosition() - 1, EventBlock.expiredStandIn(), 0);
+            stream.store(saved.firstPosition() - 1, EventBlock.expiredStandIn(), ImportedBirths.NONE);
         }
         // Only a new record can be given a cut, and a tail that came early has created this one.
         if (existed

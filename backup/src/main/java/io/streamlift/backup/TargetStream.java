@@ -9,6 +9,7 @@ import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.GoneIds;
+import io.streamlift.protocol.stream.ImportedBirths;
 import java.util.List;
 
 /**
@@ -47,10 +48,10 @@ final class TargetStream {
     }
 
     /** Returns how many of the events lie below the stream's end. Throws {@link BackupException} if it has others in their place. */
-    int compare(long position, EventBlock events) {
+    int compare(long position, EventBlock events, ImportedBirths births) {
         int present = Math.clamp(end - position, 0, events.count());
         long to = position + present;
-        requireOldIfExpired(position, events.slice(0, Math.clamp(hiddenBelow - position, 0, present)));
+        requireOldIfExpired(position, events.slice(0, Math.clamp(hiddenBelow - position, 0, present)), births);
         for (long at = Math.max(position, first); at < to; ) {
             EventBlock own = events.slice((int) (at - position), present);
             Response.Page page = stream.read(at, own.count(), Math.min(Limits.PAGE_BYTES, own.sizeBytes()));
@@ -82,16 +83,16 @@ final class TargetStream {
         return !sharesEvents;
     }
 
-    /** Compares the events, and stores those that the stream lacks. They are {@code lagMillis} younger than their times say. */
-    void put(long position, EventBlock events, long lagMillis) {
-        int present = compare(position, events);
+    /** Compares the events, and stores those that the stream lacks. */
+    void put(long position, EventBlock events, ImportedBirths births) {
+        int present = compare(position, events, births);
         if (present == events.count()) {
             return;
         }
         long from = position + present;
         EventBlock rest = events.slice(present, events.count());
         try {
-            stream.store(from, rest, lagMillis);
+            stream.store(from, rest, births.from(present));
             end = from + rest.count();
             sharesEvents = true;
             progress.copied(rest);
@@ -105,19 +106,24 @@ final class TargetStream {
             }
             // Another run may be storing the same events, in other pieces.
             end = e.nextPosition();
-            put(from, rest, lagMillis);
+            put(from, rest, births.from(present));
         }
     }
 
     /** These cannot be compared. But if the stream's age limit has taken a position, and would keep our event, that was another. */
-    private void requireOldIfExpired(long position, EventBlock hidden) {
+    private void requireOldIfExpired(long position, EventBlock hidden, ImportedBirths births) {
         if (retention.maxAgeMillis() == Retention.UNLIMITED) {
             return;
         }
         long horizonMillis = System.currentTimeMillis() + Limits.MAX_CLOCK_SKEW_MILLIS - retention.maxAgeMillis();
         int otherwiseGone = Math.clamp(retention.firstKept(end) - position, 0, hidden.count());
-        if (otherwiseGone < hidden.count()
-                && hidden.slice(otherwiseGone, hidden.count()).latestTimeMillis() > horizonMillis) {
+        if (otherwiseGone == hidden.count()) {
+            return;
+        }
+        long birthMillis = births.isEmpty()
+                ? hidden.slice(otherwiseGone, hidden.count()).latestTimeMillis()
+                : births.before(hidden.count());
+        if (birthMillis > horizonMillis) {
             throw otherEventsFrom(position + otherwiseGone);
         }
     }
@@ -137,7 +143,7 @@ final class TargetStream {
     /** A retry stores nothing, and its answer tells whether an event that is no longer shown has this id, until that has been freed. */
     private void requireSameHiddenEvent(long position, EventBlock event) {
         try {
-            stream.store(position, event, 0);
+            stream.store(position, event, ImportedBirths.NONE);
             sharesEvents = true;
         } catch (StreamliftException.WrongPosition e) {
             throw otherEventsFrom(position);

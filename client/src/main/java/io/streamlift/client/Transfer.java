@@ -6,6 +6,7 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.ImportedBirths;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.concurrent.CompletableFuture;
 
@@ -62,20 +63,20 @@ public final class Transfer {
      * StreamliftException.WrongPosition} unless the stream ends at the position, or has events with these very ids there.
      */
     public CompletableFuture<Response.Appended> importEvents(long position, EventBlock events) {
-        return importEvents(position, events, 0);
+        return importEvents(position, events, ImportedBirths.NONE);
     }
 
-    /** The same, for events that are that much younger than their times say, because a slow clock stamped them. */
-    public CompletableFuture<Response.Appended> importEvents(long position, EventBlock events, long lagMillis) {
+    /** The same, for events whose ages do not count from their times, because a wrong clock stamped them. */
+    public CompletableFuture<Response.Appended> importEvents(long position, EventBlock events, ImportedBirths births) {
         if (events.sizeBytes() > Limits.MAX_APPEND_BYTES) {
             return CompletableFuture.failedFuture(new StreamliftException(
                     ErrorCode.TOO_LARGE, "an append takes " + Limits.MAX_APPEND_BYTES + " bytes at most"));
         }
-        long nowMillis = Math.max(1, System.currentTimeMillis() - lagMillis);
+        long nowMillis = Math.max(1, System.currentTimeMillis());
         return client.call(
                 stream,
                 events.sizeBytes(),
-                (core, timeout, to) -> core.append(stream, position, events, nowMillis, timeout, to),
+                (core, timeout, to) -> core.append(stream, position, events, nowMillis, births, timeout, to),
                 answer -> {
                     if (answer instanceof Response.WrongPosition wrong) {
                         throw new StreamliftException.WrongPosition(wrong.nextPosition());

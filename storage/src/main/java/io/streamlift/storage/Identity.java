@@ -33,7 +33,7 @@ public record Identity(
     }
 
     /** What the directory holds from the start of a boot, until the node first saves it. */
-    public Identity booted(UUID cluster, int node, int boot, int clusterVersion) {
-        return new Identity(token, cluster, boot, registryPosition, false, 0, node, vacated, clusterVersion);
+    public Identity booted(UUID cluster, int node, int boot, long clockMillis, int clusterVersion) {
+        return new Identity(token, cluster, boot, registryPosition, false, clockMillis, node, vacated, clusterVersion);
     }
 }

@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * When the events from a position on were stored, up to the next such mark, where their own times say that it was earlier. That is
- * so if a slow clock stamped them. Both numbers go by the time of day of the machine that made the backup.
+ * When the events from a position on were stored, up to the next such mark, where their own times say otherwise. That is
+ * so if a wrong clock stamped them. Both numbers go by the time of day of the machine that made the backup.
  *
  * @param lagMillis each was stored by its time plus this
  * @param latestMillis and by this time
@@ -17,11 +17,12 @@ public record Birth(long position, long lagMillis, long latestMillis) {
     /** Within this much, an event's time counts as right. A leader's measure has a slack of half as much. */
     private static final long TOLERANCE_MILLIS = 1_000;
 
-    /** Takes what a leader said at some moment between two times of day. The list is empty if the events' times are right. */
+    /** Takes what a node had measured at some moment between two times of day. The list is empty if the events' times are right. */
     public static List<Birth> of(List<AgeMark> ages, long askedMillis, long answeredMillis) {
         List<Birth> births = new ArrayList<>();
         for (AgeMark mark : ages) {
-            if (askedMillis - mark.stampMillis() > TOLERANCE_MILLIS) {
+            if (askedMillis - mark.stampMillis() > TOLERANCE_MILLIS
+                    || mark.stampMillis() - answeredMillis > TOLERANCE_MILLIS) {
                 births.add(new Birth(
                         mark.position(), answeredMillis - mark.stampMillis(), answeredMillis - mark.leastMillis()));
             } else if (!births.isEmpty() && births.getLast().lagMillis != 0) {
@@ -31,11 +32,11 @@ public record Birth(long position, long lagMillis, long latestMillis) {
         return List.copyOf(births);
     }
 
-    /** The time of day from which an event's age counts. It is never before the event's own, so one wrong clock expires nothing early. */
+    /** The time of day by which an event was stored. */
     public static long millisOf(List<Birth> births, long position, long timeMillis) {
         for (Birth birth : births.reversed()) {
             if (birth.position <= position) {
-                return Math.max(timeMillis, Math.min(timeMillis + birth.lagMillis, birth.latestMillis));
+                return Math.min(timeMillis + birth.lagMillis, birth.latestMillis);
             }
         }
         return timeMillis;

@@ -137,7 +137,7 @@ final class OfflineBackup {
                         .flatMap(node -> node.salvage().copiesOf(found.stream, node, Salvage.PART_BYTES).stream())
                         .toList());
         long first = Math.max(plan.firstPosition(), Math.min(plan.end(), expiredBelow(states, record)));
-        return saved.withEvents(first, copy(plan, first, segment), List.of())
+        return saved.withEvents(first, copy(plan, first, segment), SalvagedBirths.of(plan, System.currentTimeMillis()))
                 .withProblem(problemOf(found, record, plan));
     }
 

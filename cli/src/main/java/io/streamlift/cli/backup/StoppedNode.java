@@ -69,6 +69,11 @@ final class StoppedNode {
         return directory.identity().map(Identity::token);
     }
 
+    /** A reading that the node's age clock had reached, or 0. */
+    long clockMillis() {
+        return directory.identity().map(Identity::clockMillis).orElse(0L);
+    }
+
     Path path() {
         return directory.path();
     }

@@ -4,6 +4,7 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.ImportedBirths;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.function.Consumer;
 
@@ -15,23 +16,31 @@ final class AppendCall extends StreamCall {
     private final long expected;
     private final EventBlock events;
     private final long importMillis;
+    private final ImportedBirths births;
 
     AppendCall(
             StreamName stream,
             long expected,
             EventBlock events,
             long importMillis,
+            ImportedBirths births,
             long deadlineMillis,
             Consumer<Response> caller) {
         super(stream, deadlineMillis, caller);
         this.expected = expected;
         this.events = events;
         this.importMillis = importMillis;
+        this.births = births;
     }
 
     @Override
     Request attempt(Link link, long id) {
-        return new Request.Append(id, stream, route.epoch(), insist, expected, events, importMillis);
+        if (births.isEmpty() || link.knowsThirdVersion) {
+            return new Request.Append(id, stream, route.epoch(), insist, expected, events, importMillis, births);
+        }
+        long earlierMillis = Math.max(1, importMillis - births.lagMillis(events));
+        return new Request.Append(
+                id, stream, route.epoch(), insist, expected, events, earlierMillis, ImportedBirths.NONE);
     }
 
     @Override

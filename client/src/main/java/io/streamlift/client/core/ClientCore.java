@@ -7,6 +7,7 @@ import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.ImportedBirths;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import java.util.Map;
@@ -47,19 +48,20 @@ public final class ClientCore {
      * {@link ErrorCode#UNKNOWN} means that this call did not store the events and never will.
      */
     public void append(StreamName stream, long expected, EventBlock events, long timeoutMillis, Consumer<Response> to) {
-        append(stream, expected, events, 0, timeoutMillis, to);
+        append(stream, expected, events, 0, ImportedBirths.NONE, timeoutMillis, to);
     }
 
-    /** The same. See {@link Request.Append} for {@code importMillis}. */
+    /** The same. See {@link Request.Append} for {@code importMillis} and {@code births}. */
     public void append(
             StreamName stream,
             long expected,
             EventBlock events,
             long importMillis,
+            ImportedBirths births,
             long timeoutMillis,
             Consumer<Response> to) {
         long now = transport.nowMillis();
-        Call call = new AppendCall(stream, expected, events, importMillis, deadline(now, timeoutMillis), to);
+        Call call = new AppendCall(stream, expected, events, importMillis, births, deadline(now, timeoutMillis), to);
         call.patient = patient;
         call.consent = consent;
         dispatcher.dispatch(call, now);

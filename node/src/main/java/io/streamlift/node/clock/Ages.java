@@ -2,8 +2,10 @@ package io.streamlift.node.clock;
 
 import io.streamlift.node.log.Births;
 import io.streamlift.node.log.Run;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.stream.AgeMark;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.ImportedBirths;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,22 +17,38 @@ public final class Ages {
     /** Stands for the boot, which ages otherwise leave at 0, in those of events that have no mark. The second release ignores it. */
     private static final int UNMARKED = 1;
 
+    private static final int MANY_MARKS = 32;
+
     private Ages() {}
 
     /**
-     * The ages of imported events, by their stamps. Expiry takes a stream's events in order, so none counts as older than one before it.
+     * The ages of imported events. Each time that falls would cost two marks, and merged marks make events younger. So once the stream
+     * has many, such an event is {@linkplain EventBlock#flagUndated flagged} instead, unless it is so young that it may be retried.
      *
-     * @param latestMillis the latest stamp in the stream so far
+     * @param marksHeld by the stream so far
      */
-    public static Births ofImport(long firstPosition, EventBlock events, long latestMillis, long wallMillis) {
+    public static Births ofImport(
+            long firstPosition,
+            EventBlock events,
+            ImportedBirths births,
+            long wallMillis,
+            int marksHeld,
+            boolean mayFlag) {
         Births ages = Births.NONE;
-        long latest = latestMillis;
-        long position = firstPosition;
-        for (int offset = 0; offset < events.sizeBytes(); offset = events.after(offset), position++) {
-            latest = Math.max(latest, events.timeMillis(offset));
-            Births.Mark mark =
-                    ages.markForCopy(position, events.timeMillis(offset), Math.max(0, wallMillis - latest), 0, 0);
-            ages = mark == null ? ages : ages.with(mark, 0, 0);
+        for (int i = 0, offset = 0; i < events.count(); i++, offset = events.after(offset)) {
+            long birth = births.millis().get(i);
+            long age = Math.max(0, wallMillis - birth);
+            Births.Mark mark = ages.markForCopy(firstPosition + i, events.timeMillis(offset), age, 0, 0);
+            if (mark == null) {
+                continue;
+            }
+            boolean needsNoDate =
+                    birth == births.before(i) && events.timeMillis(offset) < birth && age > Limits.ID_MEMORY_MILLIS;
+            if (needsNoDate && mayFlag && marksHeld + ages.marks().size() >= MANY_MARKS) {
+                events.flagUndated(offset);
+            } else {
+                ages = ages.with(mark, 0, 0);
+            }
         }
         return ages;
     }
@@ -42,6 +60,9 @@ public final class Ages {
             EventBlock events = run.events();
             long position = run.firstPosition();
             for (int offset = 0; offset < events.sizeBytes(); offset = events.after(offset), position++) {
+                if (events.isUndated(offset)) {
+                    continue;
+                }
                 long age = nowMillis - history.birthOf(births, position, events, offset);
                 int boot = births.covers(position) ? 0 : UNMARKED;
                 if (age < NEW_MILLIS && boot != UNMARKED && ages.marks().isEmpty()) {

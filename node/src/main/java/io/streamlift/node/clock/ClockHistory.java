@@ -52,7 +52,7 @@ public record ClockHistory(long originMillis, long resumedMillis, List<Downtime>
 
     /** The birth of an event, as a reading that holds in this boot. */
     public long birthOf(Births births, long position, EventBlock events, int offset) {
-        long marked = births.of(position, events.timeMillis(offset));
+        long marked = births.of(position, births.stampOf(position, events, offset));
         // The first release flagged a stamp that fell far behind the one before it.
         return adjusted(
                 births, position, marked, events.isOutOfOrder(offset) ? Long.MAX_VALUE : events.timeMillis(offset));

@@ -96,7 +96,8 @@ public final class RecentIds implements RowRole {
         int appendStart = 0;
         for (int i = 0, offset = 0; i < events.count(); i++, offset = events.after(offset)) {
             if (i >= events.count() - LAST_IMPORTED_EVENTS
-                    || ages.of(position + i, events.timeMillis(offset)) >= -Limits.ID_MEMORY_MILLIS) {
+                    || (!events.isUndated(offset)
+                            && ages.of(position + i, events.timeMillis(offset)) >= -Limits.ID_MEMORY_MILLIS)) {
                 addAppend(SealedIds.of(position, events), appendStart, events.count(), expiryMillis, false);
                 return;
             }

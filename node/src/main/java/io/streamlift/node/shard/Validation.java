@@ -55,6 +55,9 @@ final class Validation {
             return "an import needs the position of its first event";
         }
         EventBlock events = append.events();
+        if (!append.births().isEmpty() && append.births().millis().size() != events.count()) {
+            return "an import gives the births of all its events, or of none";
+        }
         for (int offset = 0; offset < events.sizeBytes(); offset = events.after(offset)) {
             if (events.timeMillis(offset) < 1 || events.timeMillis(offset) > Limits.MAX_TIME_MILLIS) {
                 return "an imported event needs a time between the years 1970 and 9999";

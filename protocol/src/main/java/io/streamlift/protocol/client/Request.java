@@ -4,6 +4,7 @@ import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.ImportedBirths;
 import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
 import org.jspecify.annotations.Nullable;
@@ -58,12 +59,20 @@ public sealed interface Request {
      *
      * @param importMillis 0, or for an import the sender's time of day. An import's events keep their own times, and their ages count
      *     from those. It needs a position, by which alone its retry is recognised
+     * @param births from when an import's ages count instead, if the sender knows better. The second release does not take them
      */
     record Append(
-            long id, StreamName stream, int epoch, boolean insist, long expected, EventBlock events, long importMillis)
+            long id,
+            StreamName stream,
+            int epoch,
+            boolean insist,
+            long expected,
+            EventBlock events,
+            long importMillis,
+            ImportedBirths births)
             implements Routed {
         public Append(long id, StreamName stream, int epoch, boolean insist, long expected, EventBlock events) {
-            this(id, stream, epoch, insist, expected, events, 0);
+            this(id, stream, epoch, insist, expected, events, 0, ImportedBirths.NONE);
         }
 
         public boolean isImport() {

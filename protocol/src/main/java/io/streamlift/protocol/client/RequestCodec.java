@@ -7,6 +7,7 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryCodec;
 import io.streamlift.protocol.registry.RequestLimits;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.ImportedBirths;
 import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.MalformedException;
@@ -36,6 +37,7 @@ final class RequestCodec {
     private static final int IMPORT = 34;
     private static final int SYNC_TOKENS = 32;
     private static final int FETCH_VIEW_SINCE = 36;
+    private static final int IMPORT_WITH_BIRTHS = 37;
 
     private static final int INSIST = 1;
     private static final int HAS_POSITION = 2;
@@ -73,10 +75,14 @@ final class RequestCodec {
 
     static void write(Request request, WireWriter out) {
         if (request instanceof Request.Append append) {
-            writeRouted(append.isImport() ? IMPORT : APPEND, append, 0, append.expected(), out);
+            int kind = !append.isImport() ? APPEND : append.births().isEmpty() ? IMPORT : IMPORT_WITH_BIRTHS;
+            writeRouted(kind, append, 0, append.expected(), out);
             append.events().write(out);
             if (append.isImport()) {
                 out.varint(append.importMillis());
+            }
+            if (kind == IMPORT_WITH_BIRTHS) {
+                append.births().write(out);
             }
         } else if (request instanceof Request.Read read) {
             writeRouted(READ, read, read.backward() ? BACKWARD : 0, read.from(), out);
@@ -149,7 +155,7 @@ final class RequestCodec {
         int kind = in.u8();
         long id = in.varlong();
         return switch (kind) {
-            case APPEND, IMPORT, READ, SUBSCRIBE, RETAIN, RETAIN_EXCLUSIVE, RETAIN_WITH_METADATA ->
+            case APPEND, IMPORT, IMPORT_WITH_BIRTHS, READ, SUBSCRIBE, RETAIN, RETAIN_EXCLUSIVE, RETAIN_WITH_METADATA ->
                 readRouted(kind, id, in);
             case CREDIT -> {
                 byte[] name = in.bytes();
@@ -235,10 +241,12 @@ final class RequestCodec {
         int flags = in.u8();
         boolean insist = (flags & INSIST) != 0;
         long position = (flags & HAS_POSITION) != 0 ? in.varlong() : Request.END;
-        if (kind == APPEND || kind == IMPORT) {
+        if (kind == APPEND || kind == IMPORT || kind == IMPORT_WITH_BIRTHS) {
             byte[] events = in.bytes();
-            long importMillis = kind == IMPORT ? in.varlong() : 0;
-            return new Request.Append(id, name(id, name), epoch, insist, position, events(id, events), importMillis);
+            long importMillis = kind == APPEND ? 0 : in.varlong();
+            ImportedBirths births = kind == IMPORT_WITH_BIRTHS ? ImportedBirths.read(in) : ImportedBirths.NONE;
+            return new Request.Append(
+                    id, name(id, name), epoch, insist, position, events(id, events), importMillis, births);
         }
         int amount = in.varint();
         if (kind == RETAIN || kind == RETAIN_EXCLUSIVE || kind == RETAIN_WITH_METADATA) {

@@ -32,6 +32,8 @@ public final class EventBlock {
     private static final int CONTINUED_FLAG = 2 << 24;
     private static final int OUT_OF_ORDER_FLAG = 4 << 24;
     private static final int MAY_BE_AHEAD_FLAG = 8 << 24;
+    private static final int UNDATED_FLAG = 16 << 24;
+    private static final int TIME_FLAGS = OUT_OF_ORDER_FLAG | MAY_BE_AHEAD_FLAG | UNDATED_FLAG;
 
     private final byte[] bytes;
     private final int count;
@@ -202,6 +204,16 @@ public final class EventBlock {
         return (Bytes.getInt(bytes, offset + SHAPE) & OUT_OF_ORDER_FLAG) != 0;
     }
 
+    /** Whether the event was imported as exactly as old as the one before it, so that its own time says nothing of its age. */
+    public boolean isUndated(int offset) {
+        return (Bytes.getInt(bytes, offset + SHAPE) & UNDATED_FLAG) != 0;
+    }
+
+    /** Only for the leader, before anyone else holds the block. */
+    public void flagUndated(int offset) {
+        Bytes.putInt(bytes, offset + SHAPE, Bytes.getInt(bytes, offset + SHAPE) | UNDATED_FLAG);
+    }
+
     /** Whether the first release, which alone sets this flag, could not rule out that the event's time was far in the future. */
     public boolean mayBeAhead(int offset) {
         return (Bytes.getInt(bytes, offset + SHAPE) & MAY_BE_AHEAD_FLAG) != 0;
@@ -219,7 +231,7 @@ public final class EventBlock {
         long timeMillis = Math.max(nowMillis, outOfOrder ? 0 : latestMillis);
         for (int offset = 0, next; offset < bytes.length; offset = next) {
             next = after(offset);
-            int shape = Bytes.getInt(bytes, offset + SHAPE) & ~(CONTINUED_FLAG | OUT_OF_ORDER_FLAG | MAY_BE_AHEAD_FLAG);
+            int shape = Bytes.getInt(bytes, offset + SHAPE) & ~(CONTINUED_FLAG | TIME_FLAGS);
             int flags = next < bytes.length ? CONTINUED_FLAG : 0;
             Bytes.putLong(bytes, offset + TIME, timeMillis);
             Bytes.putInt(bytes, offset + SHAPE, shape | flags);
@@ -241,7 +253,7 @@ public final class EventBlock {
     public void keepStamps() {
         for (int offset = 0, next; offset < bytes.length; offset = next) {
             next = after(offset);
-            int cleared = OUT_OF_ORDER_FLAG | MAY_BE_AHEAD_FLAG | (next < bytes.length ? 0 : CONTINUED_FLAG);
+            int cleared = TIME_FLAGS | (next < bytes.length ? 0 : CONTINUED_FLAG);
             Bytes.putInt(bytes, offset + SHAPE, Bytes.getInt(bytes, offset + SHAPE) & ~cleared);
         }
     }

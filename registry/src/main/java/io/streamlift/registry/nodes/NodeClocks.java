@@ -70,6 +70,16 @@ public final class NodeClocks {
 
     /** Tests whether a node's time of day is far from that of most machines or, if most do not agree, from the leader's. */
     public IntPredicate farOff() {
+        long right = skewOfMostMillis();
+        return node -> reports.containsKey(node) && !isClose(reports.get(node).skewMillis(), right);
+    }
+
+    /** The later of the leader's time of day and that of most machines. */
+    public long laterWallMillis() {
+        return globals.wallMillis + Math.max(0, skewOfMostMillis());
+    }
+
+    private long skewOfMostMillis() {
         LongStream ofNodes = reports.values().stream()
                 .filter(report -> nodes.isUp(report.node()))
                 .mapToLong(ReportClock::skewMillis);
@@ -77,8 +87,7 @@ public final class NodeClocks {
         long median = skews[skews.length / 2];
         long agreeing =
                 Arrays.stream(skews).filter(skew -> isClose(skew, median)).count();
-        long right = 2 * agreeing > skews.length ? median : 0;
-        return node -> reports.containsKey(node) && !isClose(reports.get(node).skewMillis(), right);
+        return 2 * agreeing > skews.length ? median : 0;
     }
 
     /** Applies a vote from a log of the first release, with the effects on the stored state that it had there. */

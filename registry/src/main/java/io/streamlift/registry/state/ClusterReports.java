@@ -153,7 +153,7 @@ final class ClusterReports {
                         .map(tables.records::stored)
                         .map(row -> Math.max(row.record().factor(), row.owedFactor()))
                         .toList(),
-                tables.globals.wallMillis);
+                clocks.laterWallMillis());
     }
 
     Streams listOn(ListStreamsOn request) {

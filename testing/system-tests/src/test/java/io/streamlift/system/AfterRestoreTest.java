@@ -4,13 +4,20 @@ import static io.streamlift.system.AfterRecoveryTest.resume;
 import static io.streamlift.system.StreamContents.fill;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.local.LocalProcess;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** What a restored stream keeps besides its events: its cuts, and the factor that it is owed. */
+/** What a restored stream keeps besides its events: its cuts, their ages, and the factor that it is owed. */
 class AfterRestoreTest {
+    private static final long OLD_MILLIS = 4_000;
+
     @TempDir
     Path dir;
 
@@ -89,6 +96,39 @@ class AfterRestoreTest {
             fill(fresh, "s", 3, 10);
 
             assertThat(resume(fresh, "1")).isEqualTo("410");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-48, 48})
+    void eventsKeepTheirAgesThoughTheFirstWasStampedSoManyHoursOff(int hours) throws Exception {
+        try (TestCluster old = new TestCluster("wrong-clock-before-restore", 1)) {
+            LocalProcess node = old.local.process("node-1");
+            old.local.faults().setClockOffset(node, Duration.ofHours(hours).toMillis());
+            Thread.sleep(1_000);
+            fill(old, "s", 1, 10);
+            old.local.faults().setClockOffset(node, 0);
+            Thread.sleep(1_000);
+            fill(old, "s", 2, 10);
+            Thread.sleep(OLD_MILLIS + 3_000);
+            old.cli("backup create " + dir.resolve("live")).succeeded();
+            node.stop();
+            Cli.run("backup salvage " + dir.resolve("salvaged") + " " + node.dataDir())
+                    .succeeded();
+        }
+        try (TestCluster fresh = new TestCluster("wrong-clock-after-restore", 1)) {
+            for (String name : List.of("live", "salvaged")) {
+                fresh.cli("backup restore " + dir.resolve(name) + " --prefix s --as " + name)
+                        .succeeded();
+                var retention = fresh.client.retention(name);
+
+                assertThat(retention.limit(3_600_000, 0).join().firstPosition())
+                        .as(name)
+                        .isZero();
+                assertThat(retention.limit(OLD_MILLIS, 0).join().firstPosition())
+                        .as(name)
+                        .isEqualTo(3);
+            }
         }
     }
 

@@ -11,6 +11,7 @@ import io.streamlift.client.Events;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.ImportedBirths;
 import io.streamlift.protocol.stream.StreamName;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -211,7 +212,10 @@ class BackupTest {
             long stampMillis = System.currentTimeMillis() - 2 * dayMillis - (1 - position) * dayMillis / 2;
             source.client
                     .transfer(StreamName.of("slow/1"))
-                    .importEvents(position, EventBlock.timed(Events.json("a", "1"), stampMillis), 2 * dayMillis)
+                    .importEvents(
+                            position,
+                            EventBlock.timed(Events.json("a", "1"), stampMillis),
+                            new ImportedBirths(0, List.of(stampMillis + 2 * dayMillis)))
                     .join();
         }
         backUp("slow/");

@@ -13,6 +13,7 @@ import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.Readiness;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.sim.check.Append;
 import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimNode;
@@ -393,6 +394,18 @@ class AgreedTimeTest {
         assertThat(stream.tryReadAll().orElse(List.of("young")))
                 .as("a read that is not refused")
                 .containsExactly("young");
+    }
+
+    @Test
+    void aBackupIsNotGivenTheTimeOfASlowRegistry() {
+        var question = new AdminRequest.GetBackupFacts(List.of());
+        var before = (RegistryReply.BackupFacts) cluster.registry().administer(question);
+        cluster.registry().skewClock(ofMinutes(-60));
+        cluster.runFor(ofSeconds(3));
+
+        var after = (RegistryReply.BackupFacts) cluster.registry().administer(question);
+
+        assertThat(after.wallMillis() - before.wallMillis()).isBetween(2_000L, 4_000L);
     }
 
     @Test

@@ -14,6 +14,7 @@ import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.ImportedBirths;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimulatedCluster;
@@ -94,15 +95,55 @@ class ImportTest {
                 event(2, now - HOUR + 20_000),
                 event(3, now - 5 * HOUR),
                 event(4, now)));
-        cluster.client().callUnchecked((core, to) -> core.append(STREAM, FIRST, events, now, TIMEOUT_MILLIS, to));
+        cluster.client()
+                .callUnchecked(
+                        (core, to) -> core.append(STREAM, FIRST, events, now, ImportedBirths.NONE, TIMEOUT_MILLIS, to));
         assertThat(read(cluster, STREAM).firstPosition()).isEqualTo(FIRST + 2);
 
-        var state = (Response.Retained) cluster.client()
-                .callUnchecked((core, to) ->
-                        core.retain(STREAM, Request.ANY_POSITION, RetentionChange.NONE, TIMEOUT_MILLIS, to));
+        var state = retain(cluster, RetentionChange.NONE);
         cluster.machineOf(state.record().quorum().get(0)).crash();
         cluster.runFor(Duration.ofSeconds(22));
         assertThat(read(cluster, STREAM).firstPosition()).isEqualTo(FIRST + 4);
+    }
+
+    /** In each period, the last so many events have times from before the first. */
+    @ParameterizedTest
+    @CsvSource({"2, 1", "10, 1", "50, 1", "20, 19"})
+    void anAgeTakesExactlyWhatIsDueThoughTimesFallAgainAndAgain(int period, int fallen) {
+        var cluster = SimulatedCluster.of(period, "a", "b", "c");
+        SplittableRandom random = new SplittableRandom(period);
+        int count = 8_000;
+        long start = timeOfDay(cluster) - count * HOUR;
+        create(cluster, 1, Retention.UNLIMITED);
+        List<EventBlock> events = LongStream.range(0, count)
+                .mapToObj(i -> event(i, i % period < period - fallen ? start + i * HOUR : random.nextLong(1, start)))
+                .toList();
+        for (int from = 0; from < count; from += 37) {
+            assertThat(importAt(
+                            cluster, FIRST + from, EventBlock.concat(events.subList(from, Math.min(count, from + 37)))))
+                    .isInstanceOf(Response.Appended.class);
+        }
+
+        for (int due = 1_000; due < count; due += 1_000) {
+            if (due == 3_000) {
+                SimNode first = cluster.machineOf(
+                        retain(cluster, RetentionChange.NONE).record().quorum().get(0));
+                cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 3));
+                cluster.runFor(Duration.ofSeconds(30));
+                first.crash();
+            }
+            var limits = new RetentionChange.Limits((count - due) * HOUR + HOUR / 2, Retention.UNLIMITED);
+            retain(cluster, new RetentionChange(0, limits, false));
+            assertThat(read(cluster, STREAM).firstPosition()).isEqualTo(FIRST + due);
+        }
+        long fallenPosition = FIRST + 7_499;
+        retain(cluster, new RetentionChange(fallenPosition, null, false));
+        cluster.runFor(Duration.ofSeconds(90));
+        assertThat(read(cluster, STREAM).firstPosition())
+                .as("no older than those before it")
+                .isEqualTo(fallenPosition);
+        retain(cluster, new RetentionChange(0, new RetentionChange.Limits(HOUR / 2, Retention.UNLIMITED), false));
+        assertThat(read(cluster, STREAM).events().count()).isZero();
     }
 
     /** The larger import is too large for its ids to be held one by one. Its parts of 1,000 events cut appends in two. */
@@ -164,6 +205,12 @@ class ImportTest {
                 .isEqualTo(new RegistryReply.Streams(List.of(), null));
     }
 
+    private static Response.Retained retain(SimulatedCluster cluster, RetentionChange change) {
+        cluster.stream(STREAM).history().keeping().called(change, Request.ANY_POSITION);
+        return (Response.Retained) cluster.client()
+                .callUnchecked((core, to) -> core.retain(STREAM, Request.ANY_POSITION, change, TIMEOUT_MILLIS, to));
+    }
+
     private static Response appendAnywhere(SimulatedCluster cluster, EventBlock events) {
         return cluster.client()
                 .callUnchecked((core, to) -> core.append(STREAM, Request.ANY_POSITION, events, TIMEOUT_MILLIS, to));
@@ -185,8 +232,8 @@ class ImportTest {
 
     private static Response importAt(SimulatedCluster cluster, long position, EventBlock events) {
         return cluster.client()
-                .callUnchecked((core, to) ->
-                        core.append(STREAM, position, events, Limits.MAX_TIME_MILLIS, TIMEOUT_MILLIS, to));
+                .callUnchecked((core, to) -> core.append(
+                        STREAM, position, events, Limits.MAX_TIME_MILLIS, ImportedBirths.NONE, TIMEOUT_MILLIS, to));
     }
 
     private static Response.Page read(SimulatedCluster cluster, StreamName stream) {
