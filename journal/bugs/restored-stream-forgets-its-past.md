@@ -15,6 +15,6 @@
 
 **Cost.** After a restore, the operator must run `stream confirm-reset --all`, which changes every record. A restore reads its files twice. Each restored record is about 30 bytes longer, and differs from its neighbours. None of this was timed. Two requests and a reply are new, and wait for the third cluster version.
 
-**Found in the fix.** An outside test showed that a complete salvage got no cut though damage had cut it short. It now does. It also showed that a tail which comes before the restore creates the stream, with no cut. The restore now fills that stream, names it and exits with 1, but only the first time. The registry cannot give it a cut safely, since it does not know that the stream is empty.
+**Found in the fix.** An outside test showed that a complete salvage got no cut though damage had cut it short. It now does. It also showed that a tail which comes before the restore creates the stream, with no cut. That has [a fix of its own](restore-cuts-only-what-it-creates.md).
 
-**What remains.** A stream that was created after the backup has no cut. A later generation that is restored on top does not raise the cut, so tails between the two ends are told "lost" needlessly.
+**What remains.** A later generation that is restored on top does not raise the cut, so tails between the two ends are told "lost" needlessly.

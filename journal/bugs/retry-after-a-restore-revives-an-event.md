@@ -20,4 +20,6 @@
 
 **Cost.** A busy stream with a count or a short age takes only conditional appends until its backup is four minutes old. By calculation, a new append is held with a chance of under one in a million at 10 ids, and one in four at 100. Such a record is 62 bytes longer.
 
-**What remains.** A salvage gathers no such ids, nor does a leader of 70ac8b2b. The four minutes go by the time of day, so a clock that is wrong by minutes ends the protection early.
+**Salvages and new names.** At first these were left out, since the filter lives in a recovery and they record none. A salvage now gathers the ids by the events' times, and both record a restore with no cut if there are any. The test is `AfterRestoreTest.aRetryBringsNothingBackAfterASalvageOrUnderANewName`.
+
+**What remains.** A leader of 70ac8b2b gathers no such ids. The four minutes go by the time of day, so a clock that is wrong by minutes ends the protection early.

@@ -8,6 +8,8 @@
 
 **Fix of the second.** The first three nodes that are up note every retirement. Its test is `LostRegistryTest.aDiskThatWasReplacedIsNotMissed`. It costs each of them a question to the registry.
 
-**The first is open.** We had a sole member state its journal's position to its witnesses after each change of retention, and the salvage then named the copy. But a running cluster uses the same evidence.
+**A failed fix of the first.** We had a sole member state its journal's position to its witnesses after each change of retention, and the salvage then named the copy. But a running cluster uses the same evidence.
 A node that was rolled back to just before a deletion was now retired and its streams lost, though it had every event and the registry had the deletion. Two cases of `RetentionTest` showed that, so the change was taken back.
-A fix needs a second position in the witnesses' statement, which only a salvage reads. The test is `testing/known-issues/salvage-trusts-a-copy-from-before-a-deletion`.
+
+**Fix of the first.** The position goes into a statement of its own, under another shard number and in the place of the serial, where only a salvage reads it. Witnesses store it like any other, so no format changes. It is repeated until each has answered.
+The deletion does not wait for it, so a loss of the whole cluster within a flush or two of the answer can still hide it. It waits for the third cluster version, and costs each witness a flush. The test is `LostRegistryTest.aCopyFromBeforeADeletionIsNamed`.

@@ -24,7 +24,6 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -67,7 +66,7 @@ public final class Backup {
             EarlierStreams earlier = writer.earlierStreams();
             AtomicInteger segments = new AtomicInteger();
             try (Workers workers = new Workers(SEGMENTS_AT_ONCE)) {
-                list(prefix)
+                Listing.under(client, prefix)
                         .filter(listed -> part.holds(listed.stream()))
                         .gather(Gatherers.windowFixed(AdminRequest.ListByPrefix.MAX_LIMIT))
                         .flatMap(listed -> prepare(listed, earlier, full))
@@ -79,19 +78,6 @@ public final class Backup {
             }
             return writer.finish(begunMillis, false, List.of());
         }
-    }
-
-    private Stream<StreamEntry> list(String prefix) {
-        return Stream.iterate(
-                        Optional.of(page(prefix, null)),
-                        Optional::isPresent,
-                        page -> page.map(RegistryReply.Streams::resumeAfter).map(after -> page(prefix, after)))
-                .flatMap(page -> page.orElseThrow().streams().stream());
-    }
-
-    private RegistryReply.Streams page(String prefix, @Nullable StreamName after) {
-        var request = new AdminRequest.ListByPrefix(prefix, after, AdminRequest.ListByPrefix.MAX_LIMIT, true);
-        return await(client.admin().send(request, RegistryReply.Streams.class));
     }
 
     private Stream<StreamBackup> prepare(List<StreamEntry> listed, EarlierStreams earlier, boolean full) {
@@ -135,7 +121,11 @@ public final class Backup {
             return;
         }
         try {
-            stream.update(new PacedStream(client, name, pacer), segment, progress);
+            stream.update(
+                    new PacedStream(
+                            client, name, pacer, stream.listed().record().epoch()),
+                    segment,
+                    progress);
             progress.streamDone();
         } catch (StreamliftException e) {
             if (e.code() == ErrorCode.DENIED) {

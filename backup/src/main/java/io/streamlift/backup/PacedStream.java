@@ -4,6 +4,8 @@ import io.streamlift.backup.run.Pacer;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.Transfer;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ForcedRecovery;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.MetadataReceipt;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -12,6 +14,7 @@ import io.streamlift.protocol.stream.GoneIds;
 import io.streamlift.protocol.stream.ImportedBirths;
 import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +24,15 @@ final class PacedStream implements StreamSource {
     private final StreamName name;
     private final Transfer stream;
     private final Pacer pacer;
+    private final int knownEpoch;
 
     PacedStream(StreamliftClient client, StreamName name, Pacer pacer) {
+        this(client, name, pacer, 0);
+    }
+
+    /** The registry has shown {@code knownEpoch}, which the leader may not have heard of. */
+    PacedStream(StreamliftClient client, StreamName name, Pacer pacer, int knownEpoch) {
+        this.knownEpoch = knownEpoch;
         this.client = client;
         this.name = name;
         this.pacer = pacer;
@@ -31,7 +41,7 @@ final class PacedStream implements StreamSource {
 
     @Override
     public Response.Surveyed survey() {
-        return withLikelySize(pacer.ask(stream::survey), pacer);
+        return withLikelySize(pacer.ask(() -> stream.survey(knownEpoch)), pacer);
     }
 
     /** A leader of the second release tells no size. Taking each of its streams for a whole page would let few be read at once. */
@@ -73,6 +83,18 @@ final class PacedStream implements StreamSource {
     void store(long position, EventBlock events, ImportedBirths births) {
         pacer.transfer(
                 events.sizeBytes(), () -> stream.importEvents(position, events, births), _ -> events.sizeBytes());
+    }
+
+    /** Has the registry and the leader note the restore, and returns false if the record has changed in another way meanwhile. */
+    boolean recordRestore(StreamRecord record, ForcedRecovery restore) {
+        var request = new AdminRequest.RecordRestore(name, record.epoch(), restore);
+        List<StreamRecord> after = pacer.ask(() -> client.admin().send(request, RegistryReply.Records.class))
+                .records();
+        return after.isEmpty()
+                || pacer.ask(() -> stream.survey(after.getFirst().epoch()))
+                        .record()
+                        .recovery()
+                        .equals(restore);
     }
 
     void restoreMetadata(StreamMetadata saved) {

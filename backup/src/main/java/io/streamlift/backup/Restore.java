@@ -4,16 +4,21 @@ import static io.streamlift.client.BlockingClient.await;
 
 import io.streamlift.backup.format.BackupException;
 import io.streamlift.backup.format.Generation;
+import io.streamlift.backup.format.Manifest;
 import io.streamlift.backup.format.SavedStream;
+import io.streamlift.backup.format.Source;
 import io.streamlift.backup.run.Pacer;
 import io.streamlift.backup.run.Progress;
 import io.streamlift.backup.run.Workers;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.NewStream;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.GoneIds;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
@@ -28,7 +33,8 @@ import java.util.stream.Gatherers;
  * A stream that exists already is only ever continued, and only if it holds the same history, so a restore can be repeated.
  *
  * <p>The positions beyond a backup's end will go to other events. So the record remembers the restore as a {@link ForcedRecovery}, and
- * tails are checked against its cut.
+ * tails are checked against its cut. A stream that the backup lacks may have had events too, so until the subscribers have been reset,
+ * each that is empty or new has its cut at 0.
  */
 public final class Restore {
     /** Most streams are short, and wait for an election and a few flushes. */
@@ -57,6 +63,7 @@ public final class Restore {
     private final int epochStep = ThreadLocalRandom.current().nextInt(MIN_EPOCH_STEP, MAX_EPOCH_STEP);
 
     private final AtomicBoolean hasCut = new AtomicBoolean();
+    private boolean isFromAnotherCluster;
 
     public Restore(StreamliftClient client, Options options, Pacer pacer, Progress progress) {
         this.client = client.waitingForRoom();
@@ -71,6 +78,9 @@ public final class Restore {
                 .soundManifest()
                 .filter(manifest -> manifest.salvaged() && manifest.gaps().isEmpty())
                 .isPresent();
+        if (!isFinal && !isRenaming()) {
+            cutUnsavedStreams(generation.soundManifest().map(Manifest::source));
+        }
         try (Workers workers = new Workers(STREAMS_AT_ONCE)) {
             generation.forEachSegment(
                     progress::failed,
@@ -89,16 +99,69 @@ public final class Restore {
         return hasCut.get();
     }
 
-    /** A generation is final if it is a complete salvage, which no event came after. A stream with a new name has had no subscribers. */
+    private boolean isRenaming() {
+        return !options.newPrefix.equals(options.prefix);
+    }
+
+    /** The backup's own cluster has lost no stream. */
+    private void cutUnsavedStreams(Optional<Source> source) {
+        String saved = source.map(Source::prefix).orElse("");
+        String prefix = saved.startsWith(options.prefix) ? saved : options.prefix;
+        if (isFromAnotherCluster
+                || !prefix.startsWith(saved)
+                || source.map(Source::cluster)
+                        .equals(Optional.of(await(client.view()).cluster()))) {
+            return;
+        }
+        isFromAnotherCluster = true;
+        hasCut.set(true);
+        try {
+            await(client.admin().send(new AdminRequest.MarkRestored(prefix), RegistryReply.Done.class));
+        } catch (StreamliftException e) {
+            progress.failed("streams that are newer than the backup get no cut: " + e.getMessage());
+            return;
+        }
+        try (Workers workers = new Workers(STREAMS_AT_ONCE)) {
+            Listing.under(client, prefix)
+                    .filter(listed -> !listed.record().retention().deleted())
+                    .filter(listed -> listed.record().recovery().epoch() == 0
+                            || listed.record().recovery().equals(ForcedRecovery.UNSAVED))
+                    .forEach(listed -> workers.start(() -> cutIfEmpty(listed)));
+        }
+    }
+
+    private void cutIfEmpty(StreamEntry listed) {
+        PacedStream stream =
+                new PacedStream(client, listed.stream(), pacer, listed.record().epoch());
+        try {
+            Response.Surveyed seen = stream.survey();
+            while (seen.nextPosition() == 0
+                    && seen.record().recovery().epoch() == 0
+                    && !stream.recordRestore(seen.record(), ForcedRecovery.UNSAVED)) {
+                seen = stream.survey();
+            }
+        } catch (StreamliftException e) {
+            progress.failed(listed.stream() + ": it gets no cut: " + e.getMessage());
+        }
+    }
+
+    /**
+     * A generation is final if it is a complete salvage, which no event came after. A stream with a new name has had no subscribers.
+     * Neither needs a cut, but both must know the retries of events that are gone.
+     */
     private ForcedRecovery recoveryOf(SavedStream saved, SavedEvents events, boolean isFinal) {
-        if (!options.newPrefix.equals(options.prefix) || saved.retention().deleted()) {
+        if (saved.retention().deleted()) {
             return ForcedRecovery.NONE;
         }
         GoneIds gone = saved.goneIds().isCurrentAt(System.currentTimeMillis()) ? saved.goneIds() : GoneIds.NONE;
-        ForcedRecovery last = saved.recovery();
+        ForcedRecovery last = isRenaming() ? ForcedRecovery.NONE : saved.recovery();
+        ForcedRecovery uncut = gone.isEmpty() ? last : last.thenRestored(last.epoch() + 1, ForcedRecovery.NO_CUT, gone);
+        if (isRenaming()) {
+            return uncut;
+        }
         long end = events.readableEnd(saved);
         ForcedRecovery next = isFinal && saved.problem().isEmpty() && end == saved.nextPosition()
-                ? last
+                ? uncut
                 : last.thenRestored(last.epoch() + epochStep, end, gone);
         hasCut.compareAndSet(false, next.awaitsReset());
         return next;
@@ -136,7 +199,7 @@ public final class Restore {
                             new PacedStream(client, target.wanted.stream(), pacer),
                             existed,
                             progress)
-                    .run(events);
+                    .run(events, isFromAnotherCluster);
             target.saved.requireUpToDate();
             progress.streamDone();
         } catch (StreamliftException e) {

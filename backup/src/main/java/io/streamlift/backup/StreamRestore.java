@@ -45,9 +45,12 @@ final class StreamRestore {
                 : kept;
     }
 
-    void run(SavedEvents events) {
+    void run(SavedEvents events, boolean isFromAnotherCluster) {
         if (existed) {
             requireSameRecord();
+            if (state.nextPosition() == 0 && saved.nextPosition() > 0) {
+                recordRestore();
+            }
         }
         RestoredBirths restoredBirths = new RestoredBirths(saved.births(), System.currentTimeMillis());
         events.read(saved, (position, piece) -> {
@@ -65,15 +68,22 @@ final class StreamRestore {
         if (saved.hasOnlyExpired() && state.nextPosition() < saved.firstPosition()) {
             stream.store(saved.firstPosition() - 1, EventBlock.expiredStandIn(), ImportedBirths.NONE);
         }
-        // Only a new record can be given a cut, and a tail that came early has created this one.
         if (existed
-                && state.nextPosition() == 0
-                && saved.nextPosition() > 0
+                && isFromAnotherCluster
                 && state.record().recovery().epoch() == 0
-                && wanted.recovery().awaitsReset()) {
-            throw new BackupException(
-                    "its events are restored, but it had been created already and so has no cut. Nothing will stop a subscriber from beyond position "
-                            + saved.nextPosition() + ", so move them all back");
+                && state.nextPosition() > 0
+                && state.nextPosition() <= saved.nextPosition()) {
+            recordRestore();
+        }
+    }
+
+    /** For a stream that an early tail has created, or a restore that gave no cuts. */
+    private void recordRestore() {
+        Response.Surveyed seen = state;
+        while (wanted.recovery().epoch() != 0
+                && seen.record().recovery().epoch() <= 1
+                && !stream.recordRestore(seen.record(), wanted.recovery().restoredInPlace())) {
+            seen = stream.survey();
         }
     }
 
@@ -95,6 +105,7 @@ final class StreamRestore {
         // Its cut would let a tail pass over positions that this backup does not fill.
         require(
                 !record.recovery().isRestore()
+                        || record.recovery().cut() == ForcedRecovery.NO_CUT
                         || record.recovery().cut() <= Math.max(state.nextPosition(), saved.nextPosition()),
                 "from an unfinished restore of a later backup");
         require(record.factor() >= wanted.factor(), "at factor " + record.factor() + " instead of " + wanted.factor());

@@ -83,6 +83,18 @@ class ChangingStreamTest {
     }
 
     @Test
+    void aStreamWhoseCountOvertakesTheBackupIsSavedWithThatManyEvents() {
+        stream.record = stream.record.retaining(new Retention(0, Retention.UNLIMITED, 10, false));
+        stream.append(5, 5);
+        stream.beforeRead.put(2, () -> {
+            stream.append(2, 2, 2, 2);
+            stream.first = 8;
+        });
+
+        assertThat(idsIn(backUp())).isEqualTo(stream.keptIds()).hasSize(10);
+    }
+
+    @Test
     void metadataIsSavedWithTheLimitsThatItSet() {
         stream.append(1);
         var set = new StreamMetadata(1, 1_000, Events.json("$metadata", "{}"));

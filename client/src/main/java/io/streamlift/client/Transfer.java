@@ -34,10 +34,15 @@ public final class Transfer {
 
     /** As {@link #state}, with the size and the measured ages of its events. */
     public CompletableFuture<Response.Surveyed> survey() {
+        return survey(0);
+    }
+
+    /** The same, from a leader that has the record of that epoch or a later one. Asking makes it, and a majority, learn that. */
+    public CompletableFuture<Response.Surveyed> survey(int leastEpoch) {
         return client.call(
                 stream,
                 0,
-                (core, timeout, to) -> core.survey(stream, timeout, to),
+                (core, timeout, to) -> core.survey(stream, leastEpoch, timeout, to),
                 answer -> Answers.expect(Response.Surveyed.class, answer));
     }
 

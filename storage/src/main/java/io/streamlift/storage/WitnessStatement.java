@@ -15,6 +15,9 @@ import java.util.Comparator;
 public record WitnessStatement(DiskWatermark disk, int shard, long serial, byte[] events) {
     private static final byte[] NO_EVENTS = {};
 
+    /** Is added to the shard of a notice of deletions, so that a witness keeps it beside the loop's other statement. */
+    private static final int OF_DELETIONS = 1 << 20;
+
     /** Under one serial, events only leave: for a position that covers them, or because the node has taken them back. */
     private static final Comparator<WitnessStatement> BY_EVENTS =
             Comparator.comparingLong(WitnessStatement::serial).thenComparingInt(statement -> -statement.events.length);
@@ -22,6 +25,24 @@ public record WitnessStatement(DiskWatermark disk, int shard, long serial, byte[
     /** A position alone. */
     public static WitnessStatement of(DiskWatermark disk, int shard, long serial) {
         return new WitnessStatement(disk, shard, serial, NO_EVENTS);
+    }
+
+    /**
+     * Says that the journal held the loop's deletions once it had come that far. The position stands in the place of the serial, where
+     * only a salvage looks for it: a disk that lacks only deletions is good enough for as long as there is a registry.
+     */
+    public static WitnessStatement ofDeletions(DiskWatermark disk, int shard) {
+        return of(new DiskWatermark(disk.node(), disk.boot(), 0), OF_DELETIONS + shard, disk.position());
+    }
+
+    /** The loop that makes the statements with that shard. */
+    public static int loopOf(int shard) {
+        return shard % OF_DELETIONS;
+    }
+
+    /** How far the journal had come, with deletions counted. */
+    public DiskWatermark reached() {
+        return shard < OF_DELETIONS ? disk : new DiskWatermark(disk.node(), disk.boot(), serial);
     }
 
     public boolean hasEvents() {

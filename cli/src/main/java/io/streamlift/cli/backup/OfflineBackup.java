@@ -1,5 +1,7 @@
 package io.streamlift.cli.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.streamlift.backup.format.Extent;
 import io.streamlift.backup.format.GenerationWriter;
 import io.streamlift.backup.format.SavedStream;
@@ -14,6 +16,7 @@ import io.streamlift.node.recovery.Salvage;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.GoneIds;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.WitnessStatement;
 import java.util.ArrayList;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -78,7 +82,7 @@ final class OfflineBackup {
                 .toList();
         for (StoppedNode node : nodes) {
             for (WitnessStatement statement : statements) {
-                if (node.isBehind(statement.disk())) {
+                if (node.isBehind(statement.reached())) {
                     old.add(node);
                 } else if (statement.disk().node() == node.id()) {
                     StreamRun.readAll(statement.events()).forEach(node.salvage()::takeBack);
@@ -137,7 +141,14 @@ final class OfflineBackup {
                         .flatMap(node -> node.salvage().copiesOf(found.stream, node, Salvage.PART_BYTES).stream())
                         .toList());
         long first = Math.max(plan.firstPosition(), Math.min(plan.end(), expiredBelow(states, record)));
-        return saved.withEvents(first, copy(plan, first, segment), SalvagedBirths.of(plan, System.currentTimeMillis()))
+        AtomicReference<GoneIds> goneIds = new AtomicReference<>(GoneIds.NONE);
+        List<Extent> extents = copy(
+                plan,
+                first,
+                segment,
+                gone -> goneIds.updateAndGet(ids -> ids.withRecent(gone, System.currentTimeMillis())));
+        return saved.withGoneIds(requireNonNull(goneIds.get()))
+                .withEvents(first, extents, SalvagedBirths.of(plan, System.currentTimeMillis()))
                 .withProblem(problemOf(found, record, plan));
     }
 
@@ -149,10 +160,12 @@ final class OfflineBackup {
                 .orElse(0);
     }
 
-    private List<Extent> copy(RecoveryPlan<StoppedNode> plan, long firstKept, SegmentWriter segment) {
+    private List<Extent> copy(
+            RecoveryPlan<StoppedNode> plan, long firstKept, SegmentWriter segment, Consumer<EventBlock> goneEvents) {
         List<Extent> extents = new ArrayList<>();
         plan.read((position, events, _) -> {
             int gone = Math.clamp(firstKept - position, 0, events.count());
+            goneEvents.accept(events.slice(0, gone));
             if (gone < events.count()) {
                 EventBlock kept = events.slice(gone, events.count());
                 extents.add(segment.write(position + gone, kept));

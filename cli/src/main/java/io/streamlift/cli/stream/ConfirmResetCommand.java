@@ -3,6 +3,7 @@ package io.streamlift.cli.stream;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
+import io.streamlift.client.BlockingClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
@@ -66,6 +67,7 @@ final class ConfirmResetCommand implements Callable<Integer> {
     }
 
     private boolean confirmAll(Session session) {
+        session.ask(new AdminRequest.UnmarkRestored(), RegistryReply.Done.class);
         boolean complete = true;
         StreamName after = null;
         do {
@@ -99,13 +101,30 @@ final class ConfirmResetCommand implements Callable<Integer> {
 
     private static Confirmation confirm(Session session, StreamEntry stream) {
         try {
-            session.ask(
-                    new AdminRequest.ConfirmReset(
-                            stream.stream(), stream.record().recovery().epoch()),
-                    RegistryReply.Records.class);
-            return new Confirmation(stream.stream().toString(), true, "");
+            StreamRecord confirmed = session.ask(
+                            new AdminRequest.ConfirmReset(
+                                    stream.stream(), stream.record().recovery().epoch()),
+                            RegistryReply.Records.class)
+                    .records()
+                    .getFirst();
+            return tellNodes(session, stream.stream(), confirmed);
         } catch (StreamliftException e) {
             return new Confirmation(stream.stream().toString(), false, String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** They would otherwise need the registry for the next tail, and a salvage of their directories would lack the confirmation. */
+    private static Confirmation tellNodes(Session session, StreamName stream, StreamRecord confirmed) {
+        try {
+            if (!confirmed.retention().deleted()) {
+                BlockingClient.await(session.client().transfer(stream).survey(confirmed.epoch()));
+            }
+            return new Confirmation(stream.toString(), true, "");
+        } catch (StreamliftException e) {
+            return new Confirmation(
+                    stream.toString(),
+                    false,
+                    "only the registry has heard, so run this again with the stream's name: " + e.getMessage());
         }
     }
 }

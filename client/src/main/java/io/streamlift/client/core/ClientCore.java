@@ -94,8 +94,8 @@ public final class ClientCore {
     }
 
     /** Answers {@code Surveyed} or {@code Failure}. */
-    public void survey(StreamName stream, long timeoutMillis, Consumer<Response> to) {
-        dispatcher.dispatch(new SurveyCall(stream, deadline(timeoutMillis), to));
+    public void survey(StreamName stream, int leastEpoch, long timeoutMillis, Consumer<Response> to) {
+        dispatcher.dispatch(new SurveyCall(stream, leastEpoch, deadline(timeoutMillis), to));
     }
 
     /**

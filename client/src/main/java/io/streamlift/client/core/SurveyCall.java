@@ -12,8 +12,11 @@ import java.util.function.Consumer;
 
 /** Asks a stream's leader what a backup needs to know. A stream that does not exist counts as empty. */
 final class SurveyCall extends StreamCall {
-    SurveyCall(StreamName stream, long deadlineMillis, Consumer<Response> caller) {
+    private final int leastEpoch;
+
+    SurveyCall(StreamName stream, int leastEpoch, long deadlineMillis, Consumer<Response> caller) {
         super(stream, deadlineMillis, caller);
+        this.leastEpoch = leastEpoch;
     }
 
     @Override
@@ -21,7 +24,7 @@ final class SurveyCall extends StreamCall {
         return new Request.Retain(
                 id,
                 stream,
-                route.epoch(),
+                Math.max(route.epoch(), leastEpoch),
                 insist,
                 Request.Retain.ONLY_ASK,
                 Request.ANY_POSITION,
@@ -38,7 +41,9 @@ final class SurveyCall extends StreamCall {
 
     @Override
     void answered(Response response, Link link, Dispatcher dispatcher) {
-        if (response instanceof Response.Surveyed) {
+        if (response instanceof Response.Surveyed stale && stale.record().epoch() < leastEpoch) {
+            dispatcher.retryAfterPause(this, "the stream's leader has yet to learn its latest record");
+        } else if (response instanceof Response.Surveyed) {
             finish(response);
         } else if (response instanceof Response.Retained old) {
             // A node of the second release tells neither sizes nor ages.

@@ -124,7 +124,7 @@ public final class Tail extends StreamCall {
     void answered(Response response, Link on, Dispatcher dispatcher) {
         if (open && response instanceof Response.Delivery delivery && delivery.firstPosition() == nextPosition) {
             deliver(delivery);
-        } else if (!open && response instanceof Response.Subscribed subscribed && isBeyondAShortenedEnd(subscribed)) {
+        } else if (response instanceof Response.Subscribed subscribed && isBeyondAShortenedEnd(subscribed)) {
             detached(true);
             fail(
                     ErrorCode.LOST,
@@ -196,10 +196,18 @@ public final class Tail extends StreamCall {
         return setbacks < SETBACKS_OF_A_LONG_OUTAGE ? super.maxPauseMillis() : LONG_OUTAGE_PAUSE_MILLIS;
     }
 
-    /** Only a recovery shortens a stream. After one, a position beyond the end may well be a stored one. */
+    /**
+     * Only a recovery or a restore shortens a stream. After one, a position beyond the end may well be a stored one. A tail may already
+     * be waiting there when a restore reaches its stream.
+     */
     private boolean isBeyondAShortenedEnd(Response.Subscribed subscribed) {
-        return subscribed.end() < nextPosition
-                && (reached || subscribed.record().recovery().epoch() != 0);
+        if (subscribed.end() >= nextPosition) {
+            return false;
+        }
+        return reached
+                ? !open
+                : epochOf(subscribed) > 1
+                        || nextPosition > subscribed.record().recovery().unconfirmedCut();
     }
 
     private static int epochOf(Response.Subscribed subscribed) {

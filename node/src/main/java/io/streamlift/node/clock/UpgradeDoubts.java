@@ -57,7 +57,10 @@ public final class UpgradeDoubts {
 
     /** Whether the first release made the recovery, and may still have been refusing appends because it lost recent ids. */
     public boolean mayHoldAppends(ForcedRecovery recovery) {
-        return recovery.epoch() != 0 && recovery.cut() == ForcedRecovery.NO_CUT && clock.judged() < holdUntilMillis;
+        return recovery.epoch() != 0
+                && !recovery.isRestore()
+                && recovery.cut() == ForcedRecovery.NO_CUT
+                && clock.judged() < holdUntilMillis;
     }
 
     /** A time of day by which the old nodes had stopped. The registry's clock and this node's each give one, and either may be fast. */

@@ -45,6 +45,7 @@ public final class WitnessClient {
     private final Membership membership;
     private final RollbackDetector rollbackDetector;
     private final CarriedEvents carried;
+    private final DeletionNotices deletions;
     private final WitnessStatement nothingNew;
     private WitnessPanel panel;
 
@@ -85,6 +86,7 @@ public final class WitnessClient {
         this.membership = membership;
         this.rollbackDetector = rollbackDetector;
         carried = new CarriedEvents(journal);
+        deletions = new DeletionNotices(peers);
         nothingNew = WitnessStatement.of(new DiskWatermark(membership.self(), membership.boot(), 0), shard, 0);
         panel = new WitnessPanel(membership.firstPanel(), peers);
     }
@@ -132,6 +134,13 @@ public final class WitnessClient {
         carried.afterFlushed(task);
     }
 
+    /** A change of retention at factor 1 has just become durable. */
+    public void noteDeletion() {
+        if (membership.hasThirdVersion()) {
+            deletions.add(WitnessStatement.ofDeletions(disk(), shard), panel, awakeMillis);
+        }
+    }
+
     /** Gives a witness a position in place of the events that it has held up to that serial. */
     public void restate(int witness, long serial) {
         if (rollbackDetector.holdsBeforeWitness(witness, serial, carried.serial())) {
@@ -169,7 +178,9 @@ public final class WitnessClient {
     }
 
     public void answered(int member, PeerMessage.Attested answer) {
-        if (answer.panel() == panel.version()
+        if (WitnessStatement.loopOf(answer.shard()) != answer.shard()) {
+            deletions.answered(member, answer.serial());
+        } else if (answer.panel() == panel.version()
                 && rollbackDetector.holdsBeforeWitness(member, answer.serial(), carried.serial())) {
             panel.answered(member, answer.question(), turn.nowNanos());
             needsRegistry &= !release(panel.confirmed());
@@ -178,6 +189,7 @@ public final class WitnessClient {
 
     public void tick(long elapsedMillis) {
         awakeMillis += elapsedMillis;
+        deletions.tick(panel, awakeMillis);
         // Or a later read would bring a witness events that were flushed long ago.
         statement = statement != null && statement.hasEvents() ? null : statement;
         if (registryClient.isOutOfTouch()) {

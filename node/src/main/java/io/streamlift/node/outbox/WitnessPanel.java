@@ -1,5 +1,6 @@
 package io.streamlift.node.outbox;
 
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.WitnessSet;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -72,6 +73,10 @@ final class WitnessPanel {
         this.set = set;
         this.peers = peers;
         members = set.members().stream().mapToObj(Member::new).toList();
+    }
+
+    NodeList ids() {
+        return set.members();
     }
 
     long version() {

@@ -176,7 +176,16 @@ final class PendingLookups {
         }
 
         if (replica.record().exists() && !needsRecovery(replica)) {
-            inquiry.endCalls(call -> route.accept(call, replica));
+            inquiry.endCalls(call -> {
+                if (answer == null
+                        && call instanceof Subscription tail
+                        && tail.needsReset(replica.record().recovery())) {
+                    // "Lost" is final, and the reset may have been confirmed.
+                    sendElsewhere(call);
+                } else {
+                    route.accept(call, replica);
+                }
+            });
             return;
         }
         if (answer == null) {

@@ -44,6 +44,9 @@ public record ForcedRecovery(
      */
     private static final Rank RESTORED = Rank.of(new byte[1]);
 
+    /** Of a stream that may have had events in the cluster of a restored backup, which lacks it. */
+    public static final ForcedRecovery UNSAVED = NONE.thenRestored(1, 0, GoneIds.NONE);
+
     /** A recovery whose cut is not known. */
     public ForcedRecovery(int epoch, long source, Rank end, @Nullable ForcedRecovery earlier) {
         this(epoch, source, end, earlier, NO_CUT, NO_CUT);
@@ -69,6 +72,14 @@ public record ForcedRecovery(
     public ForcedRecovery thenRestored(int newEpoch, long endPosition, GoneIds gone) {
         return then(newEpoch, endPosition, gone.isEmpty() ? RESTORED : Rank.of(gone.toBytes()))
                 .withCuts(endPosition, Math.min(endPosition, unconfirmedCut));
+    }
+
+    /**
+     * What a stream that exists already can remember in place of this. It is a restore of the first epoch, which every copy {@link
+     * #continues}, so it forks nothing. A tail that names a later epoch is told "lost".
+     */
+    public ForcedRecovery restoredInPlace() {
+        return NONE.thenRestored(1, unconfirmedCut, goneIds());
     }
 
     public boolean isRestore() {

@@ -259,6 +259,21 @@ public sealed interface AdminRequest extends RegistryRequest {
     record ConfirmReset(StreamName stream, int recoveryEpoch) implements AdminRequest {}
 
     /**
+     * Says that another cluster may have had streams under the prefix which its backup lacks. From now on, each that is created there
+     * starts {@link ForcedRecovery#UNSAVED}. Answered {@code Done}.
+     */
+    record MarkRestored(String prefix) implements AdminRequest {}
+
+    /** Ends every {@link MarkRestored}. Answered {@code Done}. */
+    record UnmarkRestored() implements AdminRequest {}
+
+    /**
+     * Gives a stream that was created before its restore a {@linkplain ForcedRecovery#restoredInPlace restore of the first epoch}, if its
+     * record is still in that epoch. Answered {@code Records} with the record as it then stands, or with none before the third version.
+     */
+    record RecordRestore(StreamName stream, int epoch, ForcedRecovery restore) implements AdminRequest {}
+
+    /**
      * Lets a registry member of a new name join when it is started. Answered {@code Done}. Replacing a member needs no
      * request: stop it, and start one of the same name on an empty directory.
      */

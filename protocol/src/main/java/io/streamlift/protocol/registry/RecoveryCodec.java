@@ -1,5 +1,6 @@
 package io.streamlift.protocol.registry;
 
+import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.registry.AdminRequest.ConfirmReset;
 import io.streamlift.protocol.registry.AdminRequest.GetRecoveryWait;
 import io.streamlift.protocol.registry.AdminRequest.GetWitnessedPosition;
@@ -45,6 +46,21 @@ final class RecoveryCodec {
                 163, ConfirmReset.class, in -> new ConfirmReset(StreamName.read(in), in.fixed32()), (confirm, out) -> {
                     confirm.stream().write(out);
                     out.fixed32(confirm.recoveryEpoch());
+                });
+        codec.add(
+                186,
+                AdminRequest.MarkRestored.class,
+                in -> new AdminRequest.MarkRestored(in.string()),
+                (mark, out) -> out.string(mark.prefix()));
+        codec.add(187, AdminRequest.UnmarkRestored.class, in -> new AdminRequest.UnmarkRestored(), (unmark, out) -> {});
+        codec.add(
+                188,
+                AdminRequest.RecordRestore.class,
+                in -> new AdminRequest.RecordRestore(StreamName.read(in), in.fixed32(), ForcedRecovery.read(in)),
+                (record, out) -> {
+                    record.stream().write(out);
+                    out.fixed32(record.epoch());
+                    record.restore().write(out);
                 });
         codec.add(
                 164,

@@ -111,6 +111,8 @@ public final class RequestLimits {
             checkPrefix(list.prefix());
         } else if (request instanceof AdminRequest.SetRetentionDefault set) {
             checkPrefix(set.wanted().prefix());
+        } else if (request instanceof AdminRequest.MarkRestored mark) {
+            checkPrefix(mark.prefix());
         } else if (request instanceof AdminRequest.CreateStreams create) {
             atMost(create.streams().size(), AdminRequest.CreateStreams.MAX_STREAMS, "streams to create at a time");
         } else if (request instanceof AdminRequest.FindMetadata find) {

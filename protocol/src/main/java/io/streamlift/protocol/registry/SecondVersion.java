@@ -3,6 +3,7 @@ package io.streamlift.protocol.registry;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.registry.AdminRequest.SetRetentionDefault;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,12 @@ public final class SecondVersion {
         if (request instanceof AdminRequest.GetBackupFacts find) {
             return new RegistryReply.BackupFacts(
                     Collections.nCopies(find.streams().size(), 0), 0);
+        }
+        if (request instanceof AdminRequest.MarkRestored || request instanceof AdminRequest.UnmarkRestored) {
+            return new RegistryReply.Done("");
+        }
+        if (request instanceof AdminRequest.RecordRestore) {
+            return new RegistryReply.Records(List.of());
         }
         if (request instanceof AdminRequest.CountPastMoves) {
             return new RegistryReply.PastMoves(Map.of());

@@ -31,6 +31,18 @@ public record GoneIds(long seenMillis, BigInteger bits) {
         return new GoneIds(seenMillis, bits.or(bitsOf(events, offset)));
     }
 
+    /** Adds the events whose times are so recent that they may still be retried. */
+    public GoneIds withRecent(EventBlock events, long wallMillis) {
+        GoneIds ids = this;
+        for (int offset = 0; offset < events.sizeBytes(); offset = events.after(offset)) {
+            long storedMillis = Math.min(events.timeMillis(offset), wallMillis);
+            if (wallMillis - storedMillis < Limits.ID_MEMORY_MILLIS) {
+                ids = ids.with(events, offset).seenAt(Math.max(ids.seenMillis, storedMillis));
+            }
+        }
+        return ids;
+    }
+
     public GoneIds seenAt(long wallMillis) {
         return isEmpty() ? NONE : new GoneIds(wallMillis, bits);
     }

@@ -8,6 +8,7 @@ import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.ConfirmReset;
 import io.streamlift.protocol.registry.AdminRequest.ListAwaitingReset;
 import io.streamlift.protocol.registry.AdminRequest.Recover;
@@ -188,7 +189,6 @@ final class RecoveryCommands {
         return quorum.stream().mapToLong(id -> nodes.get(id).lossViewVersion).reduce(0, Math::max);
     }
 
-    /** The new epoch keeps the quorum, as a change of retention does. A move is left for its leader to end. */
     RegistryReply confirmReset(ConfirmReset request) {
         StreamName stream = request.stream();
         Row row = tables.records.current(stream);
@@ -201,19 +201,55 @@ final class RecoveryCommands {
         if (!last.awaitsReset()) {
             return new Records(List.of(record));
         }
+        return remember(stream, row, last.withCuts(last.cut(), ForcedRecovery.NO_CUT));
+    }
+
+    RegistryReply markRestored(String prefix) {
+        requireThirdVersion();
+        require(
+                tables.restoredPrefixes.add(prefix),
+                "too many restored prefixes await `streamlift stream confirm-reset --all`");
+        return new RegistryReply.Done("");
+    }
+
+    RegistryReply unmarkRestored() {
+        requireThirdVersion();
+        tables.restoredPrefixes.clear();
+        return new RegistryReply.Done("");
+    }
+
+    RegistryReply recordRestore(AdminRequest.RecordRestore request) {
+        requireThirdVersion();
+        ForcedRecovery restore = request.restore();
+        require(
+                restore.equals(restore.restoredInPlace()),
+                "a stream that exists takes only a restore of its first epoch");
+        Row row = tables.records.current(request.stream());
+        StreamRecord record = row.record();
+        require(
+                record.exists() && record.recovery().epoch() <= 1,
+                "stream '" + request.stream() + "' does not exist, or has been recovered");
+        return record.epoch() != request.epoch() || record.recovery().equals(restore)
+                ? new Records(List.of(record))
+                : remember(request.stream(), row, restore);
+    }
+
+    private void requireThirdVersion() {
+        require(tables.globals.hasThirdVersion(), "this needs cluster version 3");
+    }
+
+    /** The new epoch keeps the quorum, as a change of retention does. A move is left for its leader to end. */
+    private RegistryReply remember(StreamName stream, Row row, ForcedRecovery recovery) {
+        StreamRecord record = row.record();
         require(!nodes.needsRecovery(record.quorum()), "stream '" + stream + "' needs another recovery");
         if (record.isMoving()) {
             return new RegistryReply.Unavailable(
                     "stream '" + stream + "' is being moved; try again when that has ended");
         }
-        StreamRecord confirmed = new StreamRecord(
-                record.epoch() + 1,
-                record.quorum(),
-                NodeList.EMPTY,
-                record.retention(),
-                last.withCuts(last.cut(), ForcedRecovery.NO_CUT));
-        changes.install(stream, row, confirmed, 0);
-        return new Records(List.of(confirmed));
+        StreamRecord next =
+                new StreamRecord(record.epoch() + 1, record.quorum(), NodeList.EMPTY, record.retention(), recovery);
+        changes.install(stream, row, next, 0);
+        return new Records(List.of(next));
     }
 
     RegistryReply.Streams list(ListAwaitingReset request) {

@@ -39,7 +39,8 @@ public final class Meta {
         RETENTION_DEFAULTS,
         RETENTION_ROLLOUT,
         DIGEST,
-        TOKENS_CHANGE
+        TOKENS_CHANGE,
+        RESTORED_PREFIXES
     }
 
     private final KeyValueStore store;

@@ -20,6 +20,7 @@ public final class Tables {
     public final TicketTable tickets;
     public final MetadataTable metadata;
     public final RetentionDefaultTable retentionDefaults;
+    public final RestoredPrefixes restoredPrefixes;
 
     /** How many records there are of each shape. */
     public final RecordCounts census;
@@ -41,6 +42,7 @@ public final class Tables {
         tickets = new TicketTable(meta);
         metadata = new MetadataTable(meta);
         retentionDefaults = new RetentionDefaultTable(meta);
+        restoredPrefixes = new RestoredPrefixes(meta);
     }
 
     /** Ends a command: writes everything it changed. */

@@ -168,6 +168,35 @@ class RecoveryCommandsTest {
     }
 
     @Test
+    void onlyStreamsThatAreCreatedUnderARestoredPrefixStartWithACut() {
+        List.of("a/b", "a/", "c").forEach(prefix -> scene.ask(new AdminRequest.MarkRestored(prefix)));
+        List.of("a", "a/c", "b", "c").forEach(name -> scene.create(1, name));
+        scene.ask(new AdminRequest.UnmarkRestored());
+        scene.create(1, "a/d");
+
+        assertThat(List.of("a", "a/c", "a/d", "b", "c"))
+                .filteredOn(name -> scene.record(StreamName.of(name)).recovery().awaitsReset())
+                .containsExactly("a/c", "c");
+    }
+
+    @Test
+    void aLateRestoreUndoesNeitherAResetNorARecovery() {
+        scene.create(1, "s");
+        var restore = new AdminRequest.RecordRestore(STREAM, 1, ForcedRecovery.UNSAVED);
+        scene.ask(restore);
+        assertThat(scene.record(STREAM).recovery()).isEqualTo(ForcedRecovery.UNSAVED);
+        scene.ask(new ConfirmReset(STREAM, 1));
+
+        scene.ask(restore);
+        assertThat(scene.record(STREAM).recovery().awaitsReset()).isFalse();
+
+        scene.retireStopped(1);
+        scene.ask(new CheckedRecovery(new Recover(STREAM, 3, "n2", 7, 0), 0, 3, 4));
+        assertThat(scene.rejection(new AdminRequest.RecordRestore(STREAM, 4, ForcedRecovery.UNSAVED)))
+                .contains("has been recovered");
+    }
+
+    @Test
     void aLateConfirmationDoesNotCoverALaterRecovery() {
         scene.create(1, "s");
         scene.retireStopped(1);

@@ -155,6 +155,9 @@ public final class Caller {
                 require(Right.READ, get.stream().toString());
             case AdminRequest.CreateStreams(var streams) ->
                 streams.forEach(each -> require(Right.ADMIN, each.stream().toString()));
+            case AdminRequest.MarkRestored(String prefix) -> require(Right.ADMIN, prefix);
+            case AdminRequest.RecordRestore restore ->
+                require(Right.ADMIN, restore.stream().toString());
             case AdminRequest.FindMetadata(var streams) ->
                 streams.forEach(stream -> require(Right.READ, stream.toString()));
             case AdminRequest.GetBackupFacts(var streams) ->

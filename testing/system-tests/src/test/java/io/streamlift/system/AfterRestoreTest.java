@@ -2,9 +2,15 @@ package io.streamlift.system;
 
 import static io.streamlift.system.AfterRecoveryTest.resume;
 import static io.streamlift.system.StreamContents.fill;
+import static io.streamlift.system.StreamContents.under;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.streamlift.client.AppendResult;
+import io.streamlift.client.ClientOptions;
+import io.streamlift.client.StreamliftClient;
 import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.cluster.ForcedRecovery;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +26,9 @@ class AfterRestoreTest {
 
     @TempDir
     Path dir;
+
+    @TempDir
+    Path salvaged;
 
     @Test
     void aTailFromBeyondWhatWasRestoredIsToldLost() throws Exception {
@@ -96,6 +105,100 @@ class AfterRestoreTest {
             fill(fresh, "s", 3, 10);
 
             assertThat(resume(fresh, "1")).isEqualTo("410");
+        }
+    }
+
+    @Test
+    void streamsThatTheBackupLacksOrThatATailHasCreatedGetCuts() throws Exception {
+        try (TestCluster old = new TestCluster("before-early-tails", 1)) {
+            fill(old, "saved", 2, 10);
+            old.cli("backup create " + dir).succeeded();
+        }
+        try (TestCluster fresh = new TestCluster("after-early-tails", 1)) {
+            try (var saved = fresh.blocking.subscribe("saved", 4);
+                    var unsaved = fresh.blocking.subscribe("unsaved", 4)) {
+                fresh.cli("backup restore " + dir).succeeded();
+
+                for (var early : List.of(saved, unsaved)) {
+                    assertThatThrownBy(() -> early.poll(Duration.ofSeconds(20))).hasMessageContaining("lost events");
+                }
+            }
+            fill(fresh, "s", 3, 10);
+            assertThat(resume(fresh, "1")).isEqualTo("410");
+
+            fresh.cli("stream confirm-reset --all").succeeded();
+            fill(fresh, "later", 1, 10);
+            assertThat(fresh.blocking.describe("later").record().recovery()).isEqualTo(ForcedRecovery.NONE);
+            fresh.local.kill(fresh.local.registry());
+            fresh.local.process("node-1").stop();
+            Cli.run("backup salvage " + salvaged + " "
+                            + fresh.local.process("node-1").dataDir())
+                    .succeeded();
+        }
+        try (TestCluster third = new TestCluster("after-confirmed-reset", 1)) {
+            third.cli("backup restore " + salvaged).succeeded();
+
+            assertThat(resume(third, "1"))
+                    .as("the nodes had heard of the reset")
+                    .isEqualTo("id: 2");
+        }
+    }
+
+    @Test
+    void aRetryBringsNothingBackAfterASalvageOrUnderANewName() throws Exception {
+        var deleted = TestCluster.oneEvent();
+        try (TestCluster old = new TestCluster("before-retry", 1)) {
+            old.blocking.append("s", deleted);
+            old.client.retention("s").delete().join();
+            old.local.process("node-1").stop();
+            Cli.run("backup salvage " + salvaged + " "
+                            + old.local.process("node-1").dataDir())
+                    .succeeded();
+        }
+        try (TestCluster fresh = new TestCluster("after-retry", 1);
+                StreamliftClient hasty = StreamliftClient.connect(
+                        ClientOptions.of(fresh.local.addresses()).withDeadline(Duration.ofSeconds(3)))) {
+            for (String name : List.of("s", "renamed")) {
+                fresh.cli("backup restore " + salvaged + " --prefix s --as " + name)
+                        .succeeded();
+
+                assertThat(fresh.blocking.append(name, TestCluster.oneEvent()))
+                        .isEqualTo(new AppendResult.Appended(1, 2));
+                assertThat(hasty.append(name, deleted).join()).isNotInstanceOf(AppendResult.Appended.class);
+            }
+            assertThat(resume(fresh, "0")).isEqualTo("id: 1");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoredStreamCanBeRecoveredByForce(boolean fromDirectory) throws Exception {
+        try (TestCluster old = new TestCluster("before-restore-and-recovery", 1)) {
+            List.of("s", "tailed").forEach(name -> fill(old, name, 2, 10));
+            old.client.retention("s").truncateBefore(1).join();
+            old.cli("backup create " + dir).succeeded();
+        }
+        try (TestCluster fresh = new TestCluster("restored-and-recovered", 2)) {
+            fresh.blocking.subscribe("tailed", 0).close();
+            fresh.cli("backup restore " + dir).succeeded();
+            List.of("s", "tailed", "new").forEach(name -> fill(fresh, name, 2, 10));
+            if (fromDirectory) {
+                fresh.wave("", 1, "node-2");
+            } else {
+                fresh.wave("", 2);
+            }
+            var before = under(fresh, "");
+            LocalProcess lost = fresh.local.process("node-2");
+            lost.stop();
+            fresh.cli("node retire node-2 --force --accept-data-loss").succeeded();
+
+            fresh.cli("stream recover --all --accept-data-loss"
+                            + (fromDirectory ? " --from-dir " + lost.dataDir().resolve("node") : ""))
+                    .succeeded();
+
+            assertThat(under(fresh, "")).isEqualTo(before).hasSize(3);
+            assertThat(resume(fresh, "1")).isEqualTo("id: 2@" + recoveryEpoch(fresh));
+            assertThat(resume(fresh, "2")).isEqualTo("410");
         }
     }
 

@@ -249,13 +249,15 @@ class BackupTest {
     }
 
     @Test
-    void aStreamThatATailHasCreatedIsFilledAndNamedForItsMissingCut() {
+    void aStreamThatATailHasCreatedIsFilledAndGetsItsCut() {
         fill(source, "tailed/1", 2, 50);
         backUp("tailed/");
         target.blocking.subscribe("tailed/1", 0).close();
 
-        restore("").failedSaying("has no cut");
+        restore("").succeeded();
 
+        assertThat(target.blocking.describe("tailed/1").record().recovery().unconfirmedCut())
+                .isEqualTo(2);
         assertThat(eventsOf(target, "tailed/1")).isEqualTo(eventsOf(source, "tailed/1"));
     }
 

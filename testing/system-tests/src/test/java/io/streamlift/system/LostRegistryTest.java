@@ -132,6 +132,24 @@ class LostRegistryTest {
     }
 
     @Test
+    void aCopyFromBeforeADeletionIsNamed() throws Exception {
+        try (TestCluster old = new TestCluster("lost-registry-deletion", 3)) {
+            old.appendToEach(List.of("s"));
+            LocalProcess home = old.homeOf("s");
+            home.pause();
+            home.copyDataTo(dir.resolve("copy"));
+            home.resume();
+            old.client.retention("s").truncateBefore(1).join();
+            old.local.nodes().forEach(LocalProcess::stop);
+            salvage(old.local.nodes()).succeeded();
+
+            home.restoreDataFrom(dir.resolve("copy"));
+
+            salvage(old.local.nodes()).failedSaying("it is an old copy");
+        }
+    }
+
+    @Test
     void aDiskThatWasReplacedIsNotMissed() throws Exception {
         try (TestCluster old = new TestCluster("lost-registry-replaced", 3)) {
             old.cli("settings --default-factor 3").succeeded();

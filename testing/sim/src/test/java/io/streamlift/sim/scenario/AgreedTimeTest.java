@@ -400,7 +400,7 @@ class AgreedTimeTest {
     void aBackupIsNotGivenTheTimeOfASlowRegistry() {
         var question = new AdminRequest.GetBackupFacts(List.of());
         var before = (RegistryReply.BackupFacts) cluster.registry().administer(question);
-        cluster.registry().skewClock(ofMinutes(-60));
+        cluster.registry().skewClock(Duration.ofHours(-1));
         cluster.runFor(ofSeconds(3));
 
         var after = (RegistryReply.BackupFacts) cluster.registry().administer(question);

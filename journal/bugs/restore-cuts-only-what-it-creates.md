@@ -1,0 +1,18 @@
+# A restore gave cuts only to the streams that it created
+
+**Found by** an outside test of [the cuts of restored streams](restored-stream-forgets-its-past.md).
+
+**How it showed.** A subscriber reconnected before the restore, which created its stream. After the restore it resumed beyond the backup's end, and missed three new events with no error. A stream that was newer than the backup had no cut either.
+
+**Cause.** Only a new record could be given a recovery, and nothing knows the names of the streams that a backup lacks.
+
+**Fix.** A restore of *epoch 1* can be added to any record that has had no recovery. Every copy continues that epoch, so no replica gives anything up, and the registry need not know that the stream is empty.
+A restore from another cluster first marks its prefix. Until `confirm-reset --all`, each stream that is created there starts with such a restore and a cut at 0. The command then gives the same to the empty streams that exist, and raises the cut of those that it fills. A tail that already waits beyond the cut ends as lost.
+
+A high epoch, as restored streams have, would have told old SSE ids from new ones. But a new stream is documented to be in epoch 1, and conditional changes rely on that.
+
+**Tests.** `AfterRestoreTest.streamsThatTheBackupLacksOrThatATailHasCreatedGetCuts`, two cases of `RecoveryCommandsTest`, and `model/restores.pml`.
+
+**Cost.** Until the reset, a tail that resumes on a new stream from a bare position is told "lost" though it has lost nothing. A restore lists its prefix and asks each stream there for its end. Three requests are new, and wait for the third cluster version.
+
+**What remains.** A stream that the backup lacks, and that a writer fills before the restore begins, looks like one of the new cluster's own and gets no cut.
