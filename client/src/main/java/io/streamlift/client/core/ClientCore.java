@@ -93,6 +93,11 @@ public final class ClientCore {
         dispatcher.dispatch(call);
     }
 
+    /** Answers {@code Times} or {@code Failure}. */
+    public void times(StreamName stream, long timeoutMillis, Consumer<Response> to) {
+        dispatcher.dispatch(new TimesCall(stream, deadline(timeoutMillis), to));
+    }
+
     /** Answers {@code Surveyed} or {@code Failure}. */
     public void survey(StreamName stream, int leastEpoch, long timeoutMillis, Consumer<Response> to) {
         dispatcher.dispatch(new SurveyCall(stream, leastEpoch, deadline(timeoutMillis), to));
