@@ -1,8 +1,8 @@
 package io.streamlift.system;
 
 import static io.streamlift.system.AfterRecoveryTest.resume;
+import static io.streamlift.system.StreamContents.eventsOf;
 import static io.streamlift.system.StreamContents.fill;
-import static io.streamlift.system.StreamContents.under;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -178,16 +178,17 @@ class AfterRestoreTest {
             old.client.retention("s").truncateBefore(1).join();
             old.cli("backup create " + dir).succeeded();
         }
-        try (TestCluster fresh = new TestCluster("restored-and-recovered", 2)) {
+        try (TestCluster fresh = new TestCluster("restored-and-recovered", fromDirectory ? 3 : 2)) {
             fresh.blocking.subscribe("tailed", 0).close();
             fresh.cli("backup restore " + dir).succeeded();
-            List.of("s", "tailed", "new").forEach(name -> fill(fresh, name, 2, 10));
+            List<String> names = List.of("s", "tailed", "new");
+            names.forEach(name -> fill(fresh, name, 2, 10));
             if (fromDirectory) {
                 fresh.wave("", 1, "node-2");
             } else {
                 fresh.wave("", 2);
             }
-            var before = under(fresh, "");
+            var before = names.stream().map(name -> eventsOf(fresh, name)).toList();
             LocalProcess lost = fresh.local.process("node-2");
             lost.stop();
             fresh.cli("node retire node-2 --force --accept-data-loss").succeeded();
@@ -196,7 +197,7 @@ class AfterRestoreTest {
                             + (fromDirectory ? " --from-dir " + lost.dataDir().resolve("node") : ""))
                     .succeeded();
 
-            assertThat(under(fresh, "")).isEqualTo(before).hasSize(3);
+            assertThat(names.stream().map(name -> eventsOf(fresh, name))).isEqualTo(before);
             assertThat(resume(fresh, "1")).isEqualTo("id: 2@" + recoveryEpoch(fresh));
             assertThat(resume(fresh, "2")).isEqualTo("410");
         }
