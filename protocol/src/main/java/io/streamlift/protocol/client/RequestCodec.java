@@ -76,7 +76,7 @@ final class RequestCodec {
 
     static void write(Request request, WireWriter out) {
         if (request instanceof Request.Append append) {
-            int kind = !append.isImport() ? APPEND : append.births().isEmpty() ? IMPORT : IMPORT_WITH_BIRTHS;
+            int kind = !append.births().isEmpty() ? IMPORT_WITH_BIRTHS : append.isImport() ? IMPORT : APPEND;
             writeRouted(kind, append, 0, append.expected(), out);
             append.events().write(out);
             if (append.isImport()) {
@@ -246,7 +246,9 @@ final class RequestCodec {
         if (kind == APPEND || kind == IMPORT || kind == IMPORT_WITH_BIRTHS) {
             byte[] events = in.bytes();
             long importMillis = kind == APPEND ? 0 : in.varlong();
-            ImportedBirths births = kind == IMPORT_WITH_BIRTHS ? ImportedBirths.read(in) : ImportedBirths.NONE;
+            ImportedBirths births = kind == IMPORT_WITH_BIRTHS
+                    ? ImportedBirths.read(in, events.length / EventBlock.HEADER_BYTES)
+                    : ImportedBirths.NONE;
             return new Request.Append(
                     id, name(id, name), epoch, insist, position, events(id, events), importMillis, births);
         }

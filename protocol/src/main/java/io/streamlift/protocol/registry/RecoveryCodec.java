@@ -56,17 +56,26 @@ final class RecoveryCodec {
         codec.add(
                 188,
                 AdminRequest.RecordRestore.class,
-                in -> new AdminRequest.RecordRestore(StreamName.read(in), in.fixed32(), ForcedRecovery.read(in)),
+                in -> new AdminRequest.RecordRestore(
+                        StreamName.read(in), in.fixed32(), in.bool() ? ForcedRecovery.read(in) : ForcedRecovery.NONE),
                 (record, out) -> {
                     record.stream().write(out);
                     out.fixed32(record.epoch());
-                    record.restore().write(out);
+                    out.bool(record.restore().epoch() != 0);
+                    if (record.restore().epoch() != 0) {
+                        record.restore().write(out);
+                    }
                 });
         codec.add(
                 164,
                 GetWitnessedPosition.class,
                 in -> new GetWitnessedPosition(in.fixed32()),
                 (get, out) -> out.fixed32(get.node()));
+        codec.add(
+                165,
+                AdminRequest.CheckReturnedDisk.class,
+                in -> new AdminRequest.CheckReturnedDisk(DiskWatermark.read(in)),
+                (check, out) -> check.disk().write(out));
     }
 
     private static void writeChecked(CheckedRecovery checked, WireWriter out) {

@@ -1,6 +1,5 @@
 package io.streamlift.protocol.stream;
 
-import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
@@ -52,16 +51,18 @@ public record ImportedBirths(long beforeMillis, List<Long> millis) {
         return lag;
     }
 
-    public static ImportedBirths read(WireReader in) {
+    /** A birth takes far more memory than bytes, so there must be no more than there can be events. */
+    public static ImportedBirths read(WireReader in, int maxCount) {
         long beforeMillis = in.varlong();
-        List<Long> millis = new ArrayList<>(in.list(WireReader::varlong));
+        int count = in.varint();
+        if (count > maxCount) {
+            throw new MalformedException("an import has more births than events");
+        }
+        List<Long> millis = new ArrayList<>(count);
         long birth = beforeMillis;
-        for (int i = 0; i < millis.size(); i++) {
-            birth ^= millis.get(i);
-            if (birth < 0 || birth > Limits.MAX_TIME_MILLIS) {
-                throw new MalformedException("an imported event is born at " + birth);
-            }
-            millis.set(i, birth);
+        for (int i = 0; i < count; i++) {
+            birth ^= in.varlong();
+            millis.add(birth);
         }
         return new ImportedBirths(beforeMillis, millis);
     }

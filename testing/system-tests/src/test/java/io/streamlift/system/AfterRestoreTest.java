@@ -14,6 +14,7 @@ import io.streamlift.protocol.cluster.ForcedRecovery;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,6 +56,10 @@ class AfterRestoreTest {
             assertThat(resume(fresh, "0@2"))
                     .as("from a recovery after the backup")
                     .isEqualTo("410");
+            Instant later = Instant.ofEpochMilli(
+                    fresh.blocking.read("s", 4, 1).getFirst().timeMillis() + 1);
+            fill(fresh, "s", 1, 10);
+            fresh.cli("tail s --limit 1 --from-time " + later).succeeded();
             fresh.cli("stream confirm-reset --all").succeeded();
             assertThat(resume(fresh, "2")).isEqualTo("id: 3@" + epoch);
         }
