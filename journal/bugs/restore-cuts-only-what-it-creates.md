@@ -7,7 +7,7 @@
 **Cause.** Only a new record could be given a recovery, and nothing knows the names of the streams that a backup lacks.
 
 **Fix.** A restore of *epoch 1* can be added to any record that has had no recovery. Every copy continues that epoch, so no replica gives anything up, and the registry need not know that the stream is empty.
-A restore from another cluster first marks its prefix. Until `confirm-reset --all`, each stream that is created there starts with such a restore and a cut at 0. The command then gives the same to the empty streams that exist, and raises the cut of those that it fills. A tail that already waits beyond the cut ends as lost.
+A restore from another cluster first marks its prefix. Until `confirm-reset --all`, each stream that is created there starts with such a restore and a cut at 0. The command gives the streams that it fills their cuts, and last gives one at 0 to those that are still empty. A tail that already waits beyond the cut ends as lost.
 
 A high epoch, as restored streams have, would have told old SSE ids from new ones. But a new stream is documented to be in epoch 1, and conditional changes rely on that.
 
@@ -15,4 +15,6 @@ A high epoch, as restored streams have, would have told old SSE ids from new one
 
 **Cost.** Until the reset, a tail that resumes on a new stream from a bare position is told "lost" though it has lost nothing. A restore lists its prefix and asks each stream there for its end. Three requests are new, and wait for the third cluster version.
 
-**What remains.** A stream that the backup lacks, and that a writer fills before the restore begins, looks like one of the new cluster's own and gets no cut.
+**Found in the fix.** An outside test showed that cutting the empty streams first ended a tail that waited within the saved events. It also showed that a stream which an import created got no cut.
+
+**What remains.** A tail that comes while the restore runs can be told "lost" needlessly. A stream that the backup lacks, that was created before the restore and has events by its end, looks like one of the new cluster's own and gets no cut.

@@ -14,6 +14,8 @@ A salvage takes the ages from the replicas' marks, at the last reading of the ag
 | Trust the measured birth alone | A backup made while every clock is slow looks like one made after a fast clock was corrected. Its restore would expire young events. |
 | Save the time of day beside the age clock, so that a salvage can count the outage | It is the slow machine's own time if that also leads the registry. |
 
+**Found in the fix.** An outside test showed that a salvage took the ages from the first of equal copies, though its node had stopped long before the others. It now prefers the copy that has measured longest. Only that test's script has checked this.
+
 **Tests.** `AfterRestoreTest.eventsKeepTheirAgesThoughTheFirstWasStampedSoManyHoursOff`, `AgreedTimeTest.aBackupIsNotGivenTheTimeOfASlowRegistry` and `RestoredBirthsTest`.
 
 **Cost.** The client protocol has a new kind of import. Salvaged events expire later by the time between the nodes' stop and the salvage, and by up to ten minutes more after a crash, since the clock is saved that seldom while the registry runs.

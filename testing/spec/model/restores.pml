@@ -27,13 +27,13 @@ active proctype operator() {
   if :: savedEnd = 0 :: savedEnd = 2 fi;
   marked = true;
   if
-  :: epoch > 0 && BREAK != EMPTY_STREAMS_GET_NO_CUT -> record(0)
-  :: else
-  fi;
-  if
   :: savedEnd == 0
   :: atomic { savedEnd > 0 && epoch == 0 -> create(savedEnd) }
   :: savedEnd > 0 && epoch > 0 -> record(savedEnd)
+  fi;
+  if
+  :: epoch > 0 && savedEnd == 0 && BREAK != EMPTY_STREAMS_GET_NO_CUT -> record(0)
+  :: else
   fi;
   restored = true;
   resetting = true;

@@ -5,6 +5,7 @@ import static io.streamlift.client.BlockingClient.await;
 import io.streamlift.backup.format.BackupException;
 import io.streamlift.backup.format.Generation;
 import io.streamlift.backup.format.Manifest;
+import io.streamlift.backup.format.Part;
 import io.streamlift.backup.format.SavedStream;
 import io.streamlift.backup.format.Source;
 import io.streamlift.backup.run.Pacer;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Restores a generation of a backup. The registry creates each stream with its factor and retention, and the events are then imported.
@@ -63,7 +65,9 @@ public final class Restore {
     private final int epochStep = ThreadLocalRandom.current().nextInt(MIN_EPOCH_STEP, MAX_EPOCH_STEP);
 
     private final AtomicBoolean hasCut = new AtomicBoolean();
-    private boolean isFromAnotherCluster;
+
+    /** Set once the backup has turned out to be another cluster's. */
+    private @Nullable String markedPrefix;
 
     public Restore(StreamliftClient client, Options options, Pacer pacer, Progress progress) {
         this.client = client.waitingForRoom();
@@ -79,7 +83,7 @@ public final class Restore {
                 .filter(manifest -> manifest.salvaged() && manifest.gaps().isEmpty())
                 .isPresent();
         if (!isFinal && !isRenaming()) {
-            cutUnsavedStreams(generation.soundManifest().map(Manifest::source));
+            markPrefix(generation.soundManifest().map(Manifest::source));
         }
         try (Workers workers = new Workers(STREAMS_AT_ONCE)) {
             generation.forEachSegment(
@@ -91,6 +95,9 @@ public final class Restore {
                             .flatMap(Optional::stream)
                             .gather(Gatherers.windowFixed(AdminRequest.CreateStreams.MAX_STREAMS))
                             .forEach(batch -> start(events, batch, workers)));
+        }
+        if (markedPrefix != null) {
+            cutEmptyStreams(markedPrefix, generation.part());
         }
     }
 
@@ -104,26 +111,30 @@ public final class Restore {
     }
 
     /** The backup's own cluster has lost no stream. */
-    private void cutUnsavedStreams(Optional<Source> source) {
+    private void markPrefix(Optional<Source> source) {
         String saved = source.map(Source::prefix).orElse("");
         String prefix = saved.startsWith(options.prefix) ? saved : options.prefix;
-        if (isFromAnotherCluster
+        if (markedPrefix != null
                 || !prefix.startsWith(saved)
                 || source.map(Source::cluster)
                         .equals(Optional.of(await(client.view()).cluster()))) {
             return;
         }
-        isFromAnotherCluster = true;
+        markedPrefix = prefix;
         hasCut.set(true);
         try {
             await(client.admin().send(new AdminRequest.MarkRestored(prefix), RegistryReply.Done.class));
         } catch (StreamliftException e) {
             progress.failed("streams that are newer than the backup get no cut: " + e.getMessage());
-            return;
         }
+    }
+
+    /** It comes last, or a tail that waits within the saved events of its stream would be told "lost". */
+    private void cutEmptyStreams(String prefix, Part part) {
         try (Workers workers = new Workers(STREAMS_AT_ONCE)) {
             Listing.under(client, prefix)
-                    .filter(listed -> !listed.record().retention().deleted())
+                    .filter(listed -> part.holds(listed.stream())
+                            && !listed.record().retention().deleted())
                     .filter(listed -> listed.record().recovery().epoch() == 0
                             || listed.record().recovery().equals(ForcedRecovery.UNSAVED))
                     .forEach(listed -> workers.start(() -> cutIfEmpty(listed)));
@@ -199,7 +210,7 @@ public final class Restore {
                             new PacedStream(client, target.wanted.stream(), pacer),
                             existed,
                             progress)
-                    .run(events, isFromAnotherCluster);
+                    .run(events, markedPrefix != null);
             target.saved.requireUpToDate();
             progress.streamDone();
         } catch (StreamliftException e) {

@@ -139,6 +139,7 @@ final class OfflineBackup {
                 record,
                 found.holders.stream()
                         .flatMap(node -> node.salvage().copiesOf(found.stream, node, Salvage.PART_BYTES).stream())
+                        .sorted(SalvagedBirths.LONGEST_MEASURED_FIRST)
                         .toList());
         long first = Math.max(plan.firstPosition(), Math.min(plan.end(), expiredBelow(states, record)));
         AtomicReference<GoneIds> goneIds = new AtomicReference<>(GoneIds.NONE);

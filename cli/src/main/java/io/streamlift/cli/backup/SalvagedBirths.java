@@ -7,6 +7,7 @@ import io.streamlift.node.log.Run;
 import io.streamlift.node.recovery.RecoveryPlan;
 import io.streamlift.protocol.stream.AgeMark;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -14,7 +15,19 @@ import java.util.List;
  * since, and the events' own times cannot stand in for that, since a slow clock may have stamped them.
  */
 final class SalvagedBirths {
+    /** Of copies with the same events, puts first the one that has seen them grow oldest. Its peers may have stopped long before. */
+    static final Comparator<RecoveryPlan.Copy<StoppedNode>> LONGEST_MEASURED_FIRST =
+            Comparator.comparingLong(SalvagedBirths::measuredUntilMillis).reversed();
+
     private SalvagedBirths() {}
+
+    /** By the clock that stamped the copy's last event. */
+    private static long measuredUntilMillis(RecoveryPlan.Copy<StoppedNode> copy) {
+        List<Births.Mark> marks = copy.source().notes().births().marks();
+        return marks.isEmpty()
+                ? 0
+                : copy.holder().clockMillis() - marks.getLast().offsetMillis();
+    }
 
     static List<Birth> of(RecoveryPlan<StoppedNode> plan, long wallMillis) {
         List<AgeMark> ages = new ArrayList<>();

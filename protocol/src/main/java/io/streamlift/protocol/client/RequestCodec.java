@@ -79,7 +79,7 @@ final class RequestCodec {
             int kind = !append.births().isEmpty() ? IMPORT_WITH_BIRTHS : append.isImport() ? IMPORT : APPEND;
             writeRouted(kind, append, 0, append.expected(), out);
             append.events().write(out);
-            if (append.isImport()) {
+            if (kind != APPEND) {
                 out.varint(append.importMillis());
             }
             if (kind == IMPORT_WITH_BIRTHS) {

@@ -11,6 +11,7 @@ import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.ConfirmReset;
 import io.streamlift.protocol.registry.AdminRequest.Recover;
+import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.registry.NodeRequest.CheckedRecovery;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Records;
@@ -171,12 +172,14 @@ class RecoveryCommandsTest {
     void onlyStreamsThatAreCreatedUnderARestoredPrefixStartWithACut() {
         List.of("a/b", "a/", "c").forEach(prefix -> scene.ask(new AdminRequest.MarkRestored(prefix)));
         List.of("a", "a/c", "b", "c").forEach(name -> scene.create(1, name));
+        scene.ask(new AdminRequest.CreateStreams(
+                List.of(new NewStream(StreamName.of("a/imported"), 1, Retention.EVERYTHING))));
         scene.ask(new AdminRequest.UnmarkRestored());
         scene.create(1, "a/d");
 
-        assertThat(List.of("a", "a/c", "a/d", "b", "c"))
+        assertThat(List.of("a", "a/c", "a/d", "a/imported", "b", "c"))
                 .filteredOn(name -> scene.record(StreamName.of(name)).recovery().awaitsReset())
-                .containsExactly("a/c", "c");
+                .containsExactly("a/c", "a/imported", "c");
     }
 
     @Test

@@ -121,9 +121,11 @@ class AfterRestoreTest {
         }
         try (TestCluster fresh = new TestCluster("after-early-tails", 1)) {
             try (var saved = fresh.blocking.subscribe("saved", 4);
+                    var within = fresh.blocking.subscribe("saved", 1);
                     var unsaved = fresh.blocking.subscribe("unsaved", 4)) {
                 fresh.cli("backup restore " + dir).succeeded();
 
+                assertThat(within.poll(Duration.ofSeconds(20))).isNotNull();
                 for (var early : List.of(saved, unsaved)) {
                     assertThatThrownBy(() -> early.poll(Duration.ofSeconds(20))).hasMessageContaining("lost events");
                 }
