@@ -20,8 +20,10 @@ import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2FrameStream;
 import io.netty.handler.codec.http2.Http2SettingsFrame;
 import io.netty.util.ReferenceCountUtil;
+import io.streamlift.kurrent.grpc.Call;
 import io.streamlift.kurrent.grpc.CutOff;
 import io.streamlift.kurrent.grpc.GrpcServer;
+import io.streamlift.kurrent.grpc.OneMessage;
 import io.streamlift.kurrent.grpc.Receiver;
 import io.streamlift.kurrent.schema.BatchPart;
 import io.streamlift.kurrent.schema.NewEvent;
@@ -141,6 +143,30 @@ class StalledStreamTest {
             callOnOneConnection(port, Collections.nCopies(calls, GrpcFuzzTest.body(append(0, "dead"))));
 
             assertThat(arrived.await(PATIENCE_SECONDS, TimeUnit.SECONDS)).isTrue();
+        }
+    }
+
+    @Test
+    void aCallIsNotEvictedForWhatItHasPinned() throws Exception {
+        List<Call> calls = new ArrayList<>();
+        CompletableFuture<Boolean> firstHasEnded = new CompletableFuture<>();
+        GrpcServer server = new GrpcServer(
+                call -> {
+                    calls.add(call);
+                    call.hold(10 << 20);
+                    calls.getFirst().pin(10 << 20, 0);
+                    if (calls.size() == 5) {
+                        firstHasEnded.complete(calls.getFirst().hasEnded());
+                    }
+                    return new OneMessage<>(BatchPart.parser(), _ -> {});
+                },
+                new HeapPlan(256 << 20));
+        try (RawCaller port = new RawCaller(server::adopt, new CutOff())) {
+            callOnOneConnection(port, Collections.nCopies(5, new byte[0]));
+
+            assertThat(firstHasEnded)
+                    .succeedsWithin(Duration.ofSeconds(PATIENCE_SECONDS))
+                    .isEqualTo(false);
         }
     }
 

@@ -246,16 +246,10 @@ public final class Budget {
          */
         public boolean pin(long more) {
             synchronized (Budget.this) {
-                long wanted = amount + more;
-                long already = state == State.PINNED ? amount : 0;
-                Account account = accounts.get(identity);
-                long callers = account == null ? 0 : account.pinned - already;
-                if (isClosed()
-                        || 2 * wanted > capacity - (pinned - already) - callers / 4
-                        || !poolLetsPin(wanted - already, callers + wanted)) {
+                if (!mayPin(more)) {
                     return false;
                 }
-                become(State.PINNED, wanted);
+                become(State.PINNED, amount + more);
                 evictExcess();
             }
             pool.evictExcess();
@@ -271,9 +265,22 @@ public final class Budget {
             }
         }
 
-        /** Whether half of the budget is free, and its pool is not about to evict. */
-        public boolean hasRoomToSpare() {
-            return used() <= capacity / 2 && pool.usedBytes() <= 0.9 * pool.capacityBytes;
+        /** Whether {@link #pin} would succeed now. */
+        public boolean mayPin(long more) {
+            synchronized (Budget.this) {
+                long wanted = amount + more;
+                long already = state == State.PINNED ? amount : 0;
+                Account account = accounts.get(identity);
+                long callers = account == null ? 0 : account.pinned - already;
+                return !isClosed()
+                        && 2 * wanted <= capacity - (pinned - already) - callers / 4
+                        && poolLetsPin(wanted - already, callers + wanted);
+            }
+        }
+
+        /** Opens another share of the same budget and caller, which is only to be pinned. */
+        public Share openForPinning() {
+            return open(() -> {}).identifyAs(this);
         }
 
         /** Records progress. It costs one plain write. */

@@ -1,5 +1,6 @@
 package io.streamlift.registry.table;
 
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.MetadataReceipt;
 import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
@@ -60,12 +61,17 @@ public final class MetadataTable {
         }
     }
 
-    /** Raises the revision, if the stream has one, since the record of that epoch has other limits. */
-    public void noteNewLimits(StreamName stream, int epoch) {
+    /** Raises the revision, if the stream has one here or in {@code name$$}, since that record has other limits. */
+    public void noteNewLimits(StreamName stream, StreamRecord record, boolean hasOldStream) {
         StreamMetadata latest = latest(stream);
-        if (latest != null) {
+        if (latest != null || hasOldStream) {
+            var limits = new StreamMetadata.NewLimits(
+                    record.retention().maxAgeMillis(), record.retention().maxCount());
             keepLatest(stream);
-            put(stream, latest.afterNewLimits(), epoch);
+            put(
+                    stream,
+                    (latest == null ? StreamMetadata.IN_OLD_STREAM : latest).afterNewLimits(limits),
+                    record.epoch());
         }
     }
 

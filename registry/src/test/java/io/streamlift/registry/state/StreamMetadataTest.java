@@ -58,6 +58,7 @@ class StreamMetadataTest {
 
         assertThat(ask(STREAM, 0).latest()).isNotNull().satisfies(latest -> {
             assertThat(latest.revision()).isOne();
+            assertThat(StreamMetadata.newLimitsIn(latest.event())).isEqualTo(new StreamMetadata.NewLimits(0, 100));
             assertThat(latest.event().data()).isEqualTo(metadata(0).event().data());
         });
         assertThat(ask(STREAM, 0).receipt()).as("for a retry of the set").returns(0L, MetadataReceipt::revision);
@@ -110,6 +111,17 @@ class StreamMetadataTest {
 
         assertThat(ask(STREAM, 0).hasOldStream()).isTrue();
         assertThat(ask(StreamName.of("x".repeat(255)), 0).hasOldStream()).isFalse();
+    }
+
+    @Test
+    void newLimitsRaiseTheRevisionOfTheFirstReleasesMetadataToo() {
+        scene.create(1, "s$$");
+
+        scene.change(1, new RecordChange.Retain(STREAM, 1, LIMITED));
+
+        assertThat(ask(STREAM, 0).latest())
+                .returns(1_000_000_000L, StreamMetadata::revision)
+                .returns(true, StreamMetadata::hasItsDataInOldStream);
     }
 
     static StreamMetadata metadata(long revision) {
