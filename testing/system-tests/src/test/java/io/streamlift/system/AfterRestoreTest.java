@@ -125,7 +125,7 @@ class AfterRestoreTest {
                     var unsaved = fresh.blocking.subscribe("unsaved", 4)) {
                 fresh.cli("backup restore " + dir).succeeded();
 
-                assertThat(within.poll(Duration.ofSeconds(20))).isNotNull();
+                assertThat(within.poll(Duration.ofSeconds(20))).hasSize(1);
                 for (var early : List.of(saved, unsaved)) {
                     assertThatThrownBy(() -> early.poll(Duration.ofSeconds(20))).hasMessageContaining("lost events");
                 }
