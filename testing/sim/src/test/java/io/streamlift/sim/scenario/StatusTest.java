@@ -89,6 +89,35 @@ class StatusTest {
                         .toList());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void itCatchesUpFirstThoughThatLeaderIsRetiredOrHasCrashedAgain(boolean retired) {
+        List<SimStream> streams = replicated(30);
+        cluster.runFor(ofSeconds(20));
+        b.stop();
+        cluster.runFor(ofSeconds(2));
+        appendToAll(streams);
+        cluster.runFor(ofSeconds(2));
+        a.kill();
+        if (!retired) {
+            a.start();
+            cluster.runUntil(a::isServing);
+            a.kill();
+        }
+        cluster.runFor(ofSeconds(10));
+        b.start();
+        cluster.runFor(ofSeconds(5));
+        if (retired) {
+            a.retire();
+        }
+
+        cluster.runUntil(() -> cluster.registry().isReady(b));
+
+        c.pause();
+        assertThat(streams)
+                .allSatisfy(stream -> assertThat(stream.inspectOn("b").end()).isEqualTo(2));
+    }
+
     @Test
     void aNodeIsNotReadyWhileEveryHolderOfWhatItMissedIsDown() {
         List<SimStream> streams = replicated(3);
