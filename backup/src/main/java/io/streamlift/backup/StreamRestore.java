@@ -9,6 +9,7 @@ import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.ImportedBirths;
 import io.streamlift.protocol.stream.StreamMetadata;
 import java.util.Objects;
 
@@ -44,17 +45,20 @@ final class StreamRestore {
                 : kept;
     }
 
-    void run(SavedEvents events) {
+    void run(SavedEvents events, boolean isFromAnotherCluster) {
         if (existed) {
             requireSameRecord();
+            if (state.nextPosition() == 0 && saved.nextPosition() > 0) {
+                recordRestore();
+            }
         }
-        AgedSender sender = new AgedSender(target, saved.births());
+        RestoredBirths restoredBirths = new RestoredBirths(saved.births(), System.currentTimeMillis());
         events.read(saved, (position, piece) -> {
-            int present = target.compare(position, piece);
-            sender.skip(piece.slice(0, present));
+            ImportedBirths births = restoredBirths.next(position, piece);
+            int present = target.compare(position, piece, births);
             if (present < piece.count()) {
                 settleMetadata();
-                sender.send(position + present, piece.slice(present, piece.count()));
+                target.put(position + present, piece.slice(present, piece.count()), births.from(present));
             }
         });
         if (state.nextPosition() > saved.nextPosition() && !saved.extents().isEmpty()) {
@@ -62,17 +66,24 @@ final class StreamRestore {
         }
         settleMetadata();
         if (saved.hasOnlyExpired() && state.nextPosition() < saved.firstPosition()) {
-            stream.store(saved.firstPosition() - 1, EventBlock.expiredStandIn(), 0);
+            stream.store(saved.firstPosition() - 1, EventBlock.expiredStandIn(), ImportedBirths.NONE);
         }
-        // Only a new record can be given a cut, and a tail that came early has created this one.
         if (existed
-                && state.nextPosition() == 0
-                && saved.nextPosition() > 0
+                && isFromAnotherCluster
                 && state.record().recovery().epoch() == 0
-                && wanted.recovery().awaitsReset()) {
-            throw new BackupException(
-                    "its events are restored, but it had been created already and so has no cut. Nothing will stop a subscriber from beyond position "
-                            + saved.nextPosition() + ", so move them all back");
+                && state.nextPosition() > 0
+                && state.nextPosition() <= saved.nextPosition()) {
+            recordRestore();
+        }
+    }
+
+    /** For a stream that an early tail has created, or a restore that gave no cuts. */
+    private void recordRestore() {
+        Response.Surveyed seen = state;
+        while (wanted.recovery().epoch() != 0
+                && seen.record().recovery().epoch() <= 1
+                && !stream.recordRestore(seen.record(), wanted.recovery().restoredInPlace())) {
+            seen = stream.survey();
         }
     }
 
@@ -94,6 +105,7 @@ final class StreamRestore {
         // Its cut would let a tail pass over positions that this backup does not fill.
         require(
                 !record.recovery().isRestore()
+                        || record.recovery().cut() == ForcedRecovery.NO_CUT
                         || record.recovery().cut() <= Math.max(state.nextPosition(), saved.nextPosition()),
                 "from an unfinished restore of a later backup");
         require(record.factor() >= wanted.factor(), "at factor " + record.factor() + " instead of " + wanted.factor());

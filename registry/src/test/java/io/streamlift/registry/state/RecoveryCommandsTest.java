@@ -11,6 +11,7 @@ import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.ConfirmReset;
 import io.streamlift.protocol.registry.AdminRequest.Recover;
+import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.registry.NodeRequest.CheckedRecovery;
 import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -217,6 +218,37 @@ class RecoveryCommandsTest {
         scene.ask(new CheckedRecovery(new Recover(STREAM, 1, "n2", 7, 0), 0, 3, 4, endBoot));
 
         assertThat(scene.record(STREAM).recovery().cut()).isEqualTo(cut);
+    }
+
+    @Test
+    void onlyStreamsThatAreCreatedUnderARestoredPrefixStartWithACut() {
+        List.of("a/b", "a/", "c").forEach(prefix -> scene.ask(new AdminRequest.MarkRestored(prefix)));
+        List.of("a", "a/c", "b", "c").forEach(name -> scene.create(1, name));
+        scene.ask(new AdminRequest.CreateStreams(
+                List.of(new NewStream(StreamName.of("a/imported"), 1, Retention.EVERYTHING))));
+        scene.ask(new AdminRequest.UnmarkRestored());
+        scene.create(1, "a/d");
+
+        assertThat(List.of("a", "a/c", "a/d", "a/imported", "b", "c"))
+                .filteredOn(name -> scene.record(StreamName.of(name)).recovery().awaitsReset())
+                .containsExactly("a/c", "a/imported", "c");
+    }
+
+    @Test
+    void aLateRestoreUndoesNeitherAResetNorARecovery() {
+        scene.create(1, "s");
+        var restore = new AdminRequest.RecordRestore(STREAM, 1, ForcedRecovery.UNSAVED);
+        scene.ask(restore);
+        assertThat(scene.record(STREAM).recovery()).isEqualTo(ForcedRecovery.UNSAVED);
+        scene.ask(new ConfirmReset(STREAM, 1));
+
+        scene.ask(restore);
+        assertThat(scene.record(STREAM).recovery().awaitsReset()).isFalse();
+
+        scene.retireStopped(1);
+        scene.ask(new CheckedRecovery(new Recover(STREAM, 3, "n2", 7, 0), 0, 3, 4));
+        assertThat(scene.rejection(new AdminRequest.RecordRestore(STREAM, 4, ForcedRecovery.UNSAVED)))
+                .contains("has been recovered");
     }
 
     @Test
