@@ -45,6 +45,7 @@ class CutOffNodeTest implements PodScenario {
                     probe.get(cluster.http(node) + path, 30_000).orElseThrow().ok();
             eventually("n1 is ready", () -> isOk.test("n1", "/readyz"));
             eventually("n2 is ready", () -> isOk.test("n2", "/readyz"));
+            eventually("n1 has heard of the token", () -> isOk.test("n1", "/v1/cluster"));
 
             PodCluster.MEMBERS.forEach(member -> cluster.network.cut("n1", member));
             List.of("n2", "n3").forEach(peer -> cluster.network.cut("n1", peer));

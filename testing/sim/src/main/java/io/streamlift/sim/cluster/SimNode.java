@@ -299,7 +299,8 @@ public final class SimNode implements CopyHolder {
     public void crashKnowingVersion(int version) {
         var storage = Objects.requireNonNull(life).storage;
         var identity = Objects.requireNonNull(storage.identity());
-        storage.save(identity.booted(Objects.requireNonNull(identity.cluster()), id, identity.boot(), version));
+        storage.save(identity.booted(
+                Objects.requireNonNull(identity.cluster()), id, identity.boot(), identity.clockMillis(), version));
         crash();
     }
 

@@ -1,6 +1,8 @@
-package io.streamlift.node.recovery;
+package io.streamlift.node.agent;
 
 import io.streamlift.node.loop.Countdown;
+import io.streamlift.node.recovery.RecoveryCheck;
+import io.streamlift.node.recovery.RecoveryPlan;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.shard.Shards;
 import io.streamlift.protocol.cluster.ClusterView;
