@@ -6,6 +6,7 @@ import io.streamlift.node.log.TimeIndex;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
 import java.util.ArrayList;
@@ -31,11 +32,17 @@ final class TimeIndexer {
         if (expiry.refusesInDoubt(call)) {
             return;
         }
+        if (replica.indexingTimes && !scanning) {
+            // The scan has outlasted the leader that began it.
+            call.fail(ErrorCode.REFUSED, "the times of " + replica.stream() + " are being indexed");
+            return;
+        }
         waiting.removeIf(question -> question.call.isAnswered());
         waiting.add(
                 new Question(call, expiry.firstKept(), replica.log().committed().position()));
         if (!scanning) {
             scanning = true;
+            replica.indexingTimes = true;
             firstKept = expiry.firstKept();
             fillGapsFrom(firstKept);
         }
@@ -89,6 +96,7 @@ final class TimeIndexer {
         List<Question> all = List.copyOf(waiting);
         waiting.clear();
         scanning = false;
+        replica.indexingTimes = false;
         all.stream().filter(question -> !question.call.isAnswered()).forEach(answer);
     }
 }

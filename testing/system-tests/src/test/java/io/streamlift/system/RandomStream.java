@@ -8,6 +8,8 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StoredEvent;
+import io.streamlift.protocol.stream.StreamMetadata;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,7 +23,7 @@ final class RandomStream {
 
     /** A stream at one moment. Only the events that are kept are listed. */
     record State(
-            List<String> events, long next, int factor, long maxAgeMillis, long maxCount, Optional<UUID> metadata) {
+            List<String> events, long next, int factor, long maxAgeMillis, long maxCount, Optional<String> metadata) {
         static final State DELETED = new State(List.of(), -1, 0, 0, 0, Optional.empty());
 
         State withoutMetadata() {
@@ -48,11 +50,7 @@ final class RandomStream {
                     cluster.blocking.describe(name).factor(),
                     kept.retention().maxAgeMillis(),
                     kept.retention().maxCount(),
-                    cluster.client
-                            .metadata(name)
-                            .get()
-                            .join()
-                            .map(set -> set.event().id()));
+                    cluster.client.metadata(name).get().join().map(RandomStream::describeMetadata));
         }
     }
 
@@ -64,7 +62,7 @@ final class RandomStream {
     private int factor = 1;
     private long maxAgeMillis;
     private int maxCount;
-    private Optional<UUID> metadata = Optional.empty();
+    private Optional<StreamMetadata> metadata = Optional.empty();
     private boolean deleted;
 
     RandomStream(TestCluster cluster, String name, SplittableRandom random) {
@@ -89,7 +87,7 @@ final class RandomStream {
                         factor,
                         maxAgeMillis,
                         maxCount,
-                        metadata);
+                        metadata.map(latest -> describeMetadata(latest.asEvent())));
     }
 
     void change() throws InterruptedException {
@@ -139,23 +137,32 @@ final class RandomStream {
     }
 
     private void setLimits() {
+        var before = new StreamMetadata.NewLimits(maxAgeMillis, maxCount);
         maxAgeMillis = random.nextInt(2) * DAY_MILLIS;
         maxCount = List.of(0, 0, 2, 100).get(random.nextInt(4));
         if (random.nextBoolean()) {
             cluster.client.retention(name).limit(maxAgeMillis, maxCount).join();
+            var after = new StreamMetadata.NewLimits(maxAgeMillis, maxCount);
+            metadata = metadata.map(latest -> after.equals(before) ? latest : latest.afterNewLimits(after));
         } else {
             Event set = Events.json("$metadata", "{}");
             cluster.client
                     .metadata(name)
                     .set(StreamliftClient.ANY_POSITION, set, 0, maxAgeMillis, maxCount)
                     .join();
-            metadata = Optional.of(set.id());
+            metadata = Optional.of(new StreamMetadata(
+                    metadata.map(latest -> latest.revision() + 1).orElse(0L), 0, set));
         }
         applyCount();
     }
 
     private void applyCount() {
         first = maxCount == 0 ? first : Math.max(first, events.size() - maxCount);
+    }
+
+    private static String describeMetadata(StoredEvent set) {
+        return describe(set.position(), set.event()) + " "
+                + Arrays.hashCode(set.event().metadata());
     }
 
     private static String describe(long position, Event event) {
