@@ -14,6 +14,6 @@
 
 **Fix.** After each retirement, the first node that is up lists the lost streams, and recovers onto itself those that are deleted for good (`DeletedStreamRecovery`). Repair restores their factor. `stream recover --all` succeeds if a node was first.
 
-**Tests.** `DeletedAndLostTest`.
+**Tests.** `DeletedAndLostTest`. Seed 1303 failed at first, since the simulator expected the new node to reach the end of the deleted events. It now treats this recovery like an operator's.
 
 **Cost.** The stream still counts as lost for about a second, or while its old nodes may be running. While any stream is lost, that node has the registry scan its records once after each retirement and each start. The fix waits for the third cluster version.

@@ -268,6 +268,10 @@ public final class SimStream {
         }
         record.quorum().filter(cluster.registry().view()::isRetired).stream()
                 .forEach(id -> losses.add(cluster.timeFaults().lossOf(id)));
+        if (record.retention().deleted()) {
+            // A node orders this one itself, and copies no event, since none can be read again.
+            cluster.excuses().recovering(this, cluster.node(request.node()), Long.MAX_VALUE, false);
+        }
         onRecovery.run();
         onRecovery = () -> {};
     }
