@@ -118,7 +118,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A node that booted alone trusted one machine's clock](lone-node-trusts-one-clock.md)
 - [An expired event showed again after a boot with a slow clock](slow-clock-after-a-boot.md)
 - [A clock that was a second fast hid a young event](clock-a-second-out.md)
-- [One slightly slow clock took the agreed time back](slow-clock-takes-the-time-back.md)
+- [One slightly slow clock takes the agreed time back](slow-clock-takes-the-time-back.md)
 - [The carried time followed one fast clock](carried-time-follows-a-fast-clock.md)
 - [The first node after a cold start refused appends, and the status did not say so](first-node-waits-unlisted.md)
 - [A node's wrong timer deleted young events while the clocks did not agree](unchecked-timer-deletes-young-events.md)
@@ -180,7 +180,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A stream that was being written never left a slow disk](written-stream-stays-on-a-slow-disk.md)
 - [A leader that could not commit ran out of memory](uncommitted-grows-with-each-election.md)
 - [A lagging member ran out of memory in its own election](candidate-fetches-without-bound.md)
-- [On a slow link the client stored an append twice](slow-link-stores-twice.md)
+- [On a slow link the client stored an append twice, and a bulk load collapsed](slow-link-stores-twice.md)
 - [Suspicions of lost data, and what became of each](suspicions-of-lost-data.md)
 - [A resumed tail skipped events after its stream got shorter](resumed-tail-skips-new-events.md)
 - [A tail on history that no copy could serve retried for ever](tail-retries-for-ever.md)
@@ -245,8 +245,8 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [The registry elected no leader, with all three members up](trial-votes-keep-the-winner-from-standing.md)
 - [A clean stop without the registry was worse than a kill](unheard-farewell-loses-the-proof.md)
 - [A node that had been paused let in a token that was revoked meanwhile](paused-node-honours-a-revoked-token.md)
-- [The registry stops if a suspended member returns while another is down (open)](suspended-member-returns-as-another-dies.md)
-- [A second recovery calls a sound copy damaged (open)](second-recovery-calls-a-sound-copy-damaged.md)
+- [The registry stops if a suspended member returns while another is down](suspended-member-returns-as-another-dies.md)
+- [A second recovery calls a sound copy damaged](second-recovery-calls-a-sound-copy-damaged.md)
 - [A caller that cannot reach a stream's leader is not served by the other members](caller-cut-off-from-the-leader-alone.md)
 - [A start that was killed before it heard of its boot made the next one count as a reboot](killed-start-counts-as-a-reboot.md)
 - [Two builds with different messages both called their protocol version 6](messages-changed-under-one-version.md)
@@ -264,7 +264,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A peer that had had no agreement of the clocks passed any time](peer-with-no-agreement-passes-any-time.md)
 - [A machine that woke from a suspension showed expired events again, or refused reads](woken-machine-shows-hidden-events.md)
 - [A registry whose machine had been paused took every node's time back](paused-registry-takes-the-time-back.md)
-- [After a step forward of all clocks, a failover refuses reads of streams with an age limit](failover-after-a-step-refuses-reads.md)
+- [After a step forward of all clocks, a failover refuses reads of streams with an age limit (open)](failover-after-a-step-refuses-reads.md)
 - [A leader gave up its streams because its followers paused in turn](followers-pauses-depose-their-leader.md)
 - [A node whose timer ran far too fast stored a retry twice](fast-timer-forgets-ids.md)
 - [A change of retention ended "unknown" though its leader knew that it had made it](made-change-ends-unknown.md)
@@ -281,7 +281,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Accepting the loss after a retirement by force reported success and changed nothing](late-acceptance-of-loss-does-nothing.md)
 - [A wave said that it waited for repair, but not that repair had too few nodes](wave-waits-for-a-repair-that-cannot-run.md)
 - [A node with a left copy could not be retired or replaced while a crashed peer waited for it](retirement-waits-for-a-report-that-cannot-come.md)
-- [The streams of a node that starts late are not listed as waiting](late-starter-is-not-listed.md)
+- [The streams of a node that starts late are not listed as waiting (open)](late-starter-is-not-listed.md)
 - [An append with new data under a recent id was acknowledged and dropped](reused-id-is-dropped.md)
 - [A dead node cannot be retired while a peer gets no answers from the registry](retirement-waits-for-an-unanswered-peer.md)
 - [A tail whose only node falls silent ends after 20 s, and not 10](silent-owner-doubles-a-tails-wait.md)
@@ -335,7 +335,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [An id that a set gave was called lost](id-beyond-the-end-is-called-lost.md)
 - [An import marked binary data as JSON, and blamed a zone that was there](import-misreads-other-systems-lines.md)
 - [A restore or an import skipped events at positions that were hidden](import-skips-hidden-positions.md)
-- [Imported events outlive their age limit where times fall (open)](imported-events-outlive-their-age.md)
+- [Imported events outlived their age limit where times fall](imported-events-outlive-their-age.md)
 - [A small append overtook a large one in a BatchAppend](large-batch-append-is-overtaken.md)
 - [A late retry was called invalid](late-retry-is-called-invalid.md)
 - [A long copy onto a slow disk started over for ever](long-copy-starts-over.md)
@@ -345,7 +345,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A subscription to metadata skipped revisions](metadata-subscription-skips-revisions.md)
 - [A move kept a full member](move-keeps-a-full-member.md)
 - [A node did not start on a disk without inodes](no-start-without-inodes.md)
-- [One start on an old copy condemns the true disk (open)](old-copy-condemns-the-true-disk.md)
+- [One start on an old copy condemned the true disk](old-copy-condemns-the-true-disk.md)
 - [Deletions and the first release's metadata streams disagreed](old-metadata-stream-and-deletions.md)
 - [One append of a BatchAppend failed its neighbours](one-batch-append-fails-its-neighbours.md)
 - [One fast machine expired young events](one-fast-machine-expires-early.md)
@@ -379,7 +379,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A node loaded a certificate that its peers could not use](server-loads-an-unusable-certificate.md)
 - [Short streams escaped a wave's cap](short-streams-escape-the-cap.md)
 - [A slow tail was sent events that had expired](slow-tail-is-sent-expired-events.md)
-- [A failed mount beside `--replace-lost-disk` makes streams lost (open)](standing-order-to-replace-a-disk.md)
+- [A failed mount beside `--replace-lost-disk` left streams lost](standing-order-to-replace-a-disk.md)
 - [Streams were placed on a node that refused appends](streams-are-placed-on-a-full-node.md)
 - [Readers of tails held each other up in five ways](tail-readers-hold-each-other-up.md)
 - [Test classes shared their cores and their ports](test-classes-share-cores-and-ports.md)
@@ -388,7 +388,42 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Removing the default of `café/` answered 200 and left it](unescaped-query-names-another-prefix.md)
 - [A verified backup could not be restored](verified-backup-cannot-be-restored.md)
 - [A vouch covered a later start](vouch-covers-a-later-start.md)
-- [Waits that remain beside a full disk or a cut link](waits-that-remain.md)
+- [Waits that remain beside dead witnesses, a stopped registry or a cut link (open)](waits-that-remain.md)
 - [The HTTP description lacked a wave's state](wave-state-missing-from-openapi.md)
 - [An admin command blamed a node that had answered every time](last-attempt-hides-the-reason.md)
 - [Three fixes refuse more than they need to (open)](fixes-that-refuse-too-much.md)
+- [A node's budgets together exceeded its heap](budgets-together-exceed-the-heap.md)
+- [Bulk gRPC appends were dropped in a short outage](bulk-grpc-appends-were-shed.md)
+- [A restarted node was never ready beside a dead peer](caught-up-node-is-never-ready.md)
+- [A stored append exited with 1 on a full disk](class-archive-overrides-the-exit-code.md)
+- [A conditional set of metadata put an old limit back](conditional-set-puts-an-old-limit-back.md)
+- [A backup that a count overtook saved too few events](count-overtakes-a-backup.md)
+- [A node in a crash loop could not be drained](crash-loop-cannot-be-drained.md)
+- [A node with a crowd of clients stored nothing at all](crowd-is-never-read-in-time.md)
+- [A stream that was deleted for good counted as lost](deleted-stream-counts-as-lost.md)
+- [A start on a directory from before `cluster finalize` inherited a vouch](early-directory-inherits-a-vouch.md)
+- [A cluster was finalized while a node ran the older release](finalize-passes-a-node-that-went-back.md)
+- [A full member that lagged kept a new leader from serving reads](full-member-holds-reads.md)
+- [Gaps in the checks before a forced recovery](gaps-in-the-checks-of-a-recovery.md)
+- [The example gateway hid a restore from its watchers](gateway-hides-a-restore.md)
+- [The example gateway kept returning to a silent node](gateway-returns-to-a-silent-node.md)
+- [A restarted owner waited for witnesses that reached only the registry](hand-back-waits-for-a-link.md)
+- [Incoming history was bounded by its compressed size](history-expands-in-the-queue.md)
+- [Interrupted transfers of a snapshot stayed on a member's disk](interrupted-snapshots-stay-on-disk.md)
+- [A tail's large batch could wait for ever](large-batch-waits-for-ever.md)
+- [A new stream was placed on a node that waited for its witnesses](new-stream-on-an-unverified-node.md)
+- [Nodes did not hear of a confirmed reset](nodes-miss-a-confirmed-reset.md)
+- [An old copy of the founding member led alone, and stopped the true members](old-founder-leads-alone.md)
+- [In a large outage, one dead stream ended all of a gRPC client's subscriptions](one-dead-stream-ends-all-subscriptions.md)
+- [What overload still does (open)](overload-that-remains.md)
+- [A restore gave cuts only to the streams that it created](restore-cuts-only-what-it-creates.md)
+- [A restore misjudged ages after a salvage, and after one fast stamp](restore-misjudges-ages.md)
+- [A slow clock kept a secured node down](slow-clock-keeps-a-secured-node-down.md)
+- [Disks that were all slow stopped every stream](slow-disks-stop-every-stream.md)
+- [Slow readers silenced a fast one that reconnected](slow-readers-silence-one-that-reconnects.md)
+- [A node whose link dropped large packets kept leading](small-pings-pass-a-narrow-link.md)
+- [A new tail from a time was told "lost" after a restore](tail-from-a-time-is-told-lost.md)
+- [A test cut a node off before it had heard of the token](test-cuts-before-a-token-has-spread.md)
+- [Three limits of the core that stay](three-limits-that-stay.md)
+- [The test of a rolling upgrade outlasted the guard against hangs](upgrade-test-outlasts-its-guard.md)
+- [The receipt for a set of metadata went while the set could still be retried](young-receipt-is-pushed-out.md)
