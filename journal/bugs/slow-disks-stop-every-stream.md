@@ -13,7 +13,7 @@
 
 **First attempt.** It counted the second from the last flush, but never allowed more. That cured flushes of up to a second, and left longer ones as they were.
 
-**Test.** `SlowQuorumTest`, with flushes of up to 1.8 s. At that length, and with a node dead, 2 of 1,200 appends still end "unknown". Its last test shows that one such disk still delays no append by 2 s. This was not run on real disks.
+**Test.** `SlowQuorumTest`, with flushes of up to 1.8 s. At that length, and with a node dead, 2 of 1,200 appends still end "unknown", for no known reason. That case never stored them all, and allows four failures; the others allow none. Its last test shows that one such disk still delays no append by 2 s. This was not run on real disks.
 
 **Cost.** A slow disk that then hangs is noticed up to 2 s later. Peers tell the waits of their disks only after `cluster finalize`, so the first half of the fix needs that.
 

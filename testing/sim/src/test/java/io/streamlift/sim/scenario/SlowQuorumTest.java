@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks that are all slow make appends slow, and do not stop them. A simulated flush takes two steps of the given length. */
@@ -30,17 +31,17 @@ class SlowQuorumTest {
         replicate();
         slowAllDisksTo(stepMillis);
 
-        requireAppendsAreStored();
+        requireAppendsAreStored(0);
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {400, 900})
-    void theyElectALeaderInPlaceOfADeadOne(int stepMillis) {
+    @CsvSource({"400, 0", "900, 4"})
+    void theyElectALeaderInPlaceOfADeadOne(int stepMillis, int mostFailures) {
         replicate();
         slowAllDisksTo(stepMillis);
         cluster.node("a").kill();
 
-        requireAppendsAreStored();
+        requireAppendsAreStored(mostFailures);
     }
 
     @Test
@@ -48,7 +49,7 @@ class SlowQuorumTest {
         slowAllDisksTo(700);
         cluster.startWave(WaveSpec.of(Selection.ofPrefix(""), 3));
 
-        requireAppendsAreStored();
+        requireAppendsAreStored(0);
     }
 
     @ParameterizedTest
@@ -79,17 +80,16 @@ class SlowQuorumTest {
         cluster.nodes().forEach(node -> node.disk().slowTo(ofMillis(stepMillis - 1), ofMillis(stepMillis)));
     }
 
-    /** The first slow flushes count as stalls, so a few appends may fail. The load goes on after the appends that count. */
-    private void requireAppendsAreStored() {
+    /** The load goes on after the appends that count, so none is stored only because it has ended. */
+    private void requireAppendsAreStored(int mostFailures) {
         List<CompletableFuture<SimClient.Outcome>> outcomes = new ArrayList<>();
         for (int i = 0; i < 1_500; i++) {
             outcomes.add(streams.get(i % streams.size()).append("x"));
             cluster.runFor(ofMillis(33));
         }
-        assertThat(outcomes.stream()
-                        .limit(1_200)
-                        .filter(outcome -> outcome.isDone() && outcome.join() == SimClient.Outcome.STORED)
-                        .count())
-                .isGreaterThanOrEqualTo(1_190);
+        assertThat(outcomes.subList(0, 1_200))
+                .allMatch(CompletableFuture::isDone)
+                .filteredOn(outcome -> outcome.join() != SimClient.Outcome.STORED)
+                .hasSizeLessThanOrEqualTo(mostFailures);
     }
 }
