@@ -13,7 +13,7 @@ A flag does not say how far a time fell, so an outside test had every backward r
 
 The map's first version kept the ranges of events that a count had taken. Sixteen of those left no room for a new one, and the leader read the same gap until its stack overflowed. `ManyStreamsTest` caught that.
 
-An outside test then found that one bad bit failed every search, and that each search read a long gap for itself. The scan now goes round damage, and one scan serves all.
+An outside test then found that one bad bit failed every search, and that each search read a long gap for itself. The scan now goes round damage, and one scan serves all. That scan first belonged to the leader object, which an idle stream gives up, so scans still piled up, and 1 GB was refused for all of 40 s on busy cores. With one for each replica, only the searches of the first 2 s failed.
 
 **Not chosen.** Refusing imports whose times fall would break a documented use, and leave the case of a wrong clock. One fall for the whole stream would turn every search into a scan after one stamp from the future.
 
