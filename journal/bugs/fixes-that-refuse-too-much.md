@@ -1,4 +1,4 @@
-# Three fixes refuse more than they need to (open)
+# Three fixes refused more than they needed to
 
 **Found by** an outside test of the fixes for stalled streams, readiness and reads from a time. 70ac8b2b passes all three cases.
 
@@ -6,8 +6,4 @@
 
 **Cause.** `BatchAppendCall.shedStalled` drops appends though no other stream waits. `Availability.heedLastReport` keeps a dead peer's last word after its streams have new leaders. `TimeLookup` never goes back to halving once it has met a fallen time.
 
-**Fix.** None yet. A call that writes to one stream has since been given 10 s instead of 2 s. The fixes stay, because each replaced a wrong answer or a hang of other streams with a refusal.
-
-**Tests.** None is expected to fail. `StalledStreamTest` and `StatusTest` show the first two refusals.
-
-**Cost.** See the known issues.
+**Fix.** Giving a call that writes to one stream 10 s instead of 2 s was not enough. Each then got a design of its own, and these files name the tests and costs: [appends](bulk-grpc-appends-were-shed.md), [readiness](caught-up-node-is-never-ready.md) and [reads from a time](read-from-a-time.md).
