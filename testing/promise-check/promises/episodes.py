@@ -278,7 +278,7 @@ class Operator:
         self.serial += 1
         group = f"own/{self.serial}"
         await (self.load.insist(self.load.new(f"{group}/s")) if recorded else self.post(f"{group}/s", "base", id=str(uuid.uuid4())))
-        if not await self.wave(group, factor, onto):
+        if not await self.c.until(lambda: self.wave(group, factor, onto), 20):  # a node that has just started may be slow to take the order
             raise SetUpFailed("a wave did not end")
         return f"{group}/s"
 
