@@ -1,9 +1,10 @@
 """The upgrade from the first release, and a rolling one to the made-up release of testing/releases/next."""
-import glob, os, shutil, zipfile
+import glob, os, shutil, uuid, zipfile
 from asyncio import ensure_future, gather, sleep
 from busy import busy_aside, come_to_rest
 from cluster import find_java, launcher, sh
 from episodes import episode
+from load import path
 
 NEXT = "testing/releases/next"
 
