@@ -6,7 +6,7 @@
 
 **Cause.** A BatchAppend was held back once 4 MiB were unanswered, whatever they waited for. The bytes that a call had not been granted again were also withheld from its connection's window.
 
-**Fix.** A stream that has served nothing for 2 s no longer counts towards flow control. That holds while half of the node's memory for gRPC is free. A first version [dropped their appends](bulk-grpc-appends-were-shed.md) instead. The connection's window is refilled as input arrives.
+**Fix.** A stream that has served nothing for 2 s no longer counts towards flow control. That holds for up to half of the node's memory for gRPC. A first version [dropped their appends](bulk-grpc-appends-were-shed.md) instead. The connection's window is refilled as input arrives.
 
 **Tests.** `StalledStreamTest`.
 

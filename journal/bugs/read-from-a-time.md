@@ -13,9 +13,11 @@ A flag does not say how far a time fell, so an outside test had every backward r
 
 The map's first version kept the ranges of events that a count had taken. Sixteen of those left no room for a new one, and the leader read the same gap until its stack overflowed. `ManyStreamsTest` caught that.
 
+An outside test then found that one bad bit failed every search, and that each search read a long gap for itself. The scan now goes round damage, and one scan serves all.
+
 **Not chosen.** Refusing imports whose times fall would break a documented use, and leave the case of a wrong clock. One fall for the whole stream would turn every search into a scan after one stamp from the future.
 
 **Tests.** `TimeLookupTest`, `TimeRangesTest`, `TimeIndexTest`, and the two cases of `ManyStreamsTest` about times.
 
 **Cost.** A new question and answer in the client protocol, and 20 to 500 bytes at the end of the state of a stream that is long or has been searched. 70ac8b2b ignores those, and a leader of that release is still taken to have sorted times.
-Each replica reads an older history once, when it first leads a search, and searches are refused if that outlasts their deadline. Damaged history that is not yet indexed fails them.
+Each replica reads an older history once, when it first leads a search, and searches are refused if that outlasts their deadline. Where the only copy was damaged before it was indexed, the events from the first damage to the last are taken to be sorted.

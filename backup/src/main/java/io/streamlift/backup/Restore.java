@@ -4,16 +4,22 @@ import static io.streamlift.client.BlockingClient.await;
 
 import io.streamlift.backup.format.BackupException;
 import io.streamlift.backup.format.Generation;
+import io.streamlift.backup.format.Manifest;
+import io.streamlift.backup.format.Part;
 import io.streamlift.backup.format.SavedStream;
+import io.streamlift.backup.format.Source;
 import io.streamlift.backup.run.Pacer;
 import io.streamlift.backup.run.Progress;
 import io.streamlift.backup.run.Workers;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.NewStream;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.GoneIds;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
@@ -22,13 +28,15 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Restores a generation of a backup. The registry creates each stream with its factor and retention, and the events are then imported.
  * A stream that exists already is only ever continued, and only if it holds the same history, so a restore can be repeated.
  *
  * <p>The positions beyond a backup's end will go to other events. So the record remembers the restore as a {@link ForcedRecovery}, and
- * tails are checked against its cut.
+ * tails are checked against its cut. A stream that the backup lacks may have had events too, so until the subscribers have been reset,
+ * each that is empty or new has its cut at 0.
  */
 public final class Restore {
     /** Most streams are short, and wait for an election and a few flushes. */
@@ -58,6 +66,9 @@ public final class Restore {
 
     private final AtomicBoolean hasCut = new AtomicBoolean();
 
+    /** Set once the backup has turned out to be another cluster's. */
+    private @Nullable String markedPrefix;
+
     public Restore(StreamliftClient client, Options options, Pacer pacer, Progress progress) {
         this.client = client.waitingForRoom();
         this.options = options;
@@ -71,6 +82,9 @@ public final class Restore {
                 .soundManifest()
                 .filter(manifest -> manifest.salvaged() && manifest.gaps().isEmpty())
                 .isPresent();
+        if (!isFinal && !isRenaming()) {
+            markPrefix(generation.soundManifest().map(Manifest::source));
+        }
         try (Workers workers = new Workers(STREAMS_AT_ONCE)) {
             generation.forEachSegment(
                     progress::failed,
@@ -82,6 +96,9 @@ public final class Restore {
                             .gather(Gatherers.windowFixed(AdminRequest.CreateStreams.MAX_STREAMS))
                             .forEach(batch -> start(events, batch, workers)));
         }
+        if (markedPrefix != null) {
+            cutEmptyStreams(markedPrefix, generation.part());
+        }
     }
 
     /** Whether a subscriber of some stream may have been given events that are not restored. */
@@ -89,16 +106,73 @@ public final class Restore {
         return hasCut.get();
     }
 
-    /** A generation is final if it is a complete salvage, which no event came after. A stream with a new name has had no subscribers. */
+    private boolean isRenaming() {
+        return !options.newPrefix.equals(options.prefix);
+    }
+
+    /** The backup's own cluster has lost no stream. */
+    private void markPrefix(Optional<Source> source) {
+        String saved = source.map(Source::prefix).orElse("");
+        String prefix = saved.startsWith(options.prefix) ? saved : options.prefix;
+        if (markedPrefix != null
+                || !prefix.startsWith(saved)
+                || source.map(Source::cluster)
+                        .equals(Optional.of(await(client.view()).cluster()))) {
+            return;
+        }
+        markedPrefix = prefix;
+        hasCut.set(true);
+        try {
+            await(client.admin().send(new AdminRequest.MarkRestored(prefix), RegistryReply.Done.class));
+        } catch (StreamliftException e) {
+            progress.failed("streams that are newer than the backup get no cut: " + e.getMessage());
+        }
+    }
+
+    /** It comes last, or a tail that waits within the saved events of its stream would be told "lost". */
+    private void cutEmptyStreams(String prefix, Part part) {
+        try (Workers workers = new Workers(STREAMS_AT_ONCE)) {
+            Listing.under(client, prefix)
+                    .filter(listed -> part.holds(listed.stream())
+                            && !listed.record().retention().deleted())
+                    .filter(listed -> listed.record().recovery().epoch() == 0
+                            || listed.record().recovery().equals(ForcedRecovery.UNSAVED))
+                    .forEach(listed -> workers.start(() -> cutIfEmpty(listed)));
+        }
+    }
+
+    private void cutIfEmpty(StreamEntry listed) {
+        PacedStream stream =
+                new PacedStream(client, listed.stream(), pacer, listed.record().epoch());
+        try {
+            Response.Surveyed seen = stream.survey();
+            while (seen.nextPosition() == 0
+                    && seen.record().recovery().epoch() == 0
+                    && !stream.recordRestore(seen.record(), ForcedRecovery.UNSAVED)) {
+                seen = stream.survey();
+            }
+        } catch (StreamliftException e) {
+            progress.failed(listed.stream() + ": it gets no cut: " + e.getMessage());
+        }
+    }
+
+    /**
+     * A generation is final if it is a complete salvage, which no event came after. A stream with a new name has had no subscribers.
+     * Neither needs a cut, but both must know the retries of events that are gone.
+     */
     private ForcedRecovery recoveryOf(SavedStream saved, SavedEvents events, boolean isFinal) {
-        if (!options.newPrefix.equals(options.prefix) || saved.retention().deleted()) {
+        if (saved.retention().deleted()) {
             return ForcedRecovery.NONE;
         }
         GoneIds gone = saved.goneIds().isCurrentAt(System.currentTimeMillis()) ? saved.goneIds() : GoneIds.NONE;
-        ForcedRecovery last = saved.recovery();
+        ForcedRecovery last = isRenaming() ? ForcedRecovery.NONE : saved.recovery();
+        ForcedRecovery uncut = gone.isEmpty() ? last : last.thenRestored(last.epoch() + 1, ForcedRecovery.NO_CUT, gone);
+        if (isRenaming()) {
+            return uncut;
+        }
         long end = events.readableEnd(saved);
         ForcedRecovery next = isFinal && saved.problem().isEmpty() && end == saved.nextPosition()
-                ? last
+                ? uncut
                 : last.thenRestored(last.epoch() + epochStep, end, gone);
         hasCut.compareAndSet(false, next.awaitsReset());
         return next;
@@ -136,7 +210,7 @@ public final class Restore {
                             new PacedStream(client, target.wanted.stream(), pacer),
                             existed,
                             progress)
-                    .run(events);
+                    .run(events, markedPrefix != null);
             target.saved.requireUpToDate();
             progress.streamDone();
         } catch (StreamliftException e) {

@@ -26,11 +26,15 @@ final class Peer implements PacketLossDetector.Link {
     long watchedUntil;
     long heardAt;
     long pingedAt = -FailureDetector.PING_MILLIS;
+    long paddedAt;
     long unansweredSince = -1;
     long echoedMillis = Long.MIN_VALUE;
 
     /** It has answered all that was sent before this time, unless that or the answer was lost. */
     long answeredBeforeMillis = Long.MIN_VALUE;
+
+    /** How long its slower answers have lately taken: the round trip of a ping, and the wait for its disk. */
+    long answerMillis;
 
     long changedAt = -WATCH_MILLIS;
     long missedUsAt = -WATCH_MILLIS;

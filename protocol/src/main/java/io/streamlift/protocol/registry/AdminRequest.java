@@ -219,6 +219,7 @@ public sealed interface AdminRequest extends RegistryRequest {
      * @param end the rank of that copy
      * @param losesIds whether that copy lacks deleted events that may be young enough to be retried. The request is then
      *     rejected until no append from before the loss can be retried any more
+     * @param isWhole whether no position changes its event, so that subscribers need no reset. Needs the third cluster version
      */
     record Recover(
             StreamName stream,
@@ -229,8 +230,22 @@ public sealed interface AdminRequest extends RegistryRequest {
             int nodeId,
             int boot,
             Rank end,
-            boolean losesIds)
+            boolean losesIds,
+            boolean isWhole)
             implements AdminRequest {
+        public Recover(
+                StreamName stream,
+                int epoch,
+                String node,
+                long source,
+                long firstPosition,
+                int nodeId,
+                int boot,
+                Rank end,
+                boolean losesIds) {
+            this(stream, epoch, node, source, firstPosition, nodeId, boot, end, losesIds, false);
+        }
+
         /** A recovery that does not say where its copy ends, as older logs have it. */
         public Recover(
                 StreamName stream, int epoch, String node, long source, long firstPosition, int nodeId, int boot) {
@@ -240,6 +255,10 @@ public sealed interface AdminRequest extends RegistryRequest {
         /** A recovery onto whatever that node holds, as older logs have it. */
         public Recover(StreamName stream, int epoch, String node, long source, long firstPosition) {
             this(stream, epoch, node, source, firstPosition, 0, 0);
+        }
+
+        public Recover asWhole() {
+            return new Recover(stream, epoch, node, source, firstPosition, nodeId, boot, end, losesIds, true);
         }
     }
 
@@ -263,6 +282,21 @@ public sealed interface AdminRequest extends RegistryRequest {
      * Answered {@code Records} with the new record.
      */
     record ConfirmReset(StreamName stream, int recoveryEpoch) implements AdminRequest {}
+
+    /**
+     * Says that another cluster may have had streams under the prefix which its backup lacks. From now on, each that is created there
+     * starts {@link ForcedRecovery#UNSAVED}. Answered {@code Done}.
+     */
+    record MarkRestored(String prefix) implements AdminRequest {}
+
+    /** Ends every {@link MarkRestored}. Answered {@code Done}. */
+    record UnmarkRestored() implements AdminRequest {}
+
+    /**
+     * Gives a stream that was created before its restore a {@linkplain ForcedRecovery#restoredInPlace restore of the first epoch}, if its
+     * record is still in that epoch. Answered {@code Records} with the record as it then stands, or with none before the third version.
+     */
+    record RecordRestore(StreamName stream, int epoch, ForcedRecovery restore) implements AdminRequest {}
 
     /**
      * Lets a registry member of a new name join when it is started. Answered {@code Done}. Replacing a member needs no

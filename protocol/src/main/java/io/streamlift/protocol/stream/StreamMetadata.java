@@ -2,6 +2,7 @@ package io.streamlift.protocol.stream;
 
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.UUID;
@@ -24,6 +25,13 @@ public record StreamMetadata(long revision, long timeMillis, Event event) {
     /** The first half of the id of a revision that only a change of limits has made. The second is the revision. */
     private static final long OF_NEW_LIMITS = 0x246c_696d_6974_7300L;
 
+    /** Stands for the last set in the first release's {@code name$$}, which the registry cannot read. No revision there is this high. */
+    public static final StreamMetadata IN_OLD_STREAM =
+            new StreamMetadata(999_999_999, 0, new Event(new UUID(0, 0), "$metadata", new byte[0], new byte[0], true));
+
+    /** Either is 0 for no limit. */
+    public record NewLimits(long maxAgeMillis, long maxCount) {}
+
     public static StreamMetadata read(WireReader in) {
         return new StreamMetadata(
                 in.varlong(), in.fixed64(), new Event(in.uuid(), in.string(), in.bytes(), in.bytes(), in.bool()));
@@ -37,7 +45,9 @@ public record StreamMetadata(long revision, long timeMillis, Event event) {
 
     /** What counts against {@link #MAX_BYTES}. */
     public static int sizeOf(Event event) {
-        return event.type().getBytes(StandardCharsets.UTF_8).length + event.metadata().length + event.data().length;
+        return event.type().getBytes(StandardCharsets.UTF_8).length
+                + (newLimitsIn(event) == null ? event.metadata().length : 0)
+                + event.data().length;
     }
 
     /** Tells a retry from other metadata under the same id. The registry stores it, so it must not change. */
@@ -47,16 +57,29 @@ public record StreamMetadata(long revision, long timeMillis, Event event) {
         return (int) crc.getValue();
     }
 
-    /** Whether a change of limits made that revision, and no set. The limits that its data names are then out of date. */
-    public static boolean isOfNewLimits(Event event) {
-        return event.id().getMostSignificantBits() == OF_NEW_LIMITS;
+    /** The limits whose change made that revision, or null if a set made it. Those that its data names are then out of date. */
+    public static @Nullable NewLimits newLimitsIn(Event event) {
+        if (event.id().getMostSignificantBits() != OF_NEW_LIMITS || event.metadata().length != 2 * Long.BYTES) {
+            return null;
+        }
+        ByteBuffer limits = ByteBuffer.wrap(event.metadata());
+        return new NewLimits(limits.getLong(), limits.getLong());
     }
 
     /** The revision that follows when the limits are changed in another way. A set that expects this one then cannot put the old ones back. */
-    public StreamMetadata afterNewLimits() {
+    public StreamMetadata afterNewLimits(NewLimits changed) {
         UUID id = new UUID(OF_NEW_LIMITS, revision + 1);
+        byte[] limits = ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(changed.maxAgeMillis())
+                .putLong(changed.maxCount())
+                .array();
         return new StreamMetadata(
-                revision + 1, timeMillis, new Event(id, event.type(), event.metadata(), event.data(), event.json()));
+                revision + 1, timeMillis, new Event(id, event.type(), limits, event.data(), event.json()));
+    }
+
+    /** Whether only changes of limits have followed {@link #IN_OLD_STREAM}. */
+    public boolean hasItsDataInOldStream() {
+        return event.data().length == 0 && newLimitsIn(event) != null;
     }
 
     public StoredEvent asEvent() {

@@ -8,6 +8,7 @@ import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.ConfirmReset;
 import io.streamlift.protocol.registry.AdminRequest.ListAwaitingReset;
 import io.streamlift.protocol.registry.AdminRequest.Recover;
@@ -19,11 +20,13 @@ import io.streamlift.protocol.registry.RegistryReply.RecoveryWait;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.command.Rejection;
+import io.streamlift.registry.nodes.Testimonies;
 import io.streamlift.registry.nodes.UnfencedQuorum;
 import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Row;
+import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Forced recoveries of lost streams, and the operator's word that their subscribers were reset. */
 final class RecoveryCommands {
+    /** Witnesses that run testify within a second or two. */
+    private static final long LAST_WORD_MILLIS = 3_000;
+
     private final Tables tables;
     private final NodeTable nodes;
     private final RecordChanges changes;
@@ -79,7 +85,7 @@ final class RecoveryCommands {
             return new RegistryReply.Unavailable("a majority of the nodes of stream '" + stream
                     + "' has yet to report that it has stopped serving it");
         }
-        RegistryReply obstacle = tables.globals.hasThirdVersion() ? obstacleFromOldNodes(stream, quorum) : null;
+        RegistryReply obstacle = tables.globals.hasThirdVersion() ? obstacleFromOldNodes(stream) : null;
         if (obstacle != null) {
             return obstacle;
         }
@@ -92,7 +98,7 @@ final class RecoveryCommands {
         if (checked != null) {
             requireRetriesOver(checked, quorum);
             long cut = cutOf(checked, record);
-            next = next.withCuts(cut, Math.min(cut, last.unconfirmedCut()));
+            next = next.withCuts(cut, request.isWhole() ? last.unconfirmedCut() : Math.min(cut, last.unconfirmedCut()));
             owedFactor = Math.max(record.factor(), row.owedFactor());
         }
         StreamRecord recovered = recovered(record, request, node, next);
@@ -105,8 +111,8 @@ final class RecoveryCommands {
     }
 
     /** Null if the stream's old nodes can acknowledge nothing any more. Those that are in touch are about to report as much. */
-    private @Nullable RegistryReply obstacleFromOldNodes(StreamName stream, NodeList quorum) {
-        UnfencedQuorum unfenced = new UnfencedQuorum(nodes, quorum, lossViewVersion(quorum));
+    private @Nullable RegistryReply obstacleFromOldNodes(StreamName stream) {
+        UnfencedQuorum unfenced = new UnfencedQuorum(nodes, Shape.of(tables.records.stored(stream)));
         if (unfenced.among(_ -> true).isEmpty()) {
             return null;
         }
@@ -167,6 +173,13 @@ final class RecoveryCommands {
 
     RegistryReply witnessedPosition(int node) {
         require(nodes.exists(node), "no node has that id");
+        long now = tables.globals.nowMillis;
+        if (now - nodes.get(node).downMillis < LAST_WORD_MILLIS
+                && Testimonies.owingLastWord(nodes, nodes.get(node))
+                                .count(id -> nodes.get(id).mayBeRunning(now))
+                        > 0) {
+            return new RegistryReply.Unavailable("the node's witnesses are about to say how far it came");
+        }
         return new RegistryReply.WitnessedPosition(nodes.get(node).witnessedPosition);
     }
 
@@ -192,7 +205,7 @@ final class RecoveryCommands {
 
     RegistryReply waitOf(StreamName stream) {
         NodeList quorum = tables.records.stored(stream).record().quorum();
-        RegistryReply obstacle = nodes.needsRecovery(quorum) ? obstacleFromOldNodes(stream, quorum) : null;
+        RegistryReply obstacle = nodes.needsRecovery(quorum) ? obstacleFromOldNodes(stream) : null;
         return obstacle != null ? obstacle : new RecoveryWait(waitMillis(quorum));
     }
 
@@ -206,10 +219,9 @@ final class RecoveryCommands {
     }
 
     private long lossViewVersion(NodeList quorum) {
-        return quorum.stream().mapToLong(id -> nodes.get(id).lossViewVersion).reduce(0, Math::max);
+        return UnfencedQuorum.lossViewVersionOf(nodes, quorum);
     }
 
-    /** The new epoch keeps the quorum, as a change of retention does. A move is left for its leader to end. */
     RegistryReply confirmReset(ConfirmReset request) {
         StreamName stream = request.stream();
         Row row = tables.records.current(stream);
@@ -222,19 +234,55 @@ final class RecoveryCommands {
         if (!last.awaitsReset()) {
             return new Records(List.of(record));
         }
+        return remember(stream, row, last.withCuts(last.cut(), ForcedRecovery.NO_CUT));
+    }
+
+    RegistryReply markRestored(String prefix) {
+        requireThirdVersion();
+        require(
+                tables.restoredPrefixes.add(prefix),
+                "too many restored prefixes await `streamlift stream confirm-reset --all`");
+        return new RegistryReply.Done("");
+    }
+
+    RegistryReply unmarkRestored() {
+        requireThirdVersion();
+        tables.restoredPrefixes.clear();
+        return new RegistryReply.Done("");
+    }
+
+    RegistryReply recordRestore(AdminRequest.RecordRestore request) {
+        requireThirdVersion();
+        ForcedRecovery restore = request.restore();
+        require(
+                restore.equals(restore.restoredInPlace()),
+                "a stream that exists takes only a restore of its first epoch");
+        Row row = tables.records.current(request.stream());
+        StreamRecord record = row.record();
+        require(
+                record.exists() && record.recovery().epoch() <= 1,
+                "stream '" + request.stream() + "' does not exist, or has been recovered");
+        return record.epoch() != request.epoch() || record.recovery().equals(restore)
+                ? new Records(List.of(record))
+                : remember(request.stream(), row, restore);
+    }
+
+    private void requireThirdVersion() {
+        require(tables.globals.hasThirdVersion(), "this needs cluster version 3");
+    }
+
+    /** The new epoch keeps the quorum, as a change of retention does. A move is left for its leader to end. */
+    private RegistryReply remember(StreamName stream, Row row, ForcedRecovery recovery) {
+        StreamRecord record = row.record();
         require(!nodes.needsRecovery(record.quorum()), "stream '" + stream + "' needs another recovery");
         if (record.isMoving()) {
             return new RegistryReply.Unavailable(
                     "stream '" + stream + "' is being moved; try again when that has ended");
         }
-        StreamRecord confirmed = new StreamRecord(
-                record.epoch() + 1,
-                record.quorum(),
-                NodeList.EMPTY,
-                record.retention(),
-                last.withCuts(last.cut(), ForcedRecovery.NO_CUT));
-        changes.install(stream, row, confirmed, 0);
-        return new Records(List.of(confirmed));
+        StreamRecord next =
+                new StreamRecord(record.epoch() + 1, record.quorum(), NodeList.EMPTY, record.retention(), recovery);
+        changes.install(stream, row, next, 0);
+        return new Records(List.of(next));
     }
 
     RegistryReply.Streams list(ListAwaitingReset request) {

@@ -11,7 +11,9 @@ import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.ConfirmReset;
 import io.streamlift.protocol.registry.AdminRequest.Recover;
+import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.registry.NodeRequest.CheckedRecovery;
+import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Records;
 import io.streamlift.protocol.stream.StreamName;
@@ -155,6 +157,57 @@ class RecoveryCommandsTest {
         assertThat(scene.ask(recover)).isInstanceOf(Records.class);
     }
 
+    @Test
+    void aFollowerThatHadHeardOfAnothersRetirementDoesNotFenceTheirLeader() {
+        scene.create(1, "s");
+        Recover recover = new Recover(STREAM, scene.move(STREAM, 1, 2, 3, 4, 5).epoch(), "n5", 7, 0);
+        scene.node(1).running = false;
+        scene.retire(2);
+        scene.pass(2_000);
+        scene.retire(3);
+        scene.retire(1);
+        scene.pass(10_000);
+
+        assertThat(scene.rejection(recover)).contains("confirm-stopped 1 2 3");
+    }
+
+    @Test
+    void aSoleMemberInAMoveCanServeWithItsNextQuorumInPlaceOfItsWitnesses() {
+        scene.create(1, "s");
+        scene.pass(2_000);
+        scene.change(1, new RecordChange.Plan(STREAM, 1, NodeList.of(1, 2), 0));
+        scene.node(2).running = false;
+        scene.retire(1);
+        scene.pass(10_000);
+
+        assertThat(scene.rejection(new Recover(STREAM, 2, "n3", 7, 0))).contains("confirm-stopped 1`");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theWaitForRetriesBeginsOnlyOnceTheOldNodesAreFenced(boolean byTheOperator) {
+        scene.create(1, "s");
+        scene.pass(2_000);
+        NodeList witnesses = scene.node(1).panel.members();
+        witnesses.stream().forEach(id -> scene.node(id).running = false);
+        scene.retire(1);
+        scene.pass(300_000);
+        var timedFromBefore = new CheckedRecovery(LOSING_IDS, scene.view().version(), 0, 0);
+
+        if (byTheOperator) {
+            scene.ask(new AdminRequest.ConfirmStopped(1));
+        } else {
+            witnesses.stream().forEach(id -> scene.node(id).running = true);
+        }
+
+        scene.pass(239_000);
+        assertThat(scene.ask(new AdminRequest.GetRecoveryWait(STREAM))).isNotEqualTo(new RegistryReply.RecoveryWait(0));
+        scene.pass(3_000);
+        assertThat(scene.rejection(timedFromBefore)).contains("too early");
+        assertThat(scene.ask(new CheckedRecovery(LOSING_IDS, scene.view().version(), 0, 0)))
+                .isInstanceOf(Records.class);
+    }
+
     @ParameterizedTest
     @CsvSource({"1, 3", "2, 4"})
     void anUncommittedEndIsBelowTheCutOnlyIfTheLastBootWroteIt(int endBoot, long cut) {
@@ -165,6 +218,37 @@ class RecoveryCommandsTest {
         scene.ask(new CheckedRecovery(new Recover(STREAM, 1, "n2", 7, 0), 0, 3, 4, endBoot));
 
         assertThat(scene.record(STREAM).recovery().cut()).isEqualTo(cut);
+    }
+
+    @Test
+    void onlyStreamsThatAreCreatedUnderARestoredPrefixStartWithACut() {
+        List.of("a/b", "a/", "c").forEach(prefix -> scene.ask(new AdminRequest.MarkRestored(prefix)));
+        List.of("a", "a/c", "b", "c").forEach(name -> scene.create(1, name));
+        scene.ask(new AdminRequest.CreateStreams(
+                List.of(new NewStream(StreamName.of("a/imported"), 1, Retention.EVERYTHING))));
+        scene.ask(new AdminRequest.UnmarkRestored());
+        scene.create(1, "a/d");
+
+        assertThat(List.of("a", "a/c", "a/d", "a/imported", "b", "c"))
+                .filteredOn(name -> scene.record(StreamName.of(name)).recovery().awaitsReset())
+                .containsExactly("a/c", "a/imported", "c");
+    }
+
+    @Test
+    void aLateRestoreUndoesNeitherAResetNorARecovery() {
+        scene.create(1, "s");
+        var restore = new AdminRequest.RecordRestore(STREAM, 1, ForcedRecovery.UNSAVED);
+        scene.ask(restore);
+        assertThat(scene.record(STREAM).recovery()).isEqualTo(ForcedRecovery.UNSAVED);
+        scene.ask(new ConfirmReset(STREAM, 1));
+
+        scene.ask(restore);
+        assertThat(scene.record(STREAM).recovery().awaitsReset()).isFalse();
+
+        scene.retireStopped(1);
+        scene.ask(new CheckedRecovery(new Recover(STREAM, 3, "n2", 7, 0), 0, 3, 4));
+        assertThat(scene.rejection(new AdminRequest.RecordRestore(STREAM, 4, ForcedRecovery.UNSAVED)))
+                .contains("has been recovered");
     }
 
     @Test

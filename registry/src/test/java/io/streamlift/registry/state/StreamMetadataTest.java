@@ -58,6 +58,7 @@ class StreamMetadataTest {
 
         assertThat(ask(STREAM, 0).latest()).isNotNull().satisfies(latest -> {
             assertThat(latest.revision()).isOne();
+            assertThat(StreamMetadata.newLimitsIn(latest.event())).isEqualTo(new StreamMetadata.NewLimits(0, 100));
             assertThat(latest.event().data()).isEqualTo(metadata(0).event().data());
         });
         assertThat(ask(STREAM, 0).receipt()).as("for a retry of the set").returns(0L, MetadataReceipt::revision);
@@ -79,10 +80,27 @@ class StreamMetadataTest {
     void onlyTheOldestReceiptMakesRoom() {
         for (int revision = 0; revision <= MetadataTable.RECEIPTS_KEPT; revision++) {
             scene.change(1, set(STREAM, revision + 1, metadata(revision)));
+            if (revision == 1) {
+                scene.pass(241_000);
+            }
         }
 
         assertThat(ask(STREAM, 0).receipt()).isNull();
         assertThat(ask(STREAM, 1).receipt()).isNotNull();
+    }
+
+    @Test
+    void aReceiptLastsAsLongAsItsRetriesHoweverManySetsFollow() {
+        for (int revision = 0; revision <= 2 * MetadataTable.RECEIPTS_KEPT; revision++) {
+            scene.change(1, set(STREAM, revision + 1, metadata(revision)));
+            if (revision == MetadataTable.RECEIPTS_KEPT) {
+                assertThat(ask(STREAM, 0).receipt()).isNotNull();
+                scene.pass(241_000);
+            }
+        }
+
+        assertThat(ask(STREAM, 0).receipt()).isNull();
+        assertThat(ask(STREAM, MetadataTable.RECEIPTS_KEPT).receipt()).isNull();
     }
 
     @Test
@@ -110,6 +128,17 @@ class StreamMetadataTest {
 
         assertThat(ask(STREAM, 0).hasOldStream()).isTrue();
         assertThat(ask(StreamName.of("x".repeat(255)), 0).hasOldStream()).isFalse();
+    }
+
+    @Test
+    void newLimitsRaiseTheRevisionOfTheFirstReleasesMetadataToo() {
+        scene.create(1, "s$$");
+
+        scene.change(1, new RecordChange.Retain(STREAM, 1, LIMITED));
+
+        assertThat(ask(STREAM, 0).latest())
+                .returns(1_000_000_000L, StreamMetadata::revision)
+                .returns(true, StreamMetadata::hasItsDataInOldStream);
     }
 
     static StreamMetadata metadata(long revision) {
