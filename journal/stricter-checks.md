@@ -129,3 +129,5 @@ Every test, checker and harness that lost or changed a line was read by a model 
 | `FullMemberTest` | It demands that an append be refused, where it demanded that a read fail, since such reads are now served. `FullAndBehindTest` judges them. |
 | The fault run's `Salvage` | As strict. A node's own recovery must keep every known event. |
 | `TailSetTest`, `TransportTest`, `TlsTest`, `RenewalTest` | Their constants follow the product's, and their assertions are the same. |
+| `SlowQuorumTest` | **It was loosened twice after it had failed**, from all 1,200 appends to all but 10. No promise demands them all while every disk is slow, but only the cases that fail need an allowance. |
+| `CutOffTest`, `BackupTest`, `RandomStream`, `ReturnedDiskTest`, `ImportTest` | As strict, or stricter. |
