@@ -129,5 +129,7 @@ Every test, checker and harness that lost or changed a line was read by a model 
 | `FullMemberTest` | It demands that an append be refused, where it demanded that a read fail, since such reads are now served. `FullAndBehindTest` judges them. |
 | The fault run's `Salvage` | As strict. A node's own recovery must keep every known event. |
 | `TailSetTest`, `TransportTest`, `TlsTest`, `RenewalTest` | Their constants follow the product's, and their assertions are the same. |
-| `SlowQuorumTest` | **It was loosened twice after it had failed**, from all 1,200 appends to all but 10. No promise demands them all while every disk is slow, but only the cases that fail need an allowance. |
+| `SlowQuorumTest` | **It was loosened twice after it had failed**, from all 1,200 appends to all but 10. No promise demands them all while every disk is slow, but only one case needed an allowance. That one now allows 4, and the others none. |
 | `CutOffTest`, `BackupTest`, `RandomStream`, `ReturnedDiskTest`, `ImportTest` | As strict, or stricter. |
+| `StreamMetadataTest`, `CutOffNodeTest` | As strict. Each waits in its set-up, and asserts the same. |
+| `SimStream.recoveryTaken` | A node's own recovery now excuses a loss, but only of a stream that is deleted for good, whose events nobody may read. |
