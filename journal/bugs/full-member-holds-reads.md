@@ -15,7 +15,7 @@ A follower used to learn of an idle stream's last commit only after 2 KiB. Besid
 - A read that reaches an event in doubt waits. The leader cannot tell whether the dead member had that event. Hiding it might hide an acknowledged event. If the leader showed it and then died, the other two could elect a leader without it.
 
 **What remains.** A commit point reaches the disk only with the next seal, up to 10 s later. So a leader that restarts within that time doubts an event that it had acknowledged. Journalling the commit point would shorten that time, but not end it, and would cost a second flush for each append.
-New tails, conflicts and questions about retention still wait for the mark.
+Conflicts and questions about retention still wait for the mark. New tails did too, [until later](full-member-waits-for-the-grace-period.md).
 
 **Tests.** `FullAndBehindTest`. The model's `noReadIsStale` now covers a leader whose mark has not committed, and fails if that takes its commit point for the end.
 `FrozenStreamIssues.theLastEventIsReadBesideAFullMemberThoughItsLeaderRestartedJustAfterIt` is expected to fail.

@@ -18,3 +18,5 @@
 **Cost.** A slow disk that then hangs is noticed up to 2 s later. Peers tell the waits of their disks only after `cluster finalize`, so the first half of the fix needs that.
 
 **Left as it is.** Flushes of over 3 s count as stalls, so a stream with most of its members on such disks takes no appends while that lasts. A move of a stream that is being written was aborted again and again where a round trip took over half a second. Its appends were stored meanwhile.
+
+**Since then.** [Slower flushes and the failed appends](slower-flushes-stop-every-stream.md) have been fixed, and so has [the move](written-stream-does-not-move-over-long-links.md).

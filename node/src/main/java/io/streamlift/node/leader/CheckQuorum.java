@@ -1,5 +1,6 @@
 package io.streamlift.node.leader;
 
+import io.streamlift.node.replication.AnswerTimes;
 import io.streamlift.node.move.Move;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
@@ -12,7 +13,7 @@ import io.streamlift.protocol.cluster.StreamRecord;
 final class CheckQuorum {
     private static final long STUCK_MILLIS = 1_200;
 
-    /** When no client waits, so that a slow moment does not undo background work, or when most members are slow. */
+    /** When no client waits, so that a slow moment does not undo background work. */
     private static final long UNHURRIED_STUCK_MILLIS = 8_000;
 
     /** An election waits for two flushes in turn, and each may first wait for one that is under way. */
@@ -84,17 +85,17 @@ final class CheckQuorum {
         long idleMillis = Math.min(
                 nowMillis - reachedMillis,
                 phase instanceof Phase.Electing(var election) ? election.idleMillis() : Long.MAX_VALUE);
-        return idleMillis > UNHURRIED_STUCK_MILLIS
-                || (inDemand && idleMillis > STUCK_MILLIS && mostAnswerWithin(idleMillis / ANSWERS_PER_STEP));
+        if (idleMillis <= (inDemand ? STUCK_MILLIS : UNHURRIED_STUCK_MILLIS)) {
+            return false;
+        }
+        // If no majority is quicker, another leader or another election would be as slow, and would have to begin afresh.
+        return (idleMillis > UNHURRIED_STUCK_MILLIS && !awaitsFlushes(phase))
+                || idleMillis >= ANSWERS_PER_STEP * AnswerTimes.millisOfMajority(shard, replica.record().quorum());
     }
 
-    /** If no majority is that quick, another leader or another election would be as slow, and would have to begin afresh. */
-    private boolean mostAnswerWithin(long millis) {
-        long ownMillis = Math.max(shard.journal.lastWaitMillis(), shard.journal.waitNanos() / 1_000_000);
-        return replica.record()
-                .quorum()
-                .majority(node -> shard.peers.isAlive(node)
-                        && (node == shard.self() ? ownMillis : shard.peers.answerMillis(node)) <= millis);
+    private boolean awaitsFlushes(Phase phase) {
+        return phase instanceof Phase.Electing
+                || (phase instanceof Phase.Leading(var term) && !term.hasCommitted(replica.log().last().position()));
     }
 
     /** P7: the stream may be growing on a copy of this node's disk. */

@@ -1,5 +1,7 @@
 package io.streamlift.node.move;
 
+import io.streamlift.node.call.Call;
+import io.streamlift.node.replication.AnswerTimes;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
@@ -40,11 +42,14 @@ public final class Move {
     /** The same in all, for a long stream. An abort would throw its copy away, since none may be kept across plans. */
     private static final long LONG_CLIENT_STALL_MILLIS = 1_000;
 
+    /** The most for any targets, even if there are no others. A node keeps no request for much longer. */
+    private static final long LONGEST_CLIENT_STALL_MILLIS = Call.DEADLINE_MILLIS - 100;
+
     /**
-     * A client also waits for this node's own disk: for the flush under way, the promise, and the mark. An abort would spare it
-     * none of those, and a stream on a slow disk would never get away from it.
+     * A client also waits for the old quorum: for the write under way, the promises, and the mark. An abort would spare it
+     * none of those, and a stream on slow disks or links would never get away from them.
      */
-    private static final int OWN_FLUSHES = 3;
+    private static final int ANSWERS_TO_GO_JOINT = 3;
 
     /** A long stream goes joint no sooner than this after its sync nodes first caught up, by when they have stored what they were sent. A repair does not wait. */
     private static final long LONG_STEADY_MILLIS = 1_000;
@@ -59,7 +64,7 @@ public final class Move {
     private static final int CAPPED_SHORT_BYTES = 1 << 10;
 
     private static final long HOLD_AFTER_MILLIS = 100;
-    private static final long HOLD_UNTIL_MILLIS = 300;
+    private static final long HOLD_MILLIS = 200;
     private static final long RETRY_MILLIS = 100;
     private static final long VERIFY_AGAIN_MILLIS = 1_000;
 
@@ -107,6 +112,7 @@ public final class Move {
     private long allHadRoomMillis;
     private long jointSinceMillis;
     private long jointSincePosition;
+    private long heldSinceMillis = Long.MAX_VALUE;
     private long firstSyncedMillis = Long.MAX_VALUE;
     private @Nullable LeaderTerm syncingIn;
     private @Nullable RecordChange verdict;
@@ -198,7 +204,7 @@ public final class Move {
             // A member may die after the move has begun.
             term.setSyncUrgent(isCopyUrgent());
             askToVerify(term);
-            dismiss(node -> term.members().stalledMillis(node) >= SYNC_STALL_MILLIS, " took nothing for a long time");
+            dismiss(node -> term.members().stalledMillis(node) >= SYNC_STALL_MILLIS + excusedMillis(node), " took nothing for a long time");
             dismissIfFull(term);
             dismiss(node -> isFallingBehind(node, term), " could not keep up with its appends");
             if (isLong() && isSteady(term)) {
@@ -226,9 +232,7 @@ public final class Move {
             // No answer may come to end the probation.
             shard.turn.defer(changed);
         }
-        long patienceMillis = isLong() ? LONG_CLIENT_STALL_MILLIS : (isFromLoneOwner() ? 1 : 2) * CLIENT_STALL_MILLIS;
-        long ownDiskMillis = OWN_FLUSHES * shard.journal.lastWaitMillis();
-        if (jointMillis > JOINT_STALL_MILLIS || clientWaitMillis - ownDiskMillis > patienceMillis) {
+        if (isTakingTooLong(jointMillis, clientWaitMillis)) {
             if (phase == Phase.JOINT && shard.setbacks.count(replica.stream()) >= SETBACKS_BEFORE_BLAME) {
                 dismiss(
                         node -> !plan.quorum().contains(node)
@@ -238,11 +242,7 @@ public final class Move {
             abort("the joint ballot took too long");
         }
         if (term != null) {
-            boolean hold = jointMillis >= HOLD_AFTER_MILLIS
-                    && jointMillis < HOLD_UNTIL_MILLIS
-                    && phase == Phase.JOINT
-                    && term.hasCommittedMark()
-                    && !isReadyToPromote(term);
+            boolean hold = mustHoldCommits(term, jointMillis);
             shard.stats.add(Stat.MOVES_HELD_COMMITS, hold ? 1 : 0);
             term.holdCommits(hold);
         }
@@ -264,6 +264,37 @@ public final class Move {
 
     public boolean isFromLoneOwner() {
         return plan.factor() == 1;
+    }
+
+    private boolean isTakingTooLong(long jointMillis, long clientWaitMillis) {
+        long patienceMillis = isLong() ? LONG_CLIENT_STALL_MILLIS : (isFromLoneOwner() ? 1 : 2) * CLIENT_STALL_MILLIS;
+        if (jointMillis <= JOINT_STALL_MILLIS && clientWaitMillis <= patienceMillis) {
+            return false;
+        }
+        long quorumMillis = ANSWERS_TO_GO_JOINT
+                * Math.max(shard.journal.lastWaitMillis(), AnswerTimes.millisOfMajority(shard, plan.quorum()));
+        long nextMillis = ANSWERS_TO_GO_JOINT * mostExcusedMillis();
+        return jointMillis - quorumMillis > JOINT_STALL_MILLIS + nextMillis
+                || clientWaitMillis - quorumMillis > Math.min(LONGEST_CLIENT_STALL_MILLIS, patienceMillis + nextMillis);
+    }
+
+    /** The hold is counted from its own start, since the mark may commit at any time. */
+    private boolean mustHoldCommits(LeaderTerm term, long jointMillis) {
+        if (phase != Phase.JOINT || jointMillis < HOLD_AFTER_MILLIS || !term.hasCommittedMark() || isReadyToPromote(term)) {
+            return false;
+        }
+        heldSinceMillis = Math.min(heldSinceMillis, shard.nowMillis());
+        return shard.nowMillis() - heldSinceMillis < HOLD_MILLIS + mostExcusedMillis();
+    }
+
+    private long mostExcusedMillis() {
+        return plan.next().stream().mapToLong(this::excusedMillis).max().orElse(0);
+    }
+
+    /** A slow member of next is given the time that its answers take, once the registry has shown that it has no better one. */
+    private long excusedMillis(int node) {
+        boolean isChosenAgain = shard.setbacks.isAvoided(node) || shard.setbacks.count(replica.stream()) > SETBACKS_BEFORE_BLAME;
+        return isChosenAgain ? AnswerTimes.millisOf(shard, node) : 0;
     }
 
     private boolean isReadyToPromote(LeaderTerm term) {

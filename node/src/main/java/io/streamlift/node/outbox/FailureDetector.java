@@ -22,6 +22,9 @@ final class FailureDetector {
     /** A link that passes only small packets is of no use, so a ping is large this often, and a peer comes back only by a large one. */
     private static final long PADDED_PING_MILLIS = 900;
 
+    /** A pong that is older was held up by a pause or a cut, and says nothing of the next. */
+    private static final long LONGEST_ROUND_TRIP_MILLIS = 1_000;
+
     /** What each pong keeps of the slowest answer before it. Half is forgotten in a second. */
     private static final double ANSWER_DECAY = 0.9;
 
@@ -95,9 +98,11 @@ final class FailureDetector {
         peer.echoedMillis = pong.pingedMillis();
         // Twice, since what is about as old as that may or may not have been flushed.
         peer.answeredBeforeMillis = pong.pingedMillis() - 2L * pong.diskMillis();
-        long roundTripMillis = Math.clamp(turn.nowMillis() - pong.pingedMillis(), 0, DOWN_AFTER_MILLIS);
+        long roundTripMillis = Math.clamp(turn.nowMillis() - pong.pingedMillis(), 0, LONGEST_ROUND_TRIP_MILLIS);
+        // A write waits for the flush under way, and then for its own.
+        long diskMillis = Math.max(pong.diskMillis(), 2L * pong.flushMillis());
         peer.answerMillis =
-                Math.max(roundTripMillis + pong.diskMillis(), (long) (ANSWER_DECAY * (double) peer.answerMillis));
+                Math.max(roundTripMillis + diskMillis, (long) (ANSWER_DECAY * (double) peer.answerMillis));
         peer.heardAt = table.awakeMillis;
         peer.everAnswered = true;
         peer.stalls.answered();

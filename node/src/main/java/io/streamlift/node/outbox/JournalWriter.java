@@ -1,5 +1,6 @@
 package io.streamlift.node.outbox;
 
+import io.streamlift.protocol.Limits;
 import io.streamlift.node.host.Host;
 import io.streamlift.node.host.LocalWatermark;
 import io.streamlift.node.log.Change;
@@ -18,8 +19,11 @@ public final class JournalWriter {
     /** A flush that takes this long means a stalled disk, and the node stops claiming to be alive. */
     private static final long STALL_NANOS = 1_000_000_000;
 
-    /** A disk whose every flush is slow gets up to this long. Otherwise no stream could be led while most disks are like it. */
-    private static final long MOST_STALL_NANOS = 3_000_000_000L;
+    /**
+     * A disk whose every flush is slow gets the time of this many. Otherwise no stream could be led while most disks are like it. A
+     * batch that begins a segment takes two.
+     */
+    private static final int STALL_FLUSHES = 3;
 
     private static final int MAX_BATCH_BYTES = 4 << 20;
 
@@ -45,7 +49,7 @@ public final class JournalWriter {
     private long lastWaitNanos;
     private long flushedNanos;
     private long lastFlushNanos;
-    private long stallNanos = STALL_NANOS;
+    private long usualFlushNanos;
 
     public JournalWriter(
             Host host, ShardStorage storage, LocalWatermark localWatermark, Turn turn, Stats stats, long position) {
@@ -134,7 +138,7 @@ public final class JournalWriter {
         long flushNanos = Math.min(waitNanos, nowNanos - flushedNanos);
         flushedNanos = nowNanos;
         if (flushNanos >= waitNanos / 8) {
-            stallNanos = Math.clamp(2 * Math.min(flushNanos, lastFlushNanos), STALL_NANOS, MOST_STALL_NANOS);
+            usualFlushNanos = Math.min(flushNanos, lastFlushNanos);
             lastFlushNanos = flushNanos;
         }
     }
@@ -150,6 +154,8 @@ public final class JournalWriter {
 
     /** A batch also waits for the flushes ahead of it, and a disk that goes on completing those is only slow. */
     public boolean isStalled() {
+        long stallNanos =
+                Math.clamp(STALL_FLUSHES * usualFlushNanos, STALL_NANOS, Limits.MAX_DEADLINE_MILLIS * 1_000_000);
         return waitNanos() > stallNanos && host.nanoTime() - flushedNanos > stallNanos;
     }
 
@@ -158,6 +164,11 @@ public final class JournalWriter {
         long worst = Math.max(worstWaitNanos, waitNanos());
         worstWaitNanos = 0;
         return worst;
+    }
+
+    /** The shorter of the last two flushes. */
+    public int usualFlushMillis() {
+        return (int) Math.min(Limits.MAX_DEADLINE_MILLIS, usualFlushNanos / 1_000_000);
     }
 
     /** How long the last batch that was flushed had waited for the disk. */

@@ -46,6 +46,12 @@ public final class DiskPressure {
                 Math.min(MAX_ANSWER_WAIT_MILLIS, shard.journal.waitNanos() / 1_000_000 + shard.cache.loadWaitMillis());
     }
 
+    /** How long a write has lately taken: the flush under way, and its own. One stall counts for little. */
+    public long writeMillis() {
+        long waitMillis = Math.max(shard.journal.lastWaitMillis(), shard.journal.waitNanos() / 1_000_000);
+        return Math.max(Math.min(waitMillis, 2L * MAX_ANSWER_WAIT_MILLIS), 2L * shard.journal.usualFlushMillis());
+    }
+
     /**
      * Whether the disk has fallen so far behind that clients' appends should be turned away. That comes well before leaders'
      * entries are, since an append that is refused costs nothing, and an entry that is dropped must be caught up with.

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Every node there has ever been, the slot table, and the view and placement that follow from them. */
 public final class NodeTable {
+    /** A burst fills a small disk for as long as it takes to spill. */
+    private static final long FULL_GRACE_MILLIS = 3_000;
+
     private final Meta meta;
     private final Globals globals;
     private final List<NodeEntry> entries = new ArrayList<>();
@@ -157,13 +160,19 @@ public final class NodeTable {
         return isOverdueIn(NodeList.EMPTY, id);
     }
 
-    /** The same, or has for so long been cut off from a majority of that quorum, too full to keep up with it, or in a crash loop beside other members. */
+    /** The same, or has for so long been cut off from a majority of that quorum or in a crash loop beside other members, or is too full to keep up with it. */
     public boolean isOverdueIn(NodeList quorum, int id) {
         NodeEntry node = get(id);
+        long troubledMillis = globals.nowMillis - node.downMillis;
         return node.isRetired()
                 || (quorum.size() > 1 && quorum.contains(id) && node.restarts.isLoop())
-                || ((!isInTouchWith(quorum, id) || isFullAndBehindIn(quorum, id))
-                        && globals.nowMillis - node.downMillis >= globals.graceMillis);
+                || (troubledMillis >= globals.graceMillis && !isInTouchWith(quorum, id))
+                || (troubledMillis >= fullGraceMillis() && isFullAndBehindIn(quorum, id));
+    }
+
+    /** The grace period is for a node that will come back by itself, and a full disk seldom does. */
+    private long fullGraceMillis() {
+        return hasThirdVersion() ? Math.min(FULL_GRACE_MILLIS, globals.graceMillis) : globals.graceMillis;
     }
 
     /** Such a member still votes and gives its streams away, but cannot stand in for one that dies. */

@@ -1,5 +1,6 @@
 package io.streamlift.sim.scenario;
 
+import io.streamlift.sim.cluster.SimTail;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -42,6 +43,22 @@ class FullAndBehindTest {
         cluster.runFor(ofSeconds(10));
 
         assertThat(stream.readAll()).hasSize(EVENTS);
+    }
+
+    @Test
+    void aTailOpensAfterItsLeaderHasDiedAndGoesOnOnceThereIsRoom() {
+        a.crash();
+        cluster.runFor(ofSeconds(10));
+
+        SimTail tail = stream.subscribe(0);
+        cluster.runFor(ofSeconds(10));
+        assertThat(tail.nextPosition()).isEqualTo(EVENTS);
+
+        c.disk().setCapacity(1L << 40);
+        cluster.runFor(ofSeconds(10));
+        stream.appendAndAwaitAck("more");
+        cluster.runFor(ofSeconds(1));
+        assertThat(tail.nextPosition()).isEqualTo(EVENTS + 1);
     }
 
     @Test

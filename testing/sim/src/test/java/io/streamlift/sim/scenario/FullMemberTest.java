@@ -10,17 +10,12 @@ import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 
-/** A member that is too full to catch up cannot stand in for another, so repair treats it as one that is down. */
+/** A member that is too full to catch up cannot stand in for another, so repair replaces it, with no grace period. */
 class FullMemberTest {
     @Test
-    void itIsReplacedAfterTheGracePeriodAndTheStreamSurvivesAnotherFault() {
+    void itIsReplacedAtOnceAndTheStreamSurvivesAnotherFault() {
         var cluster = SimulatedCluster.of(1, "a", "b", "c", "d");
         SimStream stream = leaveBehind(cluster);
-        assertThat(stream.isSettledOn("a", "b", "c"))
-                .as("within the grace period")
-                .isTrue();
-
-        cluster.runFor(ofSeconds(50));
 
         assertThat(stream.isSettledOn("a", "b", "d")).isTrue();
         cluster.node("b").crash();
@@ -32,8 +27,22 @@ class FullMemberTest {
     }
 
     @Test
-    void aLeaderThatRunsOnServesReadsBesideItAndRefusesAppends() {
+    void theStreamTakesAppendsIfAnotherMemberDiesTenSecondsLater() {
         var cluster = SimulatedCluster.of(1, "a", "b", "c", "d");
+        SimStream stream = cluster.createStreamOn("a");
+        stream.moveAndAwaitSettled("a", "b", "c");
+        cluster.node("c").disk().fill();
+        stream.appendAndAwaitAck("missed by c");
+        cluster.runFor(ofSeconds(10));
+
+        cluster.node("a").crash();
+
+        stream.appendAndAwaitAck("more");
+    }
+
+    @Test
+    void aLeaderThatRunsOnServesReadsBesideItAndRefusesAppends() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
         SimStream stream = leaveBehind(cluster);
 
         cluster.node("b").crash();
@@ -45,7 +54,7 @@ class FullMemberTest {
 
     @Test
     void aLeaderThatHasRestartedServesAgainOnceTheFullMemberHasRoom() {
-        var cluster = SimulatedCluster.of(1, "a", "b", "c", "d");
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
         SimStream stream = leaveBehind(cluster);
         cluster.node("b").crash();
         cluster.node("a").killProcess();

@@ -22,14 +22,6 @@ class OverloadIssues {
     private final SimStream stream = cluster.createStreamOn("a");
 
     @Test
-    void aStreamTakesAppendsThoughEveryFlushTakesFourSeconds() {
-        stream.moveAndAwaitSettled("a", "b", "c");
-        slowEachStepOfAFlushTo(2_000);
-
-        assertThat(appendForAMinute()).contains(SimClient.Outcome.STORED);
-    }
-
-    @Test
     void aNodeThatStoresEveryAppendLateBecomesReady() {
         stream.moveAndAwaitSettled("a", "b", "c");
         slowEachStepOfAFlushTo(150);
@@ -37,18 +29,6 @@ class OverloadIssues {
         List<SimClient.Outcome> _ = appendForAMinute();
 
         assertThat(cluster.registry().isReady(cluster.node("a"))).isTrue();
-    }
-
-    @Test
-    void aWrittenStreamMovesThoughEveryRoundTripTakesHalfASecond() {
-        for (SimNode from : cluster.nodes()) {
-            cluster.nodes().forEach(to -> from.endpoint().to(to.endpoint()).lagBy(ofMillis(280)));
-        }
-        cluster.startWave(WaveSpec.of(Selection.ofPrefix(""), 3));
-
-        List<SimClient.Outcome> _ = appendForAMinute();
-
-        assertThat(stream.quorum()).hasSize(3);
     }
 
     private void slowEachStepOfAFlushTo(int millis) {

@@ -26,22 +26,36 @@ class SlowQuorumTest {
             .toList();
 
     @ParameterizedTest
-    @ValueSource(ints = {400, 700, 900})
+    @ValueSource(ints = {400, 700, 900, 1_400})
     void replicatedStreamsTakeAppends(int stepMillis) {
         replicate();
         slowAllDisksTo(stepMillis);
 
-        requireAppendsAreStored(0);
+        requireAppendsAreStored();
     }
 
     @ParameterizedTest
-    @CsvSource({"400, 0", "900, 4"})
-    void theyElectALeaderInPlaceOfADeadOne(int stepMillis, int mostFailures) {
+    @ValueSource(ints = {400, 900})
+    void theyElectALeaderInPlaceOfADeadOne(int stepMillis) {
         replicate();
         slowAllDisksTo(stepMillis);
         cluster.node("a").kill();
 
-        requireAppendsAreStored(mostFailures);
+        requireAppendsAreStored();
+    }
+
+    /** The first such flushes pass for stalls, and the election after them outlasts a client's deadline. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theyTakeAppendsThoughEveryFlushTakesFourSeconds(boolean oneIsDead) {
+        replicate();
+        slowAllDisksTo(2_000);
+        if (oneIsDead) {
+            cluster.node("a").kill();
+        }
+        var _ = appendInTurn(600);
+
+        requireAppendsAreStored();
     }
 
     @Test
@@ -49,11 +63,11 @@ class SlowQuorumTest {
         slowAllDisksTo(700);
         cluster.startWave(WaveSpec.of(Selection.ofPrefix(""), 3));
 
-        requireAppendsAreStored(0);
+        requireAppendsAreStored();
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {400, 700, 1_200})
+    @ValueSource(ints = {400, 700, 1_200, 4_000})
     void aStreamStillDoesNotWaitForOneSuchDisk(int stepMillis) {
         SimStream stream = streams.getFirst();
         stream.moveAndAwaitSettled("a", "b", "c");
@@ -81,15 +95,19 @@ class SlowQuorumTest {
     }
 
     /** The load goes on after the appends that count, so none is stored only because it has ended. */
-    private void requireAppendsAreStored(int mostFailures) {
+    private void requireAppendsAreStored() {
+        assertThat(appendInTurn(1_500).subList(0, 1_200))
+                .allMatch(CompletableFuture::isDone)
+                .filteredOn(outcome -> outcome.join() != SimClient.Outcome.STORED)
+                .isEmpty();
+    }
+
+    private List<CompletableFuture<SimClient.Outcome>> appendInTurn(int count) {
         List<CompletableFuture<SimClient.Outcome>> outcomes = new ArrayList<>();
-        for (int i = 0; i < 1_500; i++) {
+        for (int i = 0; i < count; i++) {
             outcomes.add(streams.get(i % streams.size()).append("x"));
             cluster.runFor(ofMillis(33));
         }
-        assertThat(outcomes.subList(0, 1_200))
-                .allMatch(CompletableFuture::isDone)
-                .filteredOn(outcome -> outcome.join() != SimClient.Outcome.STORED)
-                .hasSizeLessThanOrEqualTo(mostFailures);
+        return outcomes;
     }
 }
