@@ -33,6 +33,7 @@ final class AntiEntropyScanner {
 
     /** Begins a sweep if none is under way, and if one is due or the last report named trouble that may have ended. */
     void tick(NodeHealth reported) {
+        reported.lagging().stream().forEach(home.peers.relays::neededForMember);
         boolean wanted = home.nowMillis() >= dueMillis
                 || !reported.isProven()
                 || reported.lagging().count(home.peers::takesEvents) > 0;

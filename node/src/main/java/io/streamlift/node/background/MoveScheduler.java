@@ -258,6 +258,7 @@ public final class MoveScheduler {
         // The registry may well hear from a node that this one cannot reach, and would offer it for ever.
         NodeList silent = item.target().filter(node -> !shard.peers.isAlive(node));
         shard.setbacks.avoid(silent.filter(node -> !shard.peers.isLatelyLost(node, SILENT_MILLIS)));
+        silent.stream().forEach(shard.peers.relays::neededForMove);
         return false;
     }
 

@@ -14,7 +14,7 @@ import io.streamlift.node.stats.Stats;
  */
 final class FailureDetector {
     static final long PING_MILLIS = 150;
-    private static final long DOWN_AFTER_MILLIS = 600;
+    static final long DOWN_AFTER_MILLIS = 600;
 
     /** A peer whose link has just come back is not trusted with streams, however fit it says that it is. */
     static final long STEADY_MILLIS = 2_000;

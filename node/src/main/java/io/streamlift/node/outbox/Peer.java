@@ -1,5 +1,7 @@
 package io.streamlift.node.outbox;
 
+import org.jspecify.annotations.Nullable;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.node.peer.Connectivity;
 import io.streamlift.protocol.registry.Fitness;
 
@@ -42,9 +44,16 @@ final class Peer implements PacketLossDetector.Link {
     /** The value of {@link Peers#returns} when it last came back. */
     long lastReturn;
 
+    /** The node through which it was last heard from, and when. See {@link PeerRelays}. */
+    int relay = NodeList.NOBODY;
+
+    long relayHeardAt = -WATCH_MILLIS;
+    boolean needsRelay;
+    PeerOutbox.@Nullable Pending relayed;
+
     Peer(int id) {
         this.id = id;
-        pending = new PeerOutbox.Pending(id);
+        pending = new PeerOutbox.Pending(id, NodeList.NOBODY);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.streamlift.node.outbox;
 
+import io.streamlift.protocol.cluster.NodeList;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.node.host.Host;
@@ -25,6 +26,10 @@ final class PeerOutbox {
     /** The messages for one peer that have yet to be sent. */
     static final class Pending {
         private final int peer;
+
+        /** Nobody, if they take the direct link. */
+        private final int relay;
+
         private WireWriter frame = new WireWriter();
 
         /** The frame's flight, from its first entry on. */
@@ -32,8 +37,9 @@ final class PeerOutbox {
 
         private @Nullable FlightCodec codec;
 
-        Pending(int peer) {
+        Pending(int peer, int relay) {
             this.peer = peer;
+            this.relay = relay;
         }
     }
 
@@ -77,6 +83,13 @@ final class PeerOutbox {
             PeerFrame.pad(pending.frame);
         }
         add(pending, message);
+    }
+
+    /** Sends the message now, in a frame of its own. */
+    void sendAlone(int node, int relay, PeerMessage message) {
+        Pending alone = new Pending(node, relay);
+        PeerFrame.add(message, alone.frame);
+        flush(alone);
     }
 
     private void open(Pending pending) {
@@ -129,7 +142,12 @@ final class PeerOutbox {
     private void flush(Pending pending) {
         NodeInfo peer = reachable(pending.peer);
         if (pending.frame.size() > 0 && peer != null) {
-            host.send(peer, PeerFrame.finish(self.apply(pending.peer), pending.frame));
+            byte[] frame = PeerFrame.finish(self.apply(pending.peer), pending.frame);
+            if (pending.relay == NodeList.NOBODY) {
+                host.send(peer, frame);
+            } else {
+                sendAlone(pending.relay, NodeList.NOBODY, new PeerMessage.Relayed(pending.peer, frame));
+            }
         }
         pending.frame.clear();
         pending.flight = null;

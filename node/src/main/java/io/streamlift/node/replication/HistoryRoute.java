@@ -123,9 +123,9 @@ final class HistoryRoute {
         }
     }
 
-    /** Nobody waits for such a node, so it may take its time to store. */
+    /** Nobody waits for such a node, so it may take its time to store. The channel is never relayed. */
     private boolean isForSyncNode() {
-        return !term.ballot().joint() && !term.members().votes(member);
+        return !term.ballot().joint() && !term.members().votes(member) && !shard.peers.relays.carries(member);
     }
 
     private void send(StreamMessage.Body body, int bytes) {

@@ -99,6 +99,10 @@ public final class NodeTable {
     /** Whether the node is up, and not cut off from the cluster or from a majority of that quorum. */
     public boolean isInTouchWith(NodeList quorum, int id) {
         NodeEntry node = get(id);
+        // A sole owner needs no peer to serve, and only one to be drained.
+        if (hasThirdVersion() && quorum.size() == 1 && quorum.contains(id)) {
+            return node.isUp();
+        }
         return node.isConnected()
                 && (node.health.cut() == PeerCut.NONE
                         || !quorum.majority(peer -> get(peer).isConnected()

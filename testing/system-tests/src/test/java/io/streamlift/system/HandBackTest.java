@@ -1,5 +1,12 @@
 package io.streamlift.system;
 
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.Events;
+import java.time.Duration;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.io.UncheckedIOException;
+import java.io.IOException;
 import static io.streamlift.system.TestCluster.eventually;
 import static io.streamlift.system.TestCluster.names;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,7 +19,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** An append at factor 1 takes one round, so the witnesses hold events that the owner's disk may lack. */
 class HandBackTest {
-    private static final int ATTEMPTS = 5;
+    private static final double HUNG_MIB_PER_SECOND = 1e-6;
+
+/** A hundred times what it usually takes. */
+private static final Duration FAULT_TAKES_HOLD = Duration.ofSeconds(2);
+
+private static final String EARLIER = "an-earlier-event";
+private static final String LAST = "the-last-event";
 
     @Test
     void anOwnerThatIsKilledUnderLoadKeepsItsDiskAndEveryEvent() throws Exception {
@@ -33,17 +46,38 @@ class HandBackTest {
         }
     }
 
-    /**
-     * Witnesses swap the event for a position after half a second, and the copy is then simply old. That is right too, and may happen on a
-     * busy machine, but it shows no hand-back.
-     */
+    /** The owner's write never ends, so it can tell neither its witnesses nor the registry a later position. */
     @Test
-    void aCopyThatLacksOnlyTheLastAppendIsMadeWhole(@TempDir Path copies) throws Exception {
-        boolean madeWhole = false;
-        for (int attempt = 1; attempt <= ATTEMPTS && !madeWhole; attempt++) {
-            madeWhole = putBackACopy("hand-back-" + attempt, copies.resolve("copy-" + attempt), true);
+    void anEventThatReachedOnlyTheWitnessesIsHandedBack() throws Exception {
+        try (TestCluster cluster = new TestCluster("hand-back", 4)) {
+            cluster.appendToEach(List.of("one"));
+            LocalProcess owner = cluster.homeOf("one");
+            eventually("its witnesses are given its events", () -> {
+                var _ = cluster.client.append("one", List.of(Events.json(EARLIER, "{}"))).join();
+                return countHolders(cluster, EARLIER) >= 3;
+            });
+            cluster.local.faults().slowDisk(owner, HUNG_MIB_PER_SECOND);
+            Thread.sleep(FAULT_TAKES_HOLD);
+            try (StreamliftClient writer = cluster.connect()) {
+                var _ = writer.append("one", List.of(Events.json(LAST, "{}")));
+                eventually("two witnesses hold the event", () -> countHolders(cluster, LAST) >= 2);
+            }
+            owner.kill();
+            owner.clearSharedMemory();
+            assertThat(holds(owner, LAST)).as("the owner's disk has the event").isFalse();
+            cluster.local.faults().heal(owner);
+
+            owner.launchKeepingOldDisk();
+            eventually("the node is verified", () -> isVerified(cluster, owner));
+
+            assertThat(cluster.readAll("one").getLast().type()).isEqualTo(LAST);
         }
-        assertThat(madeWhole).isTrue();
+    }
+
+    /** It is made whole if the crash comes before the owner's next heartbeat, and is otherwise old. */
+    @Test
+    void aCopyThatLacksOnlyTheLastAppendNeverServesWithoutIt(@TempDir Path copies) throws Exception {
+        var _ = putBackACopy("hand-back-copy", copies.resolve("copy"), true);
     }
 
     @Test
@@ -81,10 +115,6 @@ class HandBackTest {
             if (!madeWhole) {
                 assertThat(owner.log()).content().contains("is old");
                 cluster.expectHalt(owner, "this is not the data directory");
-                if (crashes) {
-                    // Five attempts with a recovery each could outlast a test's time limit on a slow machine.
-                    return false;
-                }
                 owner.start();
                 eventually("the stream is lost", () -> cluster.status().lost() == 1);
                 cluster.cli("stream recover one --accept-data-loss --from-dir " + trueDisk.resolve("node"))
@@ -92,6 +122,24 @@ class HandBackTest {
             }
             assertThat(cluster.readAll("one")).hasSize(2);
             return madeWhole;
+        }
+    }
+
+    private static long countHolders(TestCluster cluster, String text) {
+        return cluster.local.nodes().stream().filter(node -> holds(node, text)).count();
+    }
+
+    /** Whether the text is in the node's journal. */
+    private static boolean holds(LocalProcess node, String text) {
+        try (var segments = Files.newDirectoryStream(node.dataDir().resolve("node"), "journal-[0-9]*")) {
+            for (Path segment : segments) {
+                if (Files.readString(segment, StandardCharsets.ISO_8859_1).contains(text)) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

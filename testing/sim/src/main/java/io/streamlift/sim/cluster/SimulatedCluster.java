@@ -336,6 +336,8 @@ public final class SimulatedCluster {
             }
             if (message instanceof PeerMessage.Attested) {
                 excuses.witnessed(target.id(), decoded.sender().node());
+            } else if (message instanceof PeerMessage.Relayed(var to, var inner) && to == target.id()) {
+                sentTo(target, inner);
             }
         }
     }

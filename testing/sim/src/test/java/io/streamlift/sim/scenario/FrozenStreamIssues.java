@@ -162,8 +162,8 @@ class FrozenStreamIssues {
     }
 
     @Test
-    void aStreamAtFactorOneMovesToANodeThatOnlyItsOwnersPeersReach() {
-        cluster.cut(cluster.node("a").endpoint(), cluster.node("b").endpoint());
+    void aStreamAtFactorOneMovesThoughItsOwnerReachesNoOtherNode() {
+        cluster.isolate("a");
         stream.moveTo("b");
         cluster.runFor(ofSeconds(30));
 
