@@ -1,5 +1,6 @@
 package io.streamlift.server;
 
+import java.util.function.BiConsumer;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.MissedLeaders;
@@ -28,7 +29,7 @@ final class ReadinessLatch {
     }
 
     /** Call this once the node has booted, which makes the registry forget what its last process reported. */
-    void start(int node, Consumer<MissedLeaders> catchUp) {
+    void start(int node, BiConsumer<MissedLeaders, Consumer<Boolean>> catchUp) {
         ask(node, catchUp, FIRST_PAUSE_MILLIS);
     }
 
@@ -36,21 +37,20 @@ final class ReadinessLatch {
         return ready;
     }
 
-    private void ask(int node, Consumer<MissedLeaders> catchUp, long pauseMillis) {
+    private void ask(int node, BiConsumer<MissedLeaders, Consumer<Boolean>> catchUp, long pauseMillis) {
+        Consumer<Boolean> verdict = isReady -> {
+            ready = isReady;
+            if (!isReady) {
+                loop.schedule(pauseMillis, () -> ask(node, catchUp, Math.min(pauseMillis + pauseMillis / 8, LONGEST_PAUSE_MILLIS)));
+            }
+        };
         var _ = registry.apply(new NodeRequest.CheckReady(node))
                 .thenAcceptAsync(
                         reply -> {
-                            ready = reply instanceof RegistryReply.Done;
                             if (reply instanceof MissedLeaders missed) {
-                                catchUp.accept(missed);
-                            }
-                            if (!ready) {
-                                loop.schedule(
-                                        pauseMillis,
-                                        () -> ask(
-                                                node,
-                                                catchUp,
-                                                Math.min(pauseMillis + pauseMillis / 8, LONGEST_PAUSE_MILLIS)));
+                                catchUp.accept(missed, verdict);
+                            } else {
+                                verdict.accept(reply instanceof RegistryReply.Done);
                             }
                         },
                         loop);

@@ -291,10 +291,10 @@ public final class Move {
         return plan.next().stream().mapToLong(this::excusedMillis).max().orElse(0);
     }
 
-    /** A slow member of next is given the time that its answers take, once the registry has shown that it has no better one. */
+    /** A slow member of next is given the time that its answers take, once the registry has shown that it has no better one. A long copy is worth more than that choice. */
     private long excusedMillis(int node) {
         boolean isChosenAgain = shard.setbacks.isAvoided(node) || shard.setbacks.count(replica.stream()) > SETBACKS_BEFORE_BLAME;
-        return isChosenAgain ? AnswerTimes.millisOf(shard, node) : 0;
+        return isChosenAgain || isLong() ? AnswerTimes.millisOf(shard, node) : 0;
     }
 
     private boolean isReadyToPromote(LeaderTerm term) {

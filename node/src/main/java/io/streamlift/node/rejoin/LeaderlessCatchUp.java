@@ -24,17 +24,24 @@ public final class LeaderlessCatchUp {
     private final ShardContext home;
     private @Nullable Attempt attempt;
 
+    /** Before the third cluster version the registry cannot be told, and repeats its answer until one of the leaders is heard again. */
+    private @Nullable MissedLeaders madeUpFor;
+
     public LeaderlessCatchUp(Shards shards) {
         this.shards = shards;
         this.home = shards.home();
     }
 
-    /** Does nothing while an attempt is under way. After one that failed, the registry gives the same answer again. */
-    public void begin(MissedLeaders missed) {
+    /** Says whether the node has caught up, and otherwise begins an attempt unless one is under way. */
+    public boolean catchUpWithout(MissedLeaders missed) {
+        if (missed.equals(madeUpFor)) {
+            return true;
+        }
         if (attempt == null) {
             attempt = new Attempt(missed);
             tick();
         }
+        return false;
     }
 
     public void tick() {
@@ -76,6 +83,9 @@ public final class LeaderlessCatchUp {
                 return;
             }
             if (failed) {
+                attempt = null;
+            } else if (!home.membership.hasThirdVersion()) {
+                madeUpFor = missed;
                 attempt = null;
             } else {
                 reported = true;

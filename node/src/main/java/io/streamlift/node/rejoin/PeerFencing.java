@@ -46,9 +46,10 @@ public final class PeerFencing {
         shunnedAtBoot.stream().forEach(peer -> phases.put(peer, Phase.REPORTED));
     }
 
-    /** Takes the registry's list of the nodes that are down and that concern this one. No other is pinged or fenced, from the third cluster version on. */
+    /** Takes the registry's list of the nodes that concern this one, and keeps them watched. No other is fenced, from the third cluster version on. */
     public void lookFor(NodeList peers) {
         sought = peers;
+        peers.stream().filter(peer -> home.membership.view().node(peer) != null).forEach(home.peers::watch);
     }
 
     public void tick() {

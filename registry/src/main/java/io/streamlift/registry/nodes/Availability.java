@@ -68,7 +68,7 @@ public final class Availability {
     }
 
     /** How a starting node can become ready without the leaders that it lagged behind. Null if that would not be enough, or cannot be done. */
-    public @Nullable MissedLeaders missedLeaders(int node, RecordCounts census, long nowMillis) {
+    public @Nullable MissedLeaders missedLeaders(int node, RecordCounts census) {
         if (!laggedBehindDownPeer.get(node) || of(node, new BitSet()) != Readiness.READY) {
             return null;
         }
@@ -86,7 +86,9 @@ public final class Availability {
             return null;
         }
         NodeList members = quorums.stream().reduce(NodeList.EMPTY, NodeList::union);
-        return new MissedLeaders(members.filter(missed), members.filter(id -> id != node && nodes.isUp(id)), nowMillis);
+        NodeList leaders = members.filter(missed);
+        long heardMillis = leaders.stream().mapToLong(id -> nodes.get(id).heardMillis).max().orElse(0);
+        return new MissedLeaders(leaders, members.filter(id -> id != node && nodes.isUp(id)), heardMillis + 1);
     }
 
     /** A retired node never returns, so its report is heeded only if its peers have another way to end it. */

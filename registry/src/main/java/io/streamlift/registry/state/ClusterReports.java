@@ -1,5 +1,6 @@
 package io.streamlift.registry.state;
 
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest.ListByPrefix;
@@ -100,8 +101,8 @@ final class ClusterReports {
     RegistryReply requireReady(int node) {
         Rejection.require(nodes.exists(node) && nodes.isUp(node), "the node is not up");
         Availability availability = new Availability(nodes, tables.census);
-        RegistryReply missed = availability.missedLeaders(node, tables.census, tables.globals.nowMillis);
-        if (missed != null && tables.globals.hasThirdVersion()) {
+        RegistryReply missed = availability.missedLeaders(node, tables.census);
+        if (missed != null && nodes.get(node).versions.newest() >= ClusterVersion.THIRD) {
             return missed;
         }
         Readiness readiness = availability.ofStarting(node);

@@ -436,10 +436,14 @@ public final class SimNode implements CopyHolder {
         return answer;
     }
 
-    void catchUpWithout(RegistryReply.MissedLeaders missed) {
-        if (isServing()) {
-            requireNonNull(life).node.catchUpWithout(missed);
+    /** Says whether the node has found, after an earlier call, that it is ready. */
+    boolean catchUpWithout(RegistryReply.MissedLeaders missed) {
+        if (!isServing()) {
+            return false;
         }
+        Life asked = requireNonNull(life);
+        asked.node.catchUpWithout(missed, isReady -> asked.hasCaughtUp = isReady);
+        return asked.hasCaughtUp;
     }
 
     /** The node's counters and gauges in its present life. */

@@ -1,5 +1,7 @@
 package io.streamlift.sim.cluster;
 
+import io.streamlift.protocol.cluster.VersionRange;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.node.recovery.RecoveryCheck;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
@@ -72,6 +74,7 @@ public final class SimRegistry {
 
     private Registry state = new Registry(store);
     private Runnable onLookup = () -> {};
+    private VersionRange leaderVersions = ClusterVersion.SERVED;
     private boolean running = true;
     private long lagNanos;
     private long slownessNanos;
@@ -192,6 +195,11 @@ public final class SimRegistry {
         return reply;
     }
 
+    /** Founds the cluster at that version, as if it had yet to be finalized. No node may have started. */
+    public void foundAtVersion(int version) {
+        leaderVersions = VersionRange.ofBuild(version);
+    }
+
     public ClusterStatus status() {
         return ((RegistryReply.Cluster) ask(new AdminRequest.Status())).status();
     }
@@ -200,7 +208,7 @@ public final class SimRegistry {
     public boolean isReady(SimNode node) {
         RegistryReply reply = ask(new NodeRequest.CheckReady(node.id()));
         if (reply instanceof RegistryReply.MissedLeaders missed) {
-            node.catchUpWithout(missed);
+            return node.catchUpWithout(missed);
         }
         return reply instanceof RegistryReply.Done;
     }
@@ -343,7 +351,7 @@ public final class SimRegistry {
 
     private List<RegistryReply> apply(List<RegistryRequest> requests) {
         List<RegistryReply> replies =
-                state.apply(state.position() + 1, new Command(clusterId, clock.wallMillis(), timerMillis(), requests));
+                state.apply(state.position() + 1, new Command(clusterId, clock.wallMillis(), timerMillis(), requests, leaderVersions));
         String failure = state.failure();
         if (failure != null) {
             throw new Violation("registry", failure);

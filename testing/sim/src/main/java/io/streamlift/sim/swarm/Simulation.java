@@ -33,6 +33,7 @@ public final class Simulation {
 
     private static final double SHARE_WITH_A_LONG_PAUSE = 0.05;
     private static final double SHARE_WITH_FULL_DISKS = 0.1;
+    private static final double SHARE_WITH_SLOW_FLUSHES = 0.4;
     private static final int TINY_JOURNAL_EVENT_BYTES = 1_000;
 
     /** Until a quiet stream is sealed, and the store has written it to a file. */
@@ -124,12 +125,17 @@ public final class Simulation {
         if (dice.chance(SHARE_WITH_FULL_DISKS) && !hardships.rot()) {
             fillADiskDuring(mix.storm(), cluster, dice);
             rageAndHeal.run();
-            if (!mix.tinyMemory()
-                    && mix.maxEventBytes() > TINY_JOURNAL_EVENT_BYTES
-                    && countTakingStreams(cluster) >= 3) {
+            if (canReplicateLargeAppends(cluster, mix)) {
                 new FullDisk(cluster, dice).play();
             }
         }
+        if (dice.chance(SHARE_WITH_SLOW_FLUSHES) && !hardships.rot() && canReplicateLargeAppends(cluster, mix)) {
+            SlowFlushes.play(cluster, dice);
+        }
+    }
+
+    private static boolean canReplicateLargeAppends(SimulatedCluster cluster, Mix mix) {
+        return !mix.tinyMemory() && mix.maxEventBytes() > TINY_JOURNAL_EVENT_BYTES && countTakingStreams(cluster) >= 3;
     }
 
     /** The disk has room again when the storm is over. */

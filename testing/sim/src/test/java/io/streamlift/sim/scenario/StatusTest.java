@@ -1,5 +1,6 @@
 package io.streamlift.sim.scenario;
 
+import io.streamlift.protocol.cluster.ClusterVersion;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -55,6 +56,43 @@ class StatusTest {
         three.node("a").start();
         three.runUntil(() -> three.registry().isReady(b));
         assertThat(behind.inspectOn("b").end()).isEqualTo(1);
+    }
+
+    @Test
+    void aNodeBecomesReadyWithoutThatLeaderBeforeTheClusterIsFinalized() {
+        var old = SimulatedCluster.of(1);
+        old.registry().foundAtVersion(ClusterVersion.SECOND);
+        List.of("a", "b", "c").forEach(name -> old.addNode(name, Hardware.ordinary(name, 1)));
+        old.startAll();
+        SimStream behind = old.createStreamOn("a");
+        behind.moveAndAwaitSettled("a", "b", "c");
+        SimNode b = old.node("b");
+        b.stop();
+        old.runFor(ofSeconds(2));
+        behind.appendAndAwaitAck("missed");
+        old.runFor(ofSeconds(2));
+        old.node("a").kill();
+        old.runFor(ofSeconds(10));
+
+        b.start();
+        old.runUntil(() -> b.isServing() && old.registry().isReady(b));
+
+        old.node("c").pause();
+        assertThat(behind.inspectOn("b").end()).isEqualTo(1);
+    }
+
+    /** Among so many nodes, the first and the last do not read each other's timers. */
+    @Test
+    void aCutBetweenTwoFollowersOfAnIdleStreamShowsWithinTwoSeconds() {
+        var seven = SimulatedCluster.of(1, "a", "b", "c", "d", "e", "f", "g");
+        seven.createStreamOn("d").moveAndAwaitSettled("d", "a", "g");
+        seven.runFor(ofSeconds(60));
+        assertThat(seven.registry().status().isHealthy()).isTrue();
+
+        seven.cut(seven.node("a").endpoint(), seven.node("g").endpoint());
+        seven.runFor(ofSeconds(2));
+
+        assertThat(seven.registry().status().isHealthy()).isFalse();
     }
 
     @Test

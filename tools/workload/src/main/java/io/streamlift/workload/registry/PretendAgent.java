@@ -20,6 +20,8 @@ import io.streamlift.protocol.registry.WitnessSet;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.List;
+import java.util.BitSet;
+import io.streamlift.protocol.cluster.NodeInfo;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -71,6 +73,8 @@ final class PretendAgent {
     /** A real node looks for those that the registry names, and then reports and shuns them. */
     private volatile NodeList down = NodeList.EMPTY;
 
+    private final BitSet listedDown = new BitSet();
+
     /** Only one node keeps its view, since thousands of them would not fit. */
     private volatile @Nullable ClusterView followed;
 
@@ -121,6 +125,7 @@ final class PretendAgent {
         ClusterView view = wholeView();
         followed = view;
         viewVersion = view.version();
+        note(view.nodes());
         beating = link.start(this::beat);
         return view;
     }
@@ -175,6 +180,7 @@ final class PretendAgent {
         ledger.boots.put(booted.node(), boot);
         sequence.set(0);
         viewVersion = booted.view().version();
+        note(booted.view().nodes());
         panelVersion = booted.panel().version();
         down = NodeList.EMPTY;
 
@@ -218,7 +224,7 @@ final class PretendAgent {
         }
         registryPosition = pulse.registryPosition();
         jobs = pulse.jobs();
-        down = pulse.sought();
+        down = pulse.sought().filter(listedDown::get);
         panelVersion = pulse.panel().version();
         testimonies = pulse.inquiries().stream()
                 .map(closing -> closing.testimonyFrom(WITNESSED, NodeList.EMPTY))
@@ -240,11 +246,16 @@ final class PretendAgent {
             ledger.viewChanges.add(change.version() - viewVersion);
         }
         viewVersion = change.version();
+        note(change.nodes());
 
         ClusterView view = followed;
         if (view != null) {
             followed = change.applyTo(view);
         }
+    }
+
+    private void note(List<NodeInfo> nodes) {
+        nodes.forEach(node -> listedDown.set(node.id(), node.state() == NodeInfo.State.DOWN));
     }
 
     private NodeRequest.Heartbeat heartbeat(long number, long knownView, boolean farewell) {
