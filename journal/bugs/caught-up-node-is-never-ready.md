@@ -15,3 +15,5 @@
 **Tests.** `StatusTest.aNodeCatchesUpAndIsReadyWithoutTheLeaderWhoseEventsItMissed`, and the two tests after it. The rule decides only a status, so no model has it.
 
 **Cost.** Such a start makes each live peer read the states of all its replicas once. The registry has one new answer and one new command, so the fix waits for `cluster finalize`.
+
+**Since then.** It [no longer waits](unready-until-finalized.md).

@@ -25,12 +25,16 @@ Stopping on later testimony, as the review suggested, would report that fork but
 
 As long as the registry decides, a request that was lost and one whose answer was lost look the same to the quorum, and call for different answers.
 
-## A stream at factor 1 does not move to a node that its owner cannot reach
+## A stream at factor 1 does not move while its owner reaches no other node
 
-The stream serves meanwhile, and the wave [names the link](drain-never-ends-beside-a-cut-link.md). **A safe fix exists, but none was built.**
+The stream serves meanwhile, and the wave [names the links](drain-never-ends-beside-a-cut-link.md). One peer in reach [is enough](cut-link-holds-a-move-or-a-member.md). With none, only the registry could carry the copy, and whole streams would then compete with heartbeats and lookups. That was not built.
 
-| design | why not |
-|---|---|
-| Move it in two steps, by a node that reaches both | It puts events on a node that `--onto` left out, and a cancelled wave leaves them there. The registry knows only of links that are in use, so a stream could be copied from one dead end to the next. |
-| Relay replication through a third node | This is the right fix. But failure detection, fencing and repair all take a peer's answers as proof of the direct link, so each would have to tell the two paths apart. |
-| Copy it through the registry | It is the only path if the owner reaches no peer, but whole streams would compete with heartbeats and lookups. |
+## A node that returns while the registry is down does not count
+
+[No fix is possible](promises-that-limits-took-back.md#a-peer-that-returns-without-the-registry) if it returns after another member has died. For the other order, **no fix was built.** One more design was weighed: the node that readmits it has all its other peers store that, since its next boot waits for them anyway.
+That costs no new wait. But a vouch and a forced retirement each decide from the registry's record alone whose word a crashed node needs, so both would have to learn of the readmission from a peer that may be the dead one. A mistake there loses events, while the wait needs three faults at once and ends with any of them.
+
+## A cluster of one node waits for a slow registry
+
+**No safe fix exists.** The registry is that node's only witness. An append that is acknowledged before the registry has heard of it is on one disk alone, so a copy of that disk from just before would pass for the true one. A registry that is slow cannot be told from one that will never hear.
+A lease would fence a second process, but not an old disk. Asking for a vouch after every crash would replace a wait for the registry with a wait for a person.

@@ -6,7 +6,7 @@
 
 **Causes.** A joint ballot was aborted once a client had waited 300 or 600 ms, however long an answer takes. And the commit point was held still only from 100 to 300 ms into the ballot, by when the mark had not even committed, so the farthest member never caught up.
 
-**Fix.** The time that the old quorum's majority takes no longer counts against the move, since an abort costs as much again. A slow target is still passed over. If the registry chooses it again, it is given the time that its answers take. The hold is counted from its own start, and lasts as long.
+**Fix.** The time that the old quorum's majority takes no longer counts against the move, since an abort costs as much again. A slow target is still passed over. If the registry chooses it again, or a long copy would be thrown away, it is given the time that its answers take. The hold is counted from its own start, and lasts as long.
 
 **Not chosen.** Giving every slow target that time at once would move streams onto it while better nodes stand idle.
 

@@ -23,6 +23,8 @@ class BesideAFullDiskTest {
     @Test
     void aFullFollowerIsSentNothingUntilItHasRoomAndThenCatchesUpUnasked() {
         List<SimStream> streams = Stream.generate(this::replicated).limit(20).toList();
+        // Or repair would replace it.
+        List.of("d", "e").forEach(spare -> cluster.node(spare).stop());
         fill("c");
         streams.forEach(stream -> stream.appendAndAwaitAck("second"));
         cluster.runFor(ofSeconds(20));
