@@ -30,6 +30,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 ## Speed
 
 - [The baseline](baseline.md)
+- [What the fixes since 70ac8b2b cost in speed](cost-of-the-fixes.md)
 - [Timing rows, witnesses and the new pacing](timing-the-rework.md)
 - [What an append costs](cost-of-an-append.md)
 - [Rows and flights](rows.md)

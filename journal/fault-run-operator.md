@@ -99,3 +99,10 @@ No whole extended run has passed since. All four had seed 80115 and 800 requests
 
 On sixteen idle cores, with 2% stolen, a minute of `kill_everything` with the same seed and rate passed. That points to the saturated cores, but only a whole run can rule out a regression.
 A secured run there (seed 270108, 2,000 requests a second) played eight episodes in twelve minutes, and was stopped for lack of time, with no verdict. Two of them took over four minutes each, which is how long a recovery may now wait, so a whole run needs well over an hour on any machine.
+
+## Runs after 70ac8b2b
+
+Two extended runs of 1f1a9d5d shared five cores with the model check, while the host stole up to 40%.
+
+- Seed 90301, at the default 3,000 requests a second, failed RECOVERY and P7 in its first episode. Over half of its appends were refused or unknown, no node became ready, and a tail waited for 99 s. That is the known backlog on saturated cores.
+- Seed 90302, at 300 a second, failed with "every process serves again, but for []". The operator waited until all served, then asked all again for the verdict, and a third time for the message, and one slow answer in the second round failed the run. It now judges the round that ended the wait.

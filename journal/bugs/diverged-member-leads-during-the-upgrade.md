@@ -19,3 +19,4 @@ Refusing the vote alone would stop the registry whenever the old member has the 
 Raft sees only lost messages, and `mixed.pml` shows that every mix still elects a leader. The first version would not have, while an upgraded member was being removed. If the upgraded member is the one that missed a boot, it stops as it applies the log, before it serves. `MixedElectionTest` runs this against the release's jars. Such a failover takes two elections in place of one.
 
 **What is left.** Members that still run 70ac8b2b can elect a diverged one if they are a majority. No later build takes part in that election or in the answers that follow, since nodes are upgraded after members, so none can prevent it. A difference that has not yet cost a boot is found only after `cluster finalize`.
+The script `released-members-elect-a-diverged-one` shows the first case with the releases' own jars: 11 of 30 streams were gone. It passed at first, because it started the two nodes at once and the wrong one booted first.

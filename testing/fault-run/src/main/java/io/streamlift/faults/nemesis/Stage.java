@@ -225,10 +225,14 @@ final class Stage {
         // One that exited is a violation, unless the remedy has excused it. It gets another chance, so that the run can
         // go on to find more.
         cluster.processes().forEach(this::launch);
-        boolean serving =
-                Operator.eventually(() -> silent().stream().noneMatch(LocalProcess::isRunning)) && silent().isEmpty();
-        recorder.expect(Promise.RECOVERY, serving, "every process serves again, but for " + silent());
-        return serving;
+        List<LocalProcess> lastSilent = new ArrayList<>(cluster.processes());
+        Operator.eventually(() -> {
+            lastSilent.clear();
+            lastSilent.addAll(silent());
+            return lastSilent.stream().noneMatch(LocalProcess::isRunning);
+        });
+        recorder.expect(Promise.RECOVERY, lastSilent.isEmpty(), "every process serves again, but for " + lastSilent);
+        return lastSilent.isEmpty();
     }
 
     private void noteDown(List<LocalProcess> processes) {
