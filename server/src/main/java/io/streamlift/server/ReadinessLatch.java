@@ -1,12 +1,12 @@
 package io.streamlift.server;
 
-import java.util.function.BiConsumer;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.MissedLeaders;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.server.loop.Loop;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -41,7 +41,9 @@ final class ReadinessLatch {
         Consumer<Boolean> verdict = isReady -> {
             ready = isReady;
             if (!isReady) {
-                loop.schedule(pauseMillis, () -> ask(node, catchUp, Math.min(pauseMillis + pauseMillis / 8, LONGEST_PAUSE_MILLIS)));
+                loop.schedule(
+                        pauseMillis,
+                        () -> ask(node, catchUp, Math.min(pauseMillis + pauseMillis / 8, LONGEST_PAUSE_MILLIS)));
             }
         };
         var _ = registry.apply(new NodeRequest.CheckReady(node))

@@ -1,9 +1,9 @@
 package io.streamlift.node.leader;
 
-import io.streamlift.node.replication.AnswerTimes;
 import io.streamlift.node.move.Move;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.replication.AnswerTimes;
 import io.streamlift.node.replication.LeaderTerm;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.cluster.NodeList;
@@ -88,14 +88,19 @@ final class CheckQuorum {
         if (idleMillis <= (inDemand ? STUCK_MILLIS : UNHURRIED_STUCK_MILLIS)) {
             return false;
         }
-        // If no majority is quicker, another leader or another election would be as slow, and would have to begin afresh.
+        // If no majority is quicker, another leader or another election would be as slow, and would have to begin
+        // afresh.
         return (idleMillis > UNHURRIED_STUCK_MILLIS && !awaitsFlushes(phase))
-                || idleMillis >= ANSWERS_PER_STEP * AnswerTimes.millisOfMajority(shard, replica.record().quorum());
+                || idleMillis
+                        >= ANSWERS_PER_STEP
+                                * AnswerTimes.millisOfMajority(
+                                        shard, replica.record().quorum());
     }
 
     private boolean awaitsFlushes(Phase phase) {
         return phase instanceof Phase.Electing
-                || (phase instanceof Phase.Leading(var term) && !term.hasCommitted(replica.log().last().position()));
+                || (phase instanceof Phase.Leading(var term)
+                        && !term.hasCommitted(replica.log().last().position()));
     }
 
     /** P7: the stream may be growing on a copy of this node's disk. */

@@ -1,12 +1,12 @@
 package io.streamlift.node.move;
 
 import io.streamlift.node.call.Call;
-import io.streamlift.node.replication.AnswerTimes;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.Sealer;
 import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.replication.AnswerTimes;
 import io.streamlift.node.replication.LeaderTerm;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.cluster.NodeList;
@@ -204,7 +204,9 @@ public final class Move {
             // A member may die after the move has begun.
             term.setSyncUrgent(isCopyUrgent());
             askToVerify(term);
-            dismiss(node -> term.members().stalledMillis(node) >= SYNC_STALL_MILLIS + excusedMillis(node), " took nothing for a long time");
+            dismiss(
+                    node -> term.members().stalledMillis(node) >= SYNC_STALL_MILLIS + excusedMillis(node),
+                    " took nothing for a long time");
             dismissIfFull(term);
             dismiss(node -> isFallingBehind(node, term), " could not keep up with its appends");
             if (isLong() && isSteady(term)) {
@@ -280,7 +282,10 @@ public final class Move {
 
     /** The hold is counted from its own start, since the mark may commit at any time. */
     private boolean mustHoldCommits(LeaderTerm term, long jointMillis) {
-        if (phase != Phase.JOINT || jointMillis < HOLD_AFTER_MILLIS || !term.hasCommittedMark() || isReadyToPromote(term)) {
+        if (phase != Phase.JOINT
+                || jointMillis < HOLD_AFTER_MILLIS
+                || !term.hasCommittedMark()
+                || isReadyToPromote(term)) {
             return false;
         }
         heldSinceMillis = Math.min(heldSinceMillis, shard.nowMillis());
@@ -293,7 +298,8 @@ public final class Move {
 
     /** A slow member of next is given the time that its answers take, once the registry has shown that it has no better one. A long copy is worth more than that choice. */
     private long excusedMillis(int node) {
-        boolean isChosenAgain = shard.setbacks.isAvoided(node) || shard.setbacks.count(replica.stream()) > SETBACKS_BEFORE_BLAME;
+        boolean isChosenAgain =
+                shard.setbacks.isAvoided(node) || shard.setbacks.count(replica.stream()) > SETBACKS_BEFORE_BLAME;
         return isChosenAgain || isLong() ? AnswerTimes.millisOf(shard, node) : 0;
     }
 

@@ -101,8 +101,7 @@ final class FailureDetector {
         long roundTripMillis = Math.clamp(turn.nowMillis() - pong.pingedMillis(), 0, LONGEST_ROUND_TRIP_MILLIS);
         // A write waits for the flush under way, and then for its own.
         long diskMillis = Math.max(pong.diskMillis(), 2L * pong.flushMillis());
-        peer.answerMillis =
-                Math.max(roundTripMillis + diskMillis, (long) (ANSWER_DECAY * (double) peer.answerMillis));
+        peer.answerMillis = Math.max(roundTripMillis + diskMillis, (long) (ANSWER_DECAY * (double) peer.answerMillis));
         peer.heardAt = table.awakeMillis;
         peer.everAnswered = true;
         peer.stalls.answered();

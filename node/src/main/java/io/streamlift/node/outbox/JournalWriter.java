@@ -1,6 +1,5 @@
 package io.streamlift.node.outbox;
 
-import io.streamlift.protocol.Limits;
 import io.streamlift.node.host.Host;
 import io.streamlift.node.host.LocalWatermark;
 import io.streamlift.node.log.Change;
@@ -8,6 +7,7 @@ import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.loop.Turn;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.storage.ShardStorage;

@@ -1,9 +1,9 @@
 package io.streamlift.node.outbox;
 
-import org.jspecify.annotations.Nullable;
-import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.node.peer.Connectivity;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.Fitness;
+import org.jspecify.annotations.Nullable;
 
 /** What one shard knows of another node. Times are on the clock of {@link PeerTable#awakeMillis}, unless a ping carried them. */
 final class Peer implements PacketLossDetector.Link {

@@ -1,6 +1,5 @@
 package io.streamlift.node.outbox;
 
-import io.streamlift.protocol.cluster.NodeList;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.node.host.Host;
@@ -12,6 +11,7 @@ import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,9 +3,6 @@ package io.streamlift.node.outbox;
 import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
-import java.util.List;
-import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 
 /**
  * Reaches a peer through a third node, when a lasting cut of their own link keeps a stream from moving or one of its members behind.
@@ -26,7 +23,7 @@ public final class PeerRelays {
 
     private final PeerTable table;
     private final PeerOutbox outbox;
-private final FailureDetector detector;
+    private final FailureDetector detector;
     private final Membership membership;
     private long probedAt;
     private int rounds;
@@ -34,7 +31,7 @@ private final FailureDetector detector;
     PeerRelays(PeerTable table, PeerOutbox outbox, FailureDetector detector, Membership membership) {
         this.table = table;
         this.outbox = outbox;
-this.detector = detector;
+        this.detector = detector;
         this.membership = membership;
     }
 
@@ -59,7 +56,9 @@ this.detector = detector;
         if (any && table.awakeMillis - probedAt >= FailureDetector.PING_MILLIS) {
             probedAt = table.awakeMillis;
             int candidate = nextCandidate();
-            table.select(peer -> peer.needsRelay).stream().mapToObj(table::get).forEach(peer -> probe(peer, carries(peer) ? peer.relay : candidate));
+            table.select(peer -> peer.needsRelay).stream()
+                    .mapToObj(table::get)
+                    .forEach(peer -> probe(peer, carries(peer) ? peer.relay : candidate));
         }
     }
 
@@ -74,7 +73,7 @@ this.detector = detector;
     public void heard(int node, int relay) {
         Peer peer = table.watched(node);
         boolean wasCarried = carries(peer);
-if (relay != peer.relay && !wasCarried) {
+        if (relay != peer.relay && !wasCarried) {
             peer.relay = relay;
             peer.relayed = new PeerOutbox.Pending(node, relay);
         }
@@ -103,7 +102,9 @@ if (relay != peer.relay && !wasCarried) {
     }
 
     boolean carries(Peer peer) {
-        return peer.down && table.awakeMillis - peer.relayHeardAt < FailureDetector.DOWN_AFTER_MILLIS && !table.watched(peer.relay).down;
+        return peer.down
+                && table.awakeMillis - peer.relayHeardAt < FailureDetector.DOWN_AFTER_MILLIS
+                && !table.watched(peer.relay).down;
     }
 
     /** Where a message for the peer is gathered. */
@@ -112,11 +113,15 @@ if (relay != peer.relay && !wasCarried) {
     }
 
     private boolean isCutFor(Peer peer, long millis) {
-        return peer.down && table.awakeMillis - peer.changedAt >= millis && isListedUp(peer) && membership.hasThirdVersion();
+        return peer.down
+                && table.awakeMillis - peer.changedAt >= millis
+                && isListedUp(peer)
+                && membership.hasThirdVersion();
     }
 
     private int nextCandidate() {
-        NodeList candidates = NodeList.of(table.otherIds().limit(NEAREST_CANDIDATES).toArray())
+        NodeList candidates = NodeList.of(
+                        table.otherIds().limit(NEAREST_CANDIDATES).toArray())
                 .union(table.select(peer -> peer.everAnswered))
                 .filter(node -> !table.get(node).down && isListedUp(table.get(node)));
         return candidates.isEmpty() ? NodeList.NOBODY : candidates.get(Math.floorMod(rounds++, candidates.size()));

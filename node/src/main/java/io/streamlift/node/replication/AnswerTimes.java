@@ -17,7 +17,8 @@ public final class AnswerTimes {
         long quickest = Long.MAX_VALUE;
         for (int i = 0; i < quorum.size(); i++) {
             long millis = millisOf(shard, quorum.get(i));
-            if (millis < quickest && quorum.majority(node -> shard.peers.isAlive(node) && millisOf(shard, node) <= millis)) {
+            if (millis < quickest
+                    && quorum.majority(node -> shard.peers.isAlive(node) && millisOf(shard, node) <= millis)) {
                 quickest = millis;
             }
         }

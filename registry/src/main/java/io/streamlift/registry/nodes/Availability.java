@@ -87,7 +87,10 @@ public final class Availability {
         }
         NodeList members = quorums.stream().reduce(NodeList.EMPTY, NodeList::union);
         NodeList leaders = members.filter(missed);
-        long heardMillis = leaders.stream().mapToLong(id -> nodes.get(id).heardMillis).max().orElse(0);
+        long heardMillis = leaders.stream()
+                .mapToLong(id -> nodes.get(id).heardMillis)
+                .max()
+                .orElse(0);
         return new MissedLeaders(leaders, members.filter(id -> id != node && nodes.isUp(id)), heardMillis + 1);
     }
 

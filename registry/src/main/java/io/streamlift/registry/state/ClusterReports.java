@@ -1,7 +1,7 @@
 package io.streamlift.registry.state;
 
-import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest.ListByPrefix;
 import io.streamlift.protocol.registry.AdminRequest.ListStreams;

@@ -1,18 +1,18 @@
 package io.streamlift.system;
 
-import io.streamlift.client.StreamliftClient;
-import io.streamlift.client.Events;
-import java.time.Duration;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.io.UncheckedIOException;
-import java.io.IOException;
 import static io.streamlift.system.TestCluster.eventually;
 import static io.streamlift.system.TestCluster.names;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.client.Events;
+import io.streamlift.client.StreamliftClient;
 import io.streamlift.local.LocalProcess;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,11 +21,11 @@ import org.junit.jupiter.api.io.TempDir;
 class HandBackTest {
     private static final double HUNG_MIB_PER_SECOND = 1e-6;
 
-/** A hundred times what it usually takes. */
-private static final Duration FAULT_TAKES_HOLD = Duration.ofSeconds(2);
+    /** A hundred times what it usually takes. */
+    private static final Duration FAULT_TAKES_HOLD = Duration.ofSeconds(2);
 
-private static final String EARLIER = "an-earlier-event";
-private static final String LAST = "the-last-event";
+    private static final String EARLIER = "an-earlier-event";
+    private static final String LAST = "the-last-event";
 
     @Test
     void anOwnerThatIsKilledUnderLoadKeepsItsDiskAndEveryEvent() throws Exception {
@@ -53,7 +53,9 @@ private static final String LAST = "the-last-event";
             cluster.appendToEach(List.of("one"));
             LocalProcess owner = cluster.homeOf("one");
             eventually("its witnesses are given its events", () -> {
-                var _ = cluster.client.append("one", List.of(Events.json(EARLIER, "{}"))).join();
+                var _ = cluster.client
+                        .append("one", List.of(Events.json(EARLIER, "{}")))
+                        .join();
                 return countHolders(cluster, EARLIER) >= 3;
             });
             cluster.local.faults().slowDisk(owner, HUNG_MIB_PER_SECOND);

@@ -1,12 +1,12 @@
 package io.streamlift.sim.cluster;
 
-import io.streamlift.protocol.cluster.VersionRange;
-import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.node.recovery.RecoveryCheck;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.NewStream;
@@ -350,8 +350,9 @@ public final class SimRegistry {
     }
 
     private List<RegistryReply> apply(List<RegistryRequest> requests) {
-        List<RegistryReply> replies =
-                state.apply(state.position() + 1, new Command(clusterId, clock.wallMillis(), timerMillis(), requests, leaderVersions));
+        List<RegistryReply> replies = state.apply(
+                state.position() + 1,
+                new Command(clusterId, clock.wallMillis(), timerMillis(), requests, leaderVersions));
         String failure = state.failure();
         if (failure != null) {
             throw new Violation("registry", failure);

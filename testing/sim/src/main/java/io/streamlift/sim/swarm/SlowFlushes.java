@@ -25,7 +25,9 @@ final class SlowFlushes {
 
     /** At least three nodes must take streams. */
     static void play(SimulatedCluster cluster, Dice dice) {
-        List<SimStream> streams = IntStream.range(0, dice.between(1, 10)).mapToObj(i -> cluster.stream(PREFIX + i)).toList();
+        List<SimStream> streams = IntStream.range(0, dice.between(1, 10))
+                .mapToObj(i -> cluster.stream(PREFIX + i))
+                .toList();
         streams.forEach(stream -> stream.appendAndAwaitAck("first"));
         Duration step = dice.spread(Duration.ofMillis(50), Duration.ofSeconds(1));
         cluster.world().note("seed", "each step of a flush takes up to " + step.toMillis() + " ms");
@@ -34,7 +36,8 @@ final class SlowFlushes {
             node.disk().slowTo(step.dividedBy(2), step);
         }
 
-        long wave = cluster.startWave(WaveSpec.of(Selection.ofPrefix(PREFIX), streams.getFirst().record().factor() == 3 ? 2 : 3));
+        long wave = cluster.startWave(WaveSpec.of(
+                Selection.ofPrefix(PREFIX), streams.getFirst().record().factor() == 3 ? 2 : 3));
         List<CompletableFuture<SimClient.Outcome>> outcomes = new ArrayList<>();
         while (!cluster.wave(wave).hasEnded()) {
             if (outcomes.size() == MOST_APPENDS) {

@@ -1,6 +1,5 @@
 package io.streamlift.sim.scenario;
 
-import io.streamlift.sim.cluster.SimTail;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimTail;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.List;
 import java.util.Optional;

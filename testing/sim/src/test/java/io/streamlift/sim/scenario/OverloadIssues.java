@@ -3,10 +3,7 @@ package io.streamlift.sim.scenario;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.streamlift.protocol.registry.Selection;
-import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.sim.cluster.SimClient;
-import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.known.ExpectedToFail;

@@ -70,7 +70,10 @@ class PeerRelaysTest {
 
     private void cut(String links) {
         for (String link : links.split(" ", -1)) {
-            cluster.node(link.substring(0, 1)).endpoint().to(cluster.node(link.substring(1)).endpoint()).cut(Wire.Cut.DROPS);
+            cluster.node(link.substring(0, 1))
+                    .endpoint()
+                    .to(cluster.node(link.substring(1)).endpoint())
+                    .cut(Wire.Cut.DROPS);
         }
     }
 }

@@ -1,10 +1,10 @@
 package io.streamlift.sim.scenario;
 
-import io.streamlift.protocol.cluster.ClusterVersion;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.Readiness;
 import io.streamlift.protocol.registry.RegistryReply;

@@ -3,6 +3,7 @@ package io.streamlift.workload.registry;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.ViewChange;
 import io.streamlift.protocol.registry.Activity;
@@ -19,9 +20,8 @@ import io.streamlift.protocol.registry.Traffic;
 import io.streamlift.protocol.registry.WitnessSet;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireWriter;
-import java.util.List;
 import java.util.BitSet;
-import io.streamlift.protocol.cluster.NodeInfo;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ThreadLocalRandom;
