@@ -103,10 +103,6 @@ public final class ViewChange {
         return since;
     }
 
-    public List<NodeInfo> nodes() {
-        return List.copyOf(nodes.values());
-    }
-
     public long version() {
         return version;
     }

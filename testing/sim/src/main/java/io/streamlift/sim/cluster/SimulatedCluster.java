@@ -337,6 +337,7 @@ public final class SimulatedCluster {
             if (message instanceof PeerMessage.Attested) {
                 excuses.witnessed(target.id(), decoded.sender().node());
             } else if (message instanceof PeerMessage.Relayed(var to, var inner) && to == target.id()) {
+                count("relayed_peer_frames");
                 sentTo(target, inner);
             }
         }

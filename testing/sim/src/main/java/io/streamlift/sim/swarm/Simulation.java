@@ -1,5 +1,6 @@
 package io.streamlift.sim.swarm;
 
+import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.sim.cluster.Hardware;
@@ -34,6 +35,8 @@ public final class Simulation {
     private static final double SHARE_WITH_A_LONG_PAUSE = 0.05;
     private static final double SHARE_WITH_FULL_DISKS = 0.1;
     private static final double SHARE_WITH_SLOW_FLUSHES = 0.4;
+    private static final double SHARE_WITH_A_LASTING_CUT = 0.15;
+    private static final Duration TIME_TO_FIND_A_RELAY = Duration.ofSeconds(65);
     private static final int TINY_JOURNAL_EVENT_BYTES = 1_000;
 
     /** Until a quiet stream is sealed, and the store has written it to a file. */
@@ -129,6 +132,9 @@ public final class Simulation {
                 new FullDisk(cluster, dice).play();
             }
         }
+        if (dice.chance(SHARE_WITH_A_LASTING_CUT) && !hardships.rot() && cutTwoMembersApart(cluster, dice)) {
+            rageAndHeal.run();
+        }
         if (dice.chance(SHARE_WITH_SLOW_FLUSHES) && !hardships.rot() && canReplicateLargeAppends(cluster, mix)) {
             SlowFlushes.play(cluster, dice);
         }
@@ -136,6 +142,24 @@ public final class Simulation {
 
     private static boolean canReplicateLargeAppends(SimulatedCluster cluster, Mix mix) {
         return !mix.tinyMemory() && mix.maxEventBytes() > TINY_JOURNAL_EVENT_BYTES && countTakingStreams(cluster) >= 3;
+    }
+
+    /** Waits until their frames are relayed. Returns false if no stream could serve meanwhile. */
+    private static boolean cutTwoMembersApart(SimulatedCluster cluster, Dice dice) {
+        List<SimStream> replicated = cluster.streams().stream()
+                .filter(stream -> stream.record().factor() >= 3 && !stream.needsRecovery())
+                .toList();
+        if (replicated.isEmpty()) {
+            return false;
+        }
+        SimStream stream = dice.pick(replicated);
+        SimNode first = cluster.node(stream.quorum().get(0));
+        SimNode second = cluster.node(stream.quorum().get(1));
+        cluster.world().note("seed", first + " and " + second + " are cut apart for long");
+        cluster.cut(first.endpoint(), second.endpoint());
+        var _ = stream.append("across the cut");
+        cluster.runFor(TIME_TO_FIND_A_RELAY);
+        return true;
     }
 
     /** The disk has room again when the storm is over. */
