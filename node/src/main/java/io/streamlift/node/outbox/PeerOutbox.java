@@ -86,7 +86,11 @@ final class PeerOutbox {
     }
 
     /** Sends the message now, in a frame of its own. */
-    void sendAlone(int node, int relay, PeerMessage message) {
+    void sendAlone(int node, PeerMessage message) {
+        sendThrough(NodeList.NOBODY, node, message);
+    }
+
+    void sendThrough(int relay, int node, PeerMessage message) {
         Pending alone = new Pending(node, relay);
         PeerFrame.add(message, alone.frame);
         flush(alone);
@@ -146,7 +150,7 @@ final class PeerOutbox {
             if (pending.relay == NodeList.NOBODY) {
                 host.send(peer, frame);
             } else {
-                sendAlone(pending.relay, NodeList.NOBODY, new PeerMessage.Relayed(pending.peer, frame));
+                sendAlone(pending.relay, new PeerMessage.Relayed(pending.peer, frame));
             }
         }
         pending.frame.clear();

@@ -65,7 +65,7 @@ public final class PeerRelays {
     private void probe(Peer peer, int relay) {
         if (relay != NodeList.NOBODY) {
             table.watched(relay);
-            outbox.sendAlone(peer.id, relay, new PeerMessage.RelayProbe(relay, false));
+            outbox.sendThrough(relay, peer.id, new PeerMessage.RelayProbe(relay, false));
         }
     }
 
@@ -86,13 +86,13 @@ public final class PeerRelays {
     }
 
     public void answer(int node, int relay) {
-        outbox.sendAlone(node, relay, new PeerMessage.RelayProbe(relay, true));
+        outbox.sendThrough(relay, node, new PeerMessage.RelayProbe(relay, true));
     }
 
     /** This node is the relay. It queues nothing beyond what a link may hold. */
     public void forward(PeerMessage.Relayed message) {
         if (!outbox.isCongested(message.target())) {
-            outbox.sendAlone(message.target(), NodeList.NOBODY, message);
+            outbox.sendAlone(message.target(), message);
         }
     }
 

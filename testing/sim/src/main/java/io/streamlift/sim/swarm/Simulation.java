@@ -1,10 +1,10 @@
 package io.streamlift.sim.swarm;
 
-import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Dice;
 import io.streamlift.sim.world.Trace;

@@ -254,7 +254,7 @@ final class PretendAgent {
         }
     }
 
-    private void note(Iterable<NodeInfo> nodes) {
+    private void note(List<NodeInfo> nodes) {
         nodes.forEach(node -> listedDown.set(node.id(), node.state() == NodeInfo.State.DOWN));
     }
 
