@@ -72,7 +72,7 @@ class HandBackTest {
             owner.launchKeepingOldDisk();
             eventually("the node is verified", () -> isVerified(cluster, owner));
 
-            assertThat(cluster.readAll("one").getLast().type()).isEqualTo(LAST);
+            assertThat(cluster.readAll("one").getLast().event().type()).isEqualTo(LAST);
         }
     }
 
