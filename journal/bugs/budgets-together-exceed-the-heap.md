@@ -12,7 +12,7 @@ At first the pool evicted a customer's small request, because it spared an attac
 
 Fixed fractions that fit were rejected, since each limit would have fallen to a fifth. Letting budgets borrow from a common reserve was rejected too: whoever came first would keep it, and others' large requests would be refused.
 
-**Still open.** The bounds within the core's third are separate, and at their worst add up to about the whole heap. Cutting them to fit would lower the documented rates of appends and numbers of subscriptions, and was not tried.
+The bounds within the core's third [were joined later](core-exceeds-its-third.md).
 
 **Tests.** `HeapPlanTest`, and `SmallHeapTest.manyLimitsAtOnce`.
 

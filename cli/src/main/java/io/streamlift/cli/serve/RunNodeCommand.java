@@ -62,8 +62,12 @@ public final class RunNodeCommand implements Callable<Integer> {
     @Option(
             names = "--loops",
             paramLabel = "N",
-            description = "Event loops. Default: two for every three cores beyond the first four, from 1 to 16.")
-    int loops = Math.clamp((Runtime.getRuntime().availableProcessors() - 4) * 2 / 3, 1, 16);
+            description = "Event loops. Default: two for every three cores beyond the first four, from 1 to 16,"
+                    + " and at most one for each 256 MiB of heap.")
+    int loops = Math.clamp(
+            (Runtime.getRuntime().availableProcessors() - 4) * 2 / 3,
+            1,
+            Math.min(16, HeapPlan.ofThisProcess().mostLoops()));
 
     @Option(
             names = "--cache-mib",

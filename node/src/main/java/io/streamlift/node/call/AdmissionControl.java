@@ -2,6 +2,8 @@ package io.streamlift.node.call;
 
 import io.streamlift.node.host.ClientLink;
 import io.streamlift.node.loop.Turn;
+import io.streamlift.node.memory.Claim;
+import io.streamlift.node.memory.ShardMemory;
 import io.streamlift.node.outbox.Replies;
 import io.streamlift.node.pacing.LoadMonitor;
 import io.streamlift.node.pacing.NodeLoad;
@@ -29,6 +31,9 @@ public final class AdmissionControl {
 
     private static final int MIN_SUBSCRIPTIONS = 1024;
 
+    /** Reads beyond these are refused before other requests are, when the node is short of memory. */
+    private static final int MIN_OPEN_READS = 64;
+
     /** As many calls may be open as were lately admitted in this long, which by Little's law is the longest wait. */
     private static final double WAIT_MILLIS = 300;
 
@@ -46,6 +51,8 @@ public final class AdmissionControl {
     final List<Call> unattended = new ArrayList<>();
 
     private final Replies replies;
+    private final ShardMemory.Meter requestMeter;
+    private final ShardMemory.Meter subscriptionMeter;
     private final long limitBytes;
     private final SlowCalls slowCalls;
     private long heldBytes;
@@ -60,7 +67,10 @@ public final class AdmissionControl {
     private int lateRequests;
     private int connections;
 
-    public AdmissionControl(Replies replies, NodeLoad load, Turn turn, Stats stats, long limitBytes) {
+    public AdmissionControl(
+            Replies replies, NodeLoad load, Turn turn, Stats stats, ShardMemory memory, long limitBytes) {
+        this.requestMeter = memory.meterTransient(() -> heldBytes);
+        this.subscriptionMeter = memory.meterResident(() -> (long) subscriptions * CALL_OVERHEAD_BYTES);
         this.load = load;
         this.replies = replies;
         this.turn = turn;
@@ -100,7 +110,9 @@ public final class AdmissionControl {
      * @param idleCalls how many of the open calls are in nobody's way, and so count only by their memory
      */
     public boolean admit(int idleCalls) {
-        boolean room = heldBytes <= mostBytes() && openCalls - idleCalls <= mostCalls();
+        boolean room = heldBytes <= mostBytes()
+                && openCalls - idleCalls <= mostCalls()
+                && requestMeter.hasRoomFor(Claim.REQUESTS);
         latelyAdmitted += room ? 1 : 0;
         mostActiveCalls = Math.max(mostActiveCalls, openCalls - idleCalls);
         return room;
@@ -108,7 +120,9 @@ public final class AdmissionControl {
 
     /** Says whether the read that was just accepted leaves half of the room to other calls. It must be {@linkplain #admit admitted} too. */
     public boolean admitRead() {
-        return openReads <= mostCalls() / 2 && readBytes <= mostBytes() / 2;
+        return openReads <= mostCalls() / 2
+                && readBytes <= mostBytes() / 2
+                && (openReads <= MIN_OPEN_READS || requestMeter.hasRoomFor(Claim.READS));
     }
 
     private long mostBytes() {
@@ -151,8 +165,10 @@ public final class AdmissionControl {
     /** Says whether there is room for the subscription that was just accepted, if need be at another caller's cost. */
     public boolean admitSubscription(Subscription newcomer) {
         long most = Math.max(MIN_SUBSCRIPTIONS, 2 * limitBytes / SUBSCRIPTION_BYTES);
+        boolean hasMemory = subscriptions <= MIN_SUBSCRIPTIONS || subscriptionMeter.hasRoomFor(Claim.SUBSCRIPTIONS);
         // One that is ended to make room still counts until it has left every queue.
-        return subscriptions <= most || (subscriptions <= most + most / 8 && subscribers.makeRoomFor(newcomer));
+        return (subscriptions <= most && hasMemory)
+                || (subscriptions <= most + most / 8 && subscribers.makeRoomFor(newcomer));
     }
 
     void countConnections(int change) {

@@ -1,6 +1,8 @@
 package io.streamlift.node.outbox;
 
 import io.streamlift.node.loop.Turn;
+import io.streamlift.node.memory.Claim;
+import io.streamlift.node.memory.ShardMemory;
 import io.streamlift.node.peer.PeerMessage;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class Flights {
     private static final long KEEP_MILLIS = 30_000;
     private static final int MEMORY_BYTES_PER_ENTRY = 2 << 10;
+    private static final int ENTRY_BYTES = 64;
     private static final int MIN_ENTRIES = 16 << 10;
     private static final int PREFETCHED_ENTRIES = 32;
 
@@ -37,6 +40,7 @@ public final class Flights {
     private final int boot;
     private final Turn turn;
     private final int shard;
+    private final ShardMemory.Meter meter;
     private final long maxEntries;
     private final LinkedHashMap<Long, Sent> open = new LinkedHashMap<>();
     private long lastNumber;
@@ -45,7 +49,8 @@ public final class Flights {
     /** Kept only so that the compiler cannot leave the reading out. */
     int touched;
 
-    public Flights(int boot, Turn turn, int shard, long memoryBytes) {
+    public Flights(int boot, Turn turn, int shard, ShardMemory memory, long memoryBytes) {
+        this.meter = memory.meterTransient(() -> entries * ENTRY_BYTES);
         this.boot = boot;
         this.turn = turn;
         this.shard = shard;
@@ -94,7 +99,8 @@ public final class Flights {
     void forgetOld() {
         while (!open.isEmpty()) {
             Sent oldest = open.firstEntry().getValue();
-            if (entries <= maxEntries && turn.nowMillis() - oldest.sentMillis < KEEP_MILLIS) {
+            boolean fit = entries <= MIN_ENTRIES || (entries <= maxEntries && meter.hasRoomFor(Claim.READS));
+            if (fit && turn.nowMillis() - oldest.sentMillis < KEEP_MILLIS) {
                 return;
             }
             forget(oldest);

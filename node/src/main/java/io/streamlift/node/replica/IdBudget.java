@@ -1,5 +1,7 @@
 package io.streamlift.node.replica;
 
+import io.streamlift.node.memory.Claim;
+import io.streamlift.node.memory.CoreMemory;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -15,23 +17,25 @@ public final class IdBudget {
     private static final long MIN_LIMIT_BYTES = 4 << 20;
     private static final long MAX_VERBATIM_BYTES = 256 << 10;
 
+    private final CoreMemory memory;
     private final long limitBytes;
     private final long verbatimBytes;
     private final AtomicLong usedBytes = new AtomicLong();
 
-    public IdBudget(long nodeMemoryBytes) {
+    public IdBudget(CoreMemory memory, long nodeMemoryBytes) {
+        this.memory = memory;
         limitBytes = Math.max(MIN_LIMIT_BYTES, nodeMemoryBytes / 2);
         verbatimBytes = Math.min(MAX_VERBATIM_BYTES, nodeMemoryBytes / 256);
     }
 
     /** Whether a stream whose ids take this much may have another append. */
     public boolean mayGrow(long sizeBytes) {
-        return sizeBytes <= EXEMPT_BYTES || sizeBytes < freeBytes();
+        return sizeBytes <= EXEMPT_BYTES || (sizeBytes < freeBytes() && memory.hasRoomFor(Claim.IDS));
     }
 
     /** Whether it may go on loading. That is allowed more, since a new leader must hold all that the last one did. */
     public boolean mayLoad(long sizeBytes) {
-        return sizeBytes <= EXEMPT_BYTES || sizeBytes < 4 * freeBytes();
+        return sizeBytes <= EXEMPT_BYTES || (sizeBytes < 4 * freeBytes() && memory.hasRoomFor(Claim.LOADS));
     }
 
     /**

@@ -1,5 +1,7 @@
 package io.streamlift.node.replica;
 
+import io.streamlift.node.memory.Claim;
+import io.streamlift.node.memory.ShardMemory;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.stream.StreamName;
@@ -14,14 +16,17 @@ public final class PeerLoads {
     private static final long MIN_LIMIT_BYTES = 8 << 20;
 
     private static final int MAX_MESSAGES = 100_000;
+    private static final int MESSAGE_BYTES = 256;
 
     private final ReplicaCache cache;
     private final Stats stats;
+    private final ShardMemory.Meter meter;
     private final long limitBytes;
     private long waitingBytes;
     private int waitingMessages;
 
-    PeerLoads(ReplicaCache cache, Stats stats, long limitBytes) {
+    PeerLoads(ReplicaCache cache, Stats stats, ShardMemory memory, long limitBytes) {
+        this.meter = memory.meterTransient(() -> waitingBytes + (long) waitingMessages * MESSAGE_BYTES);
         this.cache = cache;
         this.stats = stats;
         this.limitBytes = Math.max(MIN_LIMIT_BYTES, limitBytes);
@@ -32,7 +37,9 @@ public final class PeerLoads {
         Replica replica = cache.get(stream);
         if (replica != null) {
             action.accept(replica);
-        } else if (waitingMessages >= MAX_MESSAGES || (eventBytes > 0 && waitingBytes >= limitBytes)) {
+        } else if (waitingMessages >= MAX_MESSAGES
+                || (eventBytes > 0 && waitingBytes >= limitBytes)
+                || !meter.hasRoomFor(Claim.REPLICATION)) {
             stats.count(Stat.PIECES_SHED);
         } else {
             waitingMessages++;

@@ -2,6 +2,8 @@ package io.streamlift.node.replica;
 
 import io.streamlift.node.host.Host;
 import io.streamlift.node.loop.Turn;
+import io.streamlift.node.memory.Claim;
+import io.streamlift.node.memory.ShardMemory;
 import java.util.ArrayDeque;
 
 /**
@@ -14,12 +16,14 @@ final class ReadBudget {
 
     private final Host host;
     private final Turn turn;
+    private final ShardMemory.Meter meter;
     private final long limitBytes;
     private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
     private long reservedBytes;
     private long unsentBytes;
 
-    ReadBudget(Host host, Turn turn, long limitBytes) {
+    ReadBudget(Host host, Turn turn, ShardMemory memory, long limitBytes) {
+        this.meter = memory.meterTransient(this::heldBytes);
         this.host = host;
         this.turn = turn;
         this.limitBytes = limitBytes;
@@ -64,6 +68,10 @@ final class ReadBudget {
     }
 
     private boolean isBelowLimit() {
-        return reservedBytes + unsentBytes <= limitBytes;
+        return heldBytes() == 0 || (heldBytes() <= limitBytes && meter.hasRoomFor(Claim.READS));
+    }
+
+    private long heldBytes() {
+        return reservedBytes + unsentBytes;
     }
 }

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.loop.Turn;
+import io.streamlift.node.memory.Claim;
+import io.streamlift.node.memory.ShardMemory;
 import io.streamlift.node.row.RowTable;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
@@ -62,6 +64,8 @@ public final class ReplicaCache {
     private final ShardStorage storage;
     private final Turn turn;
     private final Stats stats;
+    private final ShardMemory.Meter replicaMeter;
+    private final ShardMemory.Meter logMeter;
     private final long limitBytes;
     private final long tailLimitBytes;
     private final IdBudget idBudget;
@@ -79,6 +83,13 @@ public final class ReplicaCache {
     private long tailBytes;
     private long sizeBytes;
     private long idBytes;
+
+    /** The part of the size that is in large logs, which shrink when they are committed and sealed. */
+    private long largeLogBytes;
+
+    /** What large logs take beyond the events that the {@link Sealer} counts. */
+    private long meteredLogBytes;
+
     private int actionsWaiting;
     private long tickMillis;
     private long roundBeganMillis;
@@ -86,7 +97,10 @@ public final class ReplicaCache {
     private int futileSteps;
     private int loadsThisTurn;
 
-    public ReplicaCache(ShardStorage storage, Turn turn, Stats stats, long limitBytes, IdBudget idBudget) {
+    public ReplicaCache(
+            ShardStorage storage, Turn turn, Stats stats, ShardMemory memory, long limitBytes, IdBudget idBudget) {
+        this.replicaMeter = memory.meterResident(() -> totalBytes() - largeLogBytes);
+        this.logMeter = memory.meterTransient(() -> meteredLogBytes);
         this.storage = storage;
         this.turn = turn;
         this.stats = stats;
@@ -178,7 +192,7 @@ public final class ReplicaCache {
         if (tailBytes > tailLimitBytes) {
             evictIdleTails();
         }
-        if (totalBytes() > limitBytes && futileSteps < FUTILE_STEPS_PER_TICK) {
+        if (isOverLimit() && futileSteps < FUTILE_STEPS_PER_TICK) {
             int before = count();
             // One turn can load thousands, and eviction must outpace that.
             int visits = Math.max(VISITS_PER_STEP, 2 * loadsThisTurn);
@@ -218,7 +232,10 @@ public final class ReplicaCache {
         if (folder != null) {
             folder.tick();
         }
-        if (totalBytes() > limitBytes || rows.compact()) {
+        if (!logMeter.hasRoomFor(Claim.READS)) {
+            evictIdleTails();
+        }
+        if (isOverLimit() || rows.compact()) {
             turn.open();
         }
         stats.set(Stat.CACHED_REPLICAS, count());
@@ -239,11 +256,12 @@ public final class ReplicaCache {
         replica.accountedBytes = size;
         accountIds(replica, role == null ? 0 : role.idBytes());
         accountTail(replica, replica.log().uncommittedBytes());
+        accountLog(replica, replica.log().sizeBytes());
     }
 
     /** Whether this node may lead the replica with a tail that is longer by that much. Followers need not ask. */
     public boolean hasRoomForTail(Replica replica, long addedBytes) {
-        return tailBytes - replica.accountedTailBytes <= tailLimitBytes
+        return (tailBytes - replica.accountedTailBytes <= tailLimitBytes && logMeter.hasRoomFor(Claim.REPLICATION))
                 || replica.log().uncommittedBytes() + addedBytes <= SealedState.SMALL_BYTES;
     }
 
@@ -256,6 +274,7 @@ public final class ReplicaCache {
         // Ids have a bound of their own, and one stream's must not keep others out.
         return loading.size() > MAX_LOADS_PENDING
                 || actionsWaiting > MAX_ACTIONS_WAITING
+                || !replicaMeter.hasRoomFor(Claim.LOADS)
                 || totalBytes() - idBytes > Math.max(MIN_HARD_LIMIT_BYTES, HARD_LIMIT_FACTOR * limitBytes);
     }
 
@@ -279,6 +298,10 @@ public final class ReplicaCache {
         return replicas.size() + rows.size();
     }
 
+    private boolean isOverLimit() {
+        return totalBytes() > limitBytes || !replicaMeter.hasRoomFor(Claim.IDLE_REPLICAS);
+    }
+
     private long totalBytes() {
         return sizeBytes + rows.sizeBytes();
     }
@@ -297,6 +320,23 @@ public final class ReplicaCache {
             idBudget.charge(bytes);
             idBytes += bytes;
         }
+    }
+
+    private void accountLog(Replica replica, long bytes) {
+        largeLogBytes += ifLarge(bytes) - replica.accountedLogBytes;
+        replica.accountedLogBytes = ifLarge(bytes);
+        meterLog(replica, bytes);
+    }
+
+    /** Takes note of the size of a replica's log. It costs less than {@link #account}, and must follow every write. */
+    void meterLog(Replica replica, long bytes) {
+        int metered = (int) Math.max(0, ifLarge(bytes) - replica.unsealedBytes);
+        meteredLogBytes += metered - replica.meteredLogBytes;
+        replica.meteredLogBytes = metered;
+    }
+
+    private static int ifLarge(long logBytes) {
+        return logBytes <= SealedState.SMALL_BYTES ? 0 : Math.toIntExact(logBytes);
     }
 
     private void accountTail(Replica replica, long bytes) {
@@ -420,5 +460,6 @@ public final class ReplicaCache {
         sizeBytes -= replica.accountedBytes;
         accountIds(replica, 0);
         accountTail(replica, 0);
+        accountLog(replica, 0);
     }
 }

@@ -2,6 +2,8 @@ package io.streamlift.node.replica;
 
 import io.streamlift.node.log.LogSlice;
 import io.streamlift.node.log.Point;
+import io.streamlift.node.memory.Claim;
+import io.streamlift.node.memory.ShardMemory;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,11 +18,13 @@ public final class SharedPieces {
     private static final long MAX_BYTES = 16 << 20;
     private static final int OVERHEAD_BYTES = 256;
 
+    private final ShardMemory.Meter meter;
     private final long limitBytes;
     private final LinkedHashMap<Key, LogSlice> pieces = new LinkedHashMap<>();
     private long sizeBytes;
 
-    SharedPieces(long limitBytes) {
+    SharedPieces(ShardMemory memory, long limitBytes) {
+        this.meter = memory.meterTransient(() -> sizeBytes);
         this.limitBytes = Math.min(MAX_BYTES, limitBytes);
     }
 
@@ -34,7 +38,12 @@ public final class SharedPieces {
         drop(reader);
         pieces.put(reader, piece);
         sizeBytes += OVERHEAD_BYTES + piece.sizeBytes();
-        while (sizeBytes > limitBytes) {
+        dropExcess();
+    }
+
+    /** Must also be called regularly, since others may need the memory. */
+    public void dropExcess() {
+        while (sizeBytes > limitBytes || (sizeBytes > 0 && !meter.hasRoomFor(Claim.SAVING_WORK))) {
             drop(pieces.firstEntry().getKey());
         }
     }

@@ -81,6 +81,7 @@ public enum Stat {
     CACHED_BYTES(true),
     ID_BYTES(true),
     REQUEST_BYTES(true),
+    CORE_MEMORY_BYTES(true),
     SUBSCRIPTIONS(true),
     MOVES_OPEN(true),
     COPY_BUDGET_BYTES_PER_SECOND(true),

@@ -2,6 +2,7 @@ package io.streamlift.node.dedup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.node.memory.AmpleMemory;
 import io.streamlift.node.replica.IdBudget;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.stream.Event;
@@ -14,7 +15,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RecentIdsTest {
-    private final RecentIds ids = new RecentIds(new IdBudget(256 << 20), 0, 7);
+    private final RecentIds ids = new RecentIds(new IdBudget(AmpleMemory.ofNode(), 256 << 20), 0, 7);
 
     @Test
     void findsEveryIdAcrossGenerations() {

@@ -7,6 +7,7 @@ import io.streamlift.node.host.Host;
 import io.streamlift.node.log.Group;
 import io.streamlift.node.log.Logs;
 import io.streamlift.node.loop.Turn;
+import io.streamlift.node.memory.AmpleMemory;
 import io.streamlift.node.peer.Entry;
 import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.protocol.cluster.NodeList;
@@ -29,7 +30,7 @@ class FlightsTest {
     private long nowNanos;
     private final Host host = (Host)
             Proxy.newProxyInstance(Host.class.getClassLoader(), new Class<?>[] {Host.class}, (_, _, _) -> nowNanos);
-    private final Flights flights = new Flights(BOOT, new Turn(host), 0, 0);
+    private final Flights flights = new Flights(BOOT, new Turn(host), 0, AmpleMemory.ofShard(), 0);
 
     @Test
     void eachEntryLandsOnceHoweverItsAnswersAreSplitAndRepeated() {

@@ -12,6 +12,7 @@ import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.log.Run;
 import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.loop.Turn;
+import io.streamlift.node.memory.AmpleMemory;
 import io.streamlift.node.outbox.JournalWriter;
 import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.stream.Event;
@@ -59,11 +60,12 @@ class EventsInMemoryTest {
     private final Host host = stub(Host.class, (_, _, _) -> 0L);
     private final Turn turn = new Turn(host);
     private final JournalWriter journal = new JournalWriter(host, storage, LocalWatermark.NONE, turn, new Stats(), 0);
-    private final ReplicaCache cache = new ReplicaCache(storage, turn, new Stats(), 32 * MIB, new IdBudget(MIB));
+    private final ReplicaCache cache = new ReplicaCache(
+            storage, turn, new Stats(), AmpleMemory.ofShard(), 32 * MIB, new IdBudget(AmpleMemory.ofNode(), MIB));
 
     @Test
     void eventsCountWhileTheyAreBeingSealed() {
-        var sealer = new Sealer(storage, journal, cache, turn, new Stats(), 8 * MIB);
+        var sealer = new Sealer(storage, journal, cache, turn, new Stats(), AmpleMemory.ofShard(), 8 * MIB);
         Replica replica = load("import");
 
         for (int i = 0; i < 100 && !sealer.isOverloaded(); i++) {
@@ -78,7 +80,7 @@ class EventsInMemoryTest {
 
     @Test
     void oneStreamHoldsLittleHoweverLargeTheHeap() {
-        var sealer = new Sealer(storage, journal, cache, turn, new Stats(), 4L << 30);
+        var sealer = new Sealer(storage, journal, cache, turn, new Stats(), AmpleMemory.ofShard(), 4L << 30);
         Replica replica = load("import");
 
         for (int i = 0; i < 100 && !sealer.isBehindOn(replica); i++) {

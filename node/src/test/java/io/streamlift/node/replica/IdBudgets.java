@@ -1,5 +1,7 @@
 package io.streamlift.node.replica;
 
+import io.streamlift.node.memory.AmpleMemory;
+
 /** Lets tests of other packages spend an {@link IdBudget}, as the replica cache does. */
 public final class IdBudgets {
     private static final long SMALLEST_BYTES = 4 << 20;
@@ -7,7 +9,7 @@ public final class IdBudgets {
     private IdBudgets() {}
 
     public static IdBudget smallestWithFree(long freeBytes) {
-        IdBudget budget = new IdBudget(2 * SMALLEST_BYTES);
+        IdBudget budget = new IdBudget(AmpleMemory.ofNode(), 2 * SMALLEST_BYTES);
         budget.charge(SMALLEST_BYTES - freeBytes);
         return budget;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.node.host.Host;
 import io.streamlift.node.loop.Turn;
+import io.streamlift.node.memory.AmpleMemory;
 import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.ShardStorage;
@@ -32,8 +33,13 @@ class ReplicaCacheTest {
         return 0L;
     });
 
-    private final ReplicaCache cache =
-            new ReplicaCache(emptyDisk, new Turn(stillClock), new Stats(), LIMIT_BYTES, new IdBudget(LIMIT_BYTES));
+    private final ReplicaCache cache = new ReplicaCache(
+            emptyDisk,
+            new Turn(stillClock),
+            new Stats(),
+            AmpleMemory.ofShard(),
+            LIMIT_BYTES,
+            new IdBudget(AmpleMemory.ofNode(), LIMIT_BYTES));
 
     @Test
     void clientsAreKeptOutWhileEvictionIsFarBehind() {

@@ -6,6 +6,7 @@ import io.streamlift.node.host.Host;
 import io.streamlift.node.host.LocalWatermark;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.loop.Turn;
+import io.streamlift.node.memory.AmpleMemory;
 import io.streamlift.node.outbox.JournalWriter;
 import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.stream.StreamName;
@@ -31,9 +32,16 @@ class SealerTest {
     private final Sealer sealer = new Sealer(
             storage,
             new JournalWriter(host, storage, LocalWatermark.NONE, turn, stats, 0),
-            new ReplicaCache(storage, turn, stats, LIMIT_BYTES, new IdBudget(LIMIT_BYTES)),
+            new ReplicaCache(
+                    storage,
+                    turn,
+                    stats,
+                    AmpleMemory.ofShard(),
+                    LIMIT_BYTES,
+                    new IdBudget(AmpleMemory.ofNode(), LIMIT_BYTES)),
             turn,
             stats,
+            AmpleMemory.ofShard(),
             LIMIT_BYTES);
 
     /** The journal is kept from the oldest dirty replica on. */

@@ -45,7 +45,8 @@ public final class Budget {
     /** Changed only under the lock, but read without it. */
     private final AtomicLong used = new AtomicLong();
 
-    private long pinned;
+    /** The same. */
+    private final AtomicLong pinned = new AtomicLong();
 
     /** What evicted shares held, until they are closed. It is no longer {@link #used}, but has not yet been freed. */
     private long draining;
@@ -86,8 +87,12 @@ public final class Budget {
         return heapBytesEach * used();
     }
 
-    synchronized double evictableHeapBytes() {
-        return heapBytesEach * (used() - pinned);
+    double pinnedHeapBytes() {
+        return heapBytesEach * pinned.get();
+    }
+
+    double evictableHeapBytes() {
+        return heapBytesEach * (used() - pinned.get());
     }
 
     /** Says whether it did. */
@@ -104,11 +109,6 @@ public final class Budget {
         return isOver;
     }
 
-    /** What cannot be evicted leaves a fifth of the pool to the other budgets, and each caller leaves some to the others. */
-    private boolean poolLetsPin(long more, long callersTotal) {
-        return heapBytesEach * (pinned + more + callersTotal / 12.0) <= 0.8 * pool.capacityBytes;
-    }
-
     private void evictExcess() {
         while (used() > capacity) {
             chooseAccount().stalest().evict();
@@ -119,7 +119,7 @@ public final class Budget {
     private Account chooseAccount() {
         Account anonymous = accounts.get(ANONYMOUS);
         long anonymousAmount = anonymous == null ? 0 : anonymous.evictable;
-        boolean noOtherChoice = anonymousAmount == used() - pinned;
+        boolean noOtherChoice = anonymousAmount == used() - pinned.get();
         if (noOtherChoice || anonymousAmount > Math.min(capacity, used()) / ANONYMOUS_FRACTION) {
             return requireNonNull(anonymous);
         }
@@ -273,8 +273,12 @@ public final class Budget {
                 Account account = accounts.get(identity);
                 long callers = account == null ? 0 : account.pinned - already;
                 return !isClosed()
-                        && 2 * wanted <= capacity - (pinned - already) - callers / 4
-                        && poolLetsPin(wanted - already, callers + wanted);
+                        && 2 * wanted <= capacity - (pinned.get() - already) - callers / 4
+                        && pool.letsPin(
+                                Budget.this,
+                                heapBytesEach * (pinned.get() - already + wanted),
+                                heapBytesEach * (callers + wanted),
+                                heapBytesEach * more);
             }
         }
 
@@ -326,7 +330,7 @@ public final class Budget {
                 draining += delta;
                 account.draining += delta;
             } else if (state == State.PINNED) {
-                pinned += delta;
+                pinned.addAndGet(delta);
                 account.pinned += delta;
             } else {
                 account.evictable += delta;

@@ -10,7 +10,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
  * are over the bound, the one that holds the most evicts, as if it were full.
  */
 final class BudgetPool {
-    /** A budget that holds less than this fraction of the pool evicts nothing for the others. */
+    /** A budget that holds less than this fraction of the pool evicts nothing for the others, and may always pin. */
     private static final int SPARED_FRACTION = 32;
 
     final long capacityBytes;
@@ -35,6 +35,29 @@ final class BudgetPool {
                 return;
             }
         }
+    }
+
+    /**
+     * What one budget pins leaves a fifth of the pool, what all pin leaves about a tenth, and each caller leaves some to the others. A budget
+     * that has pinned more than any could evict takes no room from them. This takes no lock.
+     *
+     * @param pinnedBytes what the budget would then have pinned, and {@code callersBytes} how much of that for the one who asks
+     * @param addedBytes by how much the pool would grow
+     */
+    boolean letsPin(Budget asker, double pinnedBytes, double callersBytes, double addedBytes) {
+        if (pinnedBytes * SPARED_FRACTION <= capacityBytes) {
+            return true;
+        }
+        double allPinnedBytes = pinnedBytes;
+        double mostEvictableBytes = 0;
+        for (Budget budget : budgets) {
+            allPinnedBytes += budget.equals(asker) ? 0 : budget.pinnedHeapBytes();
+            mostEvictableBytes = Math.max(mostEvictableBytes, budget.evictableHeapBytes());
+        }
+        boolean wouldEvict = addedBytes > 0 && usedBytes() + addedBytes > capacityBytes;
+        return pinnedBytes + callersBytes / 12 <= 0.8 * capacityBytes
+                && allPinnedBytes <= 0.9 * capacityBytes
+                && !(wouldEvict && pinnedBytes > mostEvictableBytes);
     }
 
     double usedBytes() {

@@ -27,6 +27,11 @@ public final class HeapPlan {
         return heapBytes / 3;
     }
 
+    /** Each event loop needs room in the core's part for a few of the largest appends. */
+    public int mostLoops() {
+        return (int) part(256 * MIB, 1, Integer.MAX_VALUE);
+    }
+
     /** Unless the operator gives it another size. */
     public long storageBytes() {
         return part(8, 16 * MIB, 384 * MIB);

@@ -12,10 +12,7 @@ class HeapPlanTest {
     @ValueSource(longs = {160, 256, 512, 3_200, 65_536})
     void thePartsFitTheHeapWithEveryBudgetOfThePortsFilled(long heapMib) {
         HeapPlan plan = new HeapPlan(heapMib << 20);
-        Budget sets = plan.tailsInSets();
-        for (int caller = 0; caller < 1_000; caller++) {
-            sets.open(() -> {}).identify(caller).pin(sets.capacity() / 1_000);
-        }
+        pinAll(plan.tailsInSets());
         List.of(
                         plan.nativeConnections(16_000),
                         plan.nativeBytes(),
@@ -56,6 +53,42 @@ class HeapPlanTest {
 
         assertThat(calls.used()).isEqualTo(100);
         assertThat(known.isClosed()).isFalse();
+    }
+
+    @Test
+    void whatSeveralPortsPinTogetherLeavesRoomForConnections() {
+        HeapPlan plan = new HeapPlan(256 << 20);
+        Budget connections = plan.nativeConnections(16_000);
+
+        List.of(plan.tailsInSets(), plan.bodyBytes(), plan.bodyBytes()).forEach(HeapPlanTest::pinAll);
+        connect(connections, 500);
+
+        assertThat(plan.ports.usedBytes()).isLessThanOrEqualTo((double) plan.ports.capacityBytes);
+        assertThat(connections.used()).isEqualTo(500);
+    }
+
+    @Test
+    void aPortThatHasPinnedTheMostEvictsNobodyAtAnother() {
+        HeapPlan plan = new HeapPlan(256 << 20);
+        Budget connections = plan.nativeConnections(16_000);
+        connect(connections, 4_000);
+
+        pinAll(plan.tailsInSets());
+
+        assertThat(connections.used()).isEqualTo(4_000);
+        assertThat(plan.bodyBytes().open(() -> {}).pin(1 << 20)).isTrue();
+    }
+
+    private static void connect(Budget connections, int count) {
+        for (int caller = 0; caller < count; caller++) {
+            connections.open(() -> {}).identify(caller).hold(1);
+        }
+    }
+
+    private static void pinAll(Budget budget) {
+        for (int caller = 0; caller < 1_000; caller++) {
+            budget.open(() -> {}).identify(caller).pin(budget.capacity() / 1_000);
+        }
     }
 
     private static void fill(Budget budget) {

@@ -1,0 +1,21 @@
+# The core's bounds together exceeded its third of the heap
+
+**Found by** the review of [a node's budgets](budgets-together-exceed-the-heap.md), which left this part open. No real node had been seen to run out of memory from it.
+
+**How it showed.** A simulated node with the 85 MiB that a heap of 256 MiB gives its core had 30,000 subscriptions and a slow disk. Reads, appends and replicated events of 1 MB then made it hold 119 MiB, with each within its own bound.
+
+**Cause.** A dozen holders each took a fraction of the core's memory, and the fractions added up to about three. Several also had a floor of 8 to 32 MiB for each loop, and a large machine got 16 loops on any heap.
+
+**Fix.** Every holder reports its size to one count for the node (`CoreMemory`), and asks it before it grows. The holders keep their own bounds. `Claim` orders what gives way first, as a kernel's watermarks do: idle replicas, subscriptions, ids and loads among what stays, and late seals, reads, requests and replication among what passes. What stays stops below all of the latter, so it cannot freeze a stream. Each loop has 24 MiB beyond the last watermark for the append and the reads that it has just admitted, and by default there is one loop for each 256 MiB of heap at most.
+
+| option, reasoned and not built | why not |
+|---|---|
+| Fractions that add up to one | Every documented limit would fall to a third, also on a node that reaches only one. |
+| One watermark for everything | Subscriptions never end, so they could hold a node at the mark, and have appends refused for good. |
+| Borrowing from the ports' part | Ids cannot be given back for four minutes, so callers would be evicted for another caller's import. |
+
+**Tests.** `CoreMemoryTest` is the case above, and now peaks at 63 MiB. `ShardMemoryTest` fills every claim in random orders, and `HeapPlanTest` adds the core to the other parts.
+
+**Cost.** A node that is near several bounds refuses sooner, with a retryable error. On 256 MiB, idle replicas are evicted from 34 MiB on, where it was 43. A small heap on a large machine has fewer loops by default. The cost in speed, a few reads of two shared counters for each append, was not measured.
+
+**What it does not show.** The sizes are the holders' own estimates. Small structures that are bounded by a count, such as questions for the registry, are not in the sum.
