@@ -21,9 +21,9 @@ public final class JournalWriter {
 
     /**
      * A disk whose every flush is slow gets the time of this many. Otherwise no stream could be led while most disks are like it. A
-     * batch that begins a segment takes two.
+     * batch that must wait for a new segment takes several.
      */
-    private static final int STALL_FLUSHES = 3;
+    private static final int STALL_FLUSHES = 10;
 
     private static final int MAX_BATCH_BYTES = 4 << 20;
 

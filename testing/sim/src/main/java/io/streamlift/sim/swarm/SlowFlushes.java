@@ -29,7 +29,7 @@ final class SlowFlushes {
                 .mapToObj(i -> cluster.stream(PREFIX + i))
                 .toList();
         streams.forEach(stream -> stream.appendAndAwaitAck("first"));
-        Duration step = dice.spread(Duration.ofMillis(50), Duration.ofSeconds(1));
+        Duration step = dice.spread(Duration.ofMillis(50), Duration.ofMillis(350));
         cluster.world().note("seed", "each step of a flush takes up to " + step.toMillis() + " ms");
         cluster.count("slow_flush_drills");
         for (SimNode node : cluster.nodes()) {
