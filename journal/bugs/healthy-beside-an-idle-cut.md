@@ -6,7 +6,7 @@
 
 **Cause.** A node pinged only the peers that it had lately dealt with, and followers send each other nothing.
 
-**Fix.** The answer to a heartbeat names the nodes that share a quorum with this one, beside the dead ones that it already named (`Lookouts`). The node keeps pinging them all.
+**Fix.** The answer to a heartbeat names the nodes that share a quorum with this one, beside the dead ones that it already named (`FellowMembers`). The node keeps pinging them all.
 
 **Not chosen.** Pinging every node in turn would [connect all nodes to each other](../few-peers.md), and would report cuts that no stream can meet.
 

@@ -3,7 +3,10 @@ package io.streamlift.sim.scenario;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.sim.cluster.SimClient;
+import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.known.ExpectedToFail;
@@ -26,6 +29,18 @@ class OverloadIssues {
         List<SimClient.Outcome> _ = appendForAMinute();
 
         assertThat(cluster.registry().isReady(cluster.node("a"))).isTrue();
+    }
+
+    @Test
+    void aWrittenStreamMovesThoughEveryRoundTripTakesTwoSeconds() {
+        for (SimNode from : cluster.nodes()) {
+            cluster.nodes().forEach(to -> from.endpoint().to(to.endpoint()).lagBy(ofMillis(1_000)));
+        }
+        cluster.startWave(WaveSpec.of(Selection.ofPrefix(""), 3));
+
+        List<SimClient.Outcome> _ = appendForAMinute();
+
+        assertThat(stream.quorum()).hasSize(3);
     }
 
     private void slowEachStepOfAFlushTo(int millis) {
