@@ -17,4 +17,4 @@ The first form of the third fix began the wait again at every confirmation. That
 
 **Cost.** A recovery that loses ids can wait four minutes after `node confirm-stopped`. The third and fourth fixes apply from the third cluster version.
 
-**What is left.** A node tells its witnesses nothing for a replicated stream. So a copy of such a stream from after the last heartbeat still passes for the last disk, if no other copy has more.
+**What is left.** A node tells its witnesses nothing for a replicated stream. So a copy of such a stream from after the last heartbeat still passed for the last disk, [until later](late-copy-passes-for-the-last-disk.md).

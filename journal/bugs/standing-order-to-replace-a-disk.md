@@ -18,10 +18,10 @@ The node then runs the command's own recovery on that id's streams at factor 1 o
 
 **A mistake in the first fix.** The reset was confirmed by a second request. An outside test showed that the stream's node never heard of that, so a tail from a bare position needed the registry. A kill between the two requests would have left the reset unconfirmed. The recovery itself now says that it is whole.
 
-**What remains.** After a crash, the true disk cannot be told from a copy that lacks its last flush: witnesses drop the events of a node that is retired. The operator must then order the recovery.
-So it is for streams that were created on the stand-in, whose directory the mount hides.
+**After a crash** the true disk could at first not be told from a copy that lacks its last flush, since witnesses dropped the events of a node that was retired. They [now keep them](late-copy-passes-for-the-last-disk.md), so that case recovers too.
+
+**What remains.** The operator must order the recovery of a stream at factor 2 whose members both crashed and were both replaced. So it is for streams that were created on the stand-in, whose directory the mount hides.
 
 **Tests.** `ReturnedDiskTest` and `ReturnedDiskCheckTest`. The fault run's `unmounted_volume` now waits for these recoveries, and excuses no loss by them.
-`FrozenStreamIssues.aCrashedNodeThatMayReplaceItsDiskServesAgainOnceItsVolumeIsMounted` is expected to fail.
 
 **Cost.** One new query, which waits for the third cluster version. The recovery reads the old journal in the node's heap, and needs room for a second copy of the streams. The HTTP port says "starting" until it ends, for at most 10 s.

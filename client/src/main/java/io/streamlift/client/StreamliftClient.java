@@ -311,6 +311,14 @@ public final class StreamliftClient implements AutoCloseable {
                         answer -> Answers.expect(Response.CopyPart.class, answer)));
     }
 
+    /** Reads what one node holds of another's last events, for an operator's recovery. See {@link Request.ReadHeldEvents}. */
+    public CompletableFuture<Response.HeldEvents> readHeldEvents(int witness, int owner) {
+        return viewThat(view -> view.node(witness) != null)
+                .thenCompose(view -> call(
+                        (core, timeout, to) -> core.readHeldEvents(witness, owner, timeout, to),
+                        answer -> Answers.expect(Response.HeldEvents.class, answer)));
+    }
+
     /** Gives the node of that id part of a lost stream, for an operator's recovery. See {@link Request.Restore}. */
     public CompletableFuture<Response.Inspected> restore(
             int node,

@@ -126,6 +126,9 @@ public final class ClientSession {
                 caller.send(new Response.Pong(id, context.membership.view().version()));
             case Request.SyncTokens sync ->
                 caller.send(new Response.Failure(sync.id(), ErrorCode.INVALID, "this node checks no tokens"));
+            case Request.ReadHeldEvents(long id, int owner) ->
+                caller.send(new Response.HeldEvents(
+                        id, Objects.requireNonNull(node.get()).agent().heldEventsOf(owner)));
             case Request.Deadline _ -> caller.send(new Response.Clock(clockMillis));
             case Request.FetchView fetch -> caller.send(answer(fetch, context.membership.views()));
             case Request.Administer administer -> shard.forward(administer, reply -> passOn(caller, administer, reply));

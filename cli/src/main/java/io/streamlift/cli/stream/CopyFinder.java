@@ -47,7 +47,8 @@ final class CopyFinder {
      * @param survivors the running nodes that hold a copy
      * @param restsOnUnfinished whether every copy is empty, or may not have caught up with a move
      * @param neverHadAnEvent whether the disks of all its members show that
-     * @param hasLatestCopy whether half of its members run or have their last disks here, and so one of any majority
+     * @param hasLatestCopy whether half of its members run or have disks here that are not known to be old
+     * @param hasAllAcknowledged see {@link CopyFinder#hasAllAcknowledged}
      * @param oldHolders the directories and nodes whose copies the stream's members are known to have outlived
      */
     record Found(
@@ -56,12 +57,14 @@ final class CopyFinder {
             boolean restsOnUnfinished,
             boolean neverHadAnEvent,
             boolean hasLatestCopy,
+            boolean hasAllAcknowledged,
             List<Holder> oldHolders) {}
 
     private final Session session;
     private final ClusterStatus status;
     private final List<OldDirectory> directories;
     private final Consumer<String> warnings;
+    private final LastDisks lastDisks;
     private final Map<Integer, Long> witnessedPositions = new ConcurrentHashMap<>();
     private final Set<Integer> warnedOf = ConcurrentHashMap.newKeySet();
 
@@ -70,6 +73,15 @@ final class CopyFinder {
         this.status = status;
         this.directories = directories;
         this.warnings = warnings;
+        lastDisks = new LastDisks(session, status, directories, warnings);
+    }
+
+    /** Whether half of the quorum, and so one of any majority, runs or has a directory here that is shown to have forgotten nothing. */
+    boolean hasAllAcknowledged(NodeList quorum) {
+        int whole = quorum.count(id -> ReplicaReport.infoOf(status, id).state() == NodeInfo.State.RETIRED
+                ? lastDisks.hasAllOf(id, quorum)
+                : !mayHaveForgotten(id, quorum));
+        return 2 * whole >= quorum.size();
     }
 
     Found find(StreamEntry stream) {
@@ -85,11 +97,14 @@ final class CopyFinder {
                 plan,
                 survivors,
                 plan.restsOnUnfinishedCopies(holder -> mayBeSyncNode(holder, stream)),
-                plan.showsNoEvent() && quorum.all(id -> survivors.contains(id) || hasLastDiskOf(id)),
+                plan.showsNoEvent()
+                        && hasAllAcknowledged(quorum)
+                        && quorum.all(id -> survivors.contains(id) || hasLastDiskOf(id)),
                 2
                                 * quorum.count(id -> !mayHaveForgotten(id, quorum)
                                         && holders.stream().anyMatch(holder -> mayBeLatestOf(id, holder)))
                         >= quorum.size(),
+                hasAllAcknowledged(quorum),
                 holders.stream()
                         .filter(holder -> quorum.all(id -> !mayBeLatestOf(id, holder)))
                         .toList());

@@ -44,6 +44,9 @@ record RecoveryPolicy(
     Decision decide(StreamRecord record, Found found) {
         RecoveryPlan<Holder> plan = found.plan();
         boolean mayBeEmpty = allowsEmpty || found.neverHadAnEvent();
+        if (isWhole && !found.hasAllAcknowledged()) {
+            return new Refuse("nothing shows that a copy has its last events; see `streamlift stream recover`");
+        }
         if (found.restsOnUnfinished() && !mayBeEmpty) {
             return new Refuse("no copy survives but one that may not have caught up, with " + keptBy(plan)
                     + "; see --from-dir, or accept that with --empty-on or --allow-empty");
@@ -91,6 +94,9 @@ record RecoveryPolicy(
                             ? " is older than the disks that were lost"
                             : " may have lagged")
                     + ", so any acknowledged events from position " + plan.end() + " on are given up");
+        } else if (best != null && !plan.isUnfinished() && !found.hasAllAcknowledged()) {
+            notes.add("it is unknown whether the stream went further on the disks that were lost, and any acknowledged"
+                    + " events from position " + plan.end() + " on are given up");
         }
         if (plan.firstPosition() > 0) {
             notes.add("those before position " + plan.firstPosition() + " are gone");

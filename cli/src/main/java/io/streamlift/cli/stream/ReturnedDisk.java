@@ -4,10 +4,13 @@ import io.streamlift.cli.session.Session;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.Identity;
 import io.streamlift.storage.disk.SetAsideDirectory;
@@ -24,8 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The recovery that a node makes by itself when its volume is back. A start without the volume has retired the old id, so the node has
- * joined anew and set its files aside. If the registry can show that those have all that the old id wrote, nothing is given up by
- * recovering its streams at factor 1 or 2, since each of their acknowledged events is on every member. Anything else is left to the operator.
+ * joined anew and set its files aside. Nothing is given up by recovering those of its streams at factor 1 or 2 of which a copy is
+ * {@linkplain CopyFinder#hasAllAcknowledged shown to be whole}. Anything else is left to the operator.
  */
 public final class ReturnedDisk {
     private static final Logger LOG = LoggerFactory.getLogger(ReturnedDisk.class);
@@ -87,10 +90,9 @@ public final class ReturnedDisk {
         try (OldDirectory directory = new OldDirectory(path, status.cluster(), LOG::warn)) {
             requireWhole(identity, directory.journalEnd());
             var finder = new CopyFinder(session, status, List.of(directory), LOG::warn);
-            return recoverAll(
-                    identity.node(),
-                    status,
-                    new StreamRecoverer(session, status, finder, RecoveryPolicy.WHOLE, null, true));
+            // That fails only while a witness is out of reach.
+            return finder.hasAllAcknowledged(NodeList.of(identity.node()))
+                    && recoverAll(identity.node(), status, finder);
         }
     }
 
@@ -100,21 +102,26 @@ public final class ReturnedDisk {
     }
 
     /** Says whether none is left. */
-    private boolean recoverAll(int oldId, ClusterStatus status, StreamRecoverer recoverer) {
+    private boolean recoverAll(int oldId, ClusterStatus status, CopyFinder finder) {
+        var recoverer = new StreamRecoverer(session, status, finder, RecoveryPolicy.WHOLE, null, true);
         long recovered = 0;
         long left = 0;
+        long doubtful = 0;
         StreamName after = null;
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             do {
                 var page = session.ask(
                         new AdminRequest.ListStreamsOn(oldId, after, PAGE_STREAMS), RegistryReply.Streams.class);
-                List<CompletableFuture<RecoveryResult>> begun = page.streams().stream()
+                List<StreamEntry> lost = page.streams().stream()
                         .filter(stream -> stream.record().factor() <= 2
                                 && status.needsRecovery(stream.record().quorum()))
-                        .map(stream -> CompletableFuture.supplyAsync(
-                                        () -> recoverer.recover(stream).result(), threads)
+                        .toList();
+                List<CompletableFuture<RecoveryResult>> begun = lost.stream()
+                        .filter(stream -> mayBeShownWhole(stream.record().quorum(), status, finder))
+                        .map(stream -> CompletableFuture.supplyAsync(() -> recover(stream, recoverer), threads)
                                 .exceptionally(failure -> RecoveryResult.brokeOff(stream, failure)))
                         .toList();
+                doubtful += lost.size() - begun.size();
                 for (CompletableFuture<RecoveryResult> each : begun) {
                     RecoveryResult result = each.join();
                     if (result.recovered()) {
@@ -126,7 +133,22 @@ public final class ReturnedDisk {
                 after = page.resumeAfter();
             } while (after != null);
         }
-        LOG.info("Recovered {} streams whole from {}, and {} are left", recovered, path, left);
+        LOG.info("Recovered {} streams whole from {}, and {} are left", recovered, path, left + doubtful);
+        if (left == 0 && doubtful > 0) {
+            throw new IllegalStateException("nothing shows that it has the last events of " + doubtful + " streams");
+        }
         return left == 0;
+    }
+
+    /** A member that is not retired may yet be proven. */
+    private static boolean mayBeShownWhole(NodeList quorum, ClusterStatus status, CopyFinder finder) {
+        return finder.hasAllAcknowledged(quorum)
+                || !quorum.all(id -> status.nodes().get(id - 1).info().state() == NodeInfo.State.RETIRED);
+    }
+
+    private static RecoveryResult recover(StreamEntry stream, StreamRecoverer recoverer) {
+        StreamRecoverer.Attempt attempt = recoverer.recover(stream);
+        RecoveryResult result = attempt.result();
+        return attempt.waitMillis() > 0 ? RecoveryResult.staysLost(stream, result.note(), result.replicas()) : result;
     }
 }

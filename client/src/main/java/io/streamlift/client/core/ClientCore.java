@@ -154,6 +154,12 @@ public final class ClientCore {
                 new NodeCall(node, id -> new Request.ReadCopy(id, stream, from, true), deadline(timeoutMillis), to));
     }
 
+    /** Answers that witness's {@code HeldEvents}, or {@code Failure}. */
+    public void readHeldEvents(int witness, int owner, long timeoutMillis, Consumer<Response> to) {
+        dispatcher.dispatch(
+                new NodeCall(witness, id -> new Request.ReadHeldEvents(id, owner), deadline(timeoutMillis), to));
+    }
+
     /** Answers that node's {@code Inspected}, or {@code Failure}. See {@link Request.Restore}. */
     public void restore(
             int node,

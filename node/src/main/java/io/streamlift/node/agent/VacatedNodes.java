@@ -44,6 +44,7 @@ final class VacatedNodes {
         this.storage = storage;
         this.vacated = vacated;
         this.save = save;
+        nextQuestionMillis = home.nowMillis();
     }
 
     NodeList all() {

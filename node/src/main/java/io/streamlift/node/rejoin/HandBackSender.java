@@ -3,16 +3,20 @@ package io.streamlift.node.rejoin;
 import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.WitnessSet;
+import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.storage.NodeStorage;
 import io.streamlift.storage.WitnessStatement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * A witness's side of handing events back. An owner's next statement usually takes their place within milliseconds. Events that have
- * stayed from one heartbeat to the next are offered to their owner, until it lets them go or is retired: see {@link HandBackReceiver}.
+ * stayed from one heartbeat to the next are offered to their owner, until it lets them go: see {@link HandBackReceiver}. Those of a
+ * retired owner are kept for a recovery, until none of its streams is lost.
  */
 public final class HandBackSender {
     /** An owner that has restarted is waiting, so its return is looked for often. */
@@ -23,6 +27,7 @@ public final class HandBackSender {
     private final ShardContext home;
     private final NodeStorage storage;
     private final HandBackRelay relay;
+    private final Supplier<NodeList> vacated;
     private final Runnable dropped;
     private final Map<Integer, Long> offeredMillis = new HashMap<>();
     private List<WitnessStatement> lastSeen;
@@ -31,7 +36,9 @@ public final class HandBackSender {
     private boolean checking;
 
     /** {@code dropped} is told when events have gone, since this node's testimony may then count. */
-    public HandBackSender(ShardContext home, NodeStorage storage, HandBackRelay relay, Runnable dropped) {
+    public HandBackSender(
+            ShardContext home, NodeStorage storage, HandBackRelay relay, Supplier<NodeList> vacated, Runnable dropped) {
+        this.vacated = vacated;
         this.relay = relay;
         this.home = home;
         this.storage = storage;
@@ -56,9 +63,23 @@ public final class HandBackSender {
         }
     }
 
+    /** The runs of all the owner's loops, one after another. */
+    public byte[] eventsOf(int owner) {
+        WireWriter runs = new WireWriter();
+        storage.heldEvents().stream()
+                .filter(statement -> statement.disk().node() == owner)
+                .forEach(statement -> runs.raw(statement.events(), 0, statement.events().length));
+        return runs.toByteArray();
+    }
+
+    private boolean awaitsRecovery(int owner) {
+        return home.membership.view().isRetired(owner) && !vacated.get().contains(owner);
+    }
+
     private void check() {
         List<WitnessStatement> held = storage.heldEvents();
         stale = stale.stream()
+                .filter(old -> !awaitsRecovery(old.disk().node()))
                 .filter(old -> held.stream().anyMatch(now -> now.covers(old) && old.covers(now)))
                 .toList();
         stale.stream().map(statement -> statement.disk().node()).distinct().forEach(this::offerTo);

@@ -231,6 +231,9 @@ public sealed interface Request {
      */
     record ReadCopy(long id, StreamName stream, long from, boolean withNotes) implements ForStream {}
 
+    /** Asks a witness for the events that it holds of that retired node, for a recovery. Answered by {@code HeldEvents}. */
+    record ReadHeldEvents(long id, int owner) implements Request {}
+
     /**
      * Gives this very node part of a lost stream, with the events' own times, ahead of a recovery onto that node. The
      * part must not begin beyond what the node has been given of this copy in this boot, and what it has already is

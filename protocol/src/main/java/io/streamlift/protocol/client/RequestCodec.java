@@ -32,6 +32,7 @@ final class RequestCodec {
     private static final int DEADLINE = 13;
     private static final int RESTORE_WITH_NOTES = 20;
     private static final int READ_COPY_WITH_NOTES = 21;
+    private static final int READ_HELD_EVENTS = 22;
     private static final int RETAIN_EXCLUSIVE = 28;
     private static final int RETAIN_WITH_METADATA = 29;
     private static final int IMPORT = 34;
@@ -128,6 +129,9 @@ final class RequestCodec {
         } else if (request instanceof Request.ReadCopy read) {
             writeHead(read.withNotes() ? READ_COPY_WITH_NOTES : READ_COPY, request, out);
             out.varint(read.from());
+        } else if (request instanceof Request.ReadHeldEvents read) {
+            writeHead(READ_HELD_EVENTS, read, out);
+            out.varint(read.owner());
         } else if (request instanceof Request.Credit credit) {
             writeHead(CREDIT, credit, out);
             out.varint(credit.bytes());
@@ -171,6 +175,7 @@ final class RequestCodec {
                 long from = in.varlong();
                 yield new Request.ReadCopy(id, name(id, name), from, kind == READ_COPY_WITH_NOTES);
             }
+            case READ_HELD_EVENTS -> new Request.ReadHeldEvents(id, in.varint());
             case SYNC_TOKENS -> new Request.SyncTokens(id, in.varint(), in.varlong(), in.varint());
             case PING -> new Request.Ping(id);
             case DEADLINE -> new Request.Deadline(in.varlong());

@@ -161,6 +161,9 @@ public sealed interface Response {
             byte[] notes)
             implements Response {}
 
+    /** The last events at factor 1 that a node gave this witness, which only nodes and recoveries decode. */
+    record HeldEvents(long id, byte[] runs) implements Response {}
+
     /**
      * Flow control, which answers no request: how many requests the connection may have unanswered from now on.
      *

@@ -34,6 +34,7 @@ final class ResponseCodec {
     private static final int COPY_PART = 15;
     private static final int CLOCK = 16;
     private static final int COPY_PART_WITH_NOTES = 20;
+    private static final int HELD_EVENTS = 22;
     private static final int TOKENS_SYNCED = 32;
     private static final int VIEW_CHANGED = 36;
     private static final int SURVEYED = 44;
@@ -109,6 +110,9 @@ final class ResponseCodec {
             if (part.notes().length > 0) {
                 out.bytes(part.notes());
             }
+        } else if (response instanceof Response.HeldEvents held) {
+            writeHead(HELD_EVENTS, response, out);
+            out.bytes(held.runs());
         } else if (response instanceof Response.Retained retained) {
             writeHead(RETAINED, response, out);
             retained.record().write(out);
@@ -193,6 +197,7 @@ final class ResponseCodec {
                         in.bytes(),
                         EventBlock.read(in),
                         kind == COPY_PART ? new byte[0] : in.bytes());
+            case HELD_EVENTS -> new Response.HeldEvents(id, in.bytes());
             case RETAINED -> new Response.Retained(id, StreamRecord.read(in), in.varlong(), in.varlong(), in.bool());
             case SURVEYED ->
                 new Response.Surveyed(

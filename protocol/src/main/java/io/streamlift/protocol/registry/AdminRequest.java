@@ -268,8 +268,11 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** How far the journal of the node with this id is known to have come. Answered {@code WitnessedPosition}. */
     record GetWitnessedPosition(int node) implements AdminRequest {}
 
+    /** Answered {@code LastWord} if anything shows where the journal of this retired node ended, and otherwise {@code Done} with the reason. */
+    record GetLastWord(int node) implements AdminRequest {}
+
     /**
-     * Answered {@code Done} if a directory that ends there has all that its node ever wrote, and that node was retired only because
+     * Answered {@code Done} if a directory that ends there reaches its node's {@code LastWord}, and that node was retired only because
      * another directory stood in for it for a while. Otherwise it is rejected.
      */
     record CheckReturnedDisk(DiskWatermark disk) implements AdminRequest {}

@@ -76,6 +76,11 @@ final class RecoveryCodec {
                 AdminRequest.CheckReturnedDisk.class,
                 in -> new AdminRequest.CheckReturnedDisk(DiskWatermark.read(in)),
                 (check, out) -> check.disk().write(out));
+        codec.add(
+                168,
+                AdminRequest.GetLastWord.class,
+                in -> new AdminRequest.GetLastWord(in.fixed32()),
+                (get, out) -> out.fixed32(get.node()));
     }
 
     private static void writeChecked(CheckedRecovery checked, WireWriter out) {

@@ -19,7 +19,11 @@ public final class Testimonies {
     }
 
     boolean suffice(NodeEntry owner) {
-        return missing(owner, counted(owner)).isEmpty();
+        return suffice(owner, counted(owner));
+    }
+
+    boolean suffice(NodeEntry owner, NodeList members) {
+        return missing(owner, members).isEmpty();
     }
 
     /** The members whose word does not count for the disk so far, whether or not it is needed. */
@@ -79,9 +83,11 @@ public final class Testimonies {
     }
 
     private NodeList counted(NodeEntry owner) {
-        return nodes.hasThirdVersion()
-                ? owner.testified.filter(id -> hasRunOn(nodes.get(id), owner) || isCredible(nodes.get(id)))
-                : owner.testified;
+        return nodes.hasThirdVersion() ? credibleAmong(owner, owner.testified) : owner.testified;
+    }
+
+    NodeList credibleAmong(NodeEntry owner, NodeList members) {
+        return members.filter(id -> hasRunOn(nodes.get(id), owner) || isCredible(nodes.get(id)));
     }
 
     /** Whether one process is known to have done all its witnessing since the owner last reported. The disk that it started on is then of no account. */

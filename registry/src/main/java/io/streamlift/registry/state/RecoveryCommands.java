@@ -12,7 +12,6 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.ConfirmReset;
 import io.streamlift.protocol.registry.AdminRequest.ListAwaitingReset;
 import io.streamlift.protocol.registry.AdminRequest.Recover;
-import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.NodeRequest.CheckedRecovery;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Records;
@@ -20,7 +19,6 @@ import io.streamlift.protocol.registry.RegistryReply.RecoveryWait;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.command.Rejection;
-import io.streamlift.registry.nodes.Testimonies;
 import io.streamlift.registry.nodes.UnfencedQuorum;
 import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.NodeEntry;
@@ -34,9 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Forced recoveries of lost streams, and the operator's word that their subscribers were reset. */
 final class RecoveryCommands {
-    /** Witnesses that run testify within a second or two. */
-    private static final long LAST_WORD_MILLIS = 3_000;
-
     private final Tables tables;
     private final NodeTable nodes;
     private final RecordChanges changes;
@@ -169,38 +164,6 @@ final class RecoveryCommands {
                         || checked.endBoot() == nodes.get(lost.quorum().get(0)).boot);
         long certainEnd = isLastWord ? checked.ownedEnd() : checked.committedEnd();
         return Math.min(Math.max(certainEnd, checked.recovery().firstPosition()), Limits.MAX_POSITION);
-    }
-
-    RegistryReply witnessedPosition(int node) {
-        require(nodes.exists(node), "no node has that id");
-        long now = tables.globals.nowMillis;
-        if (now - nodes.get(node).downMillis < LAST_WORD_MILLIS
-                && Testimonies.owingLastWord(nodes, nodes.get(node))
-                                .count(id -> nodes.get(id).mayBeRunning(now))
-                        > 0) {
-            return new RegistryReply.Unavailable("the node's witnesses are about to say how far it came");
-        }
-        return new RegistryReply.WitnessedPosition(nodes.get(node).witnessedPosition);
-    }
-
-    /** Only a farewell shows where a journal ended, and only that of a disk which was in no doubt shows that it had forgotten nothing. */
-    RegistryReply checkReturned(DiskWatermark disk) {
-        require(nodes.exists(disk.node()), "no node has that id");
-        NodeEntry node = nodes.get(disk.node());
-        require(
-                node.isRetired()
-                        && nodes.all().stream()
-                                .anyMatch(standIn -> standIn.seat == node.seat
-                                        && standIn.id() > node.id()
-                                        && standIn.joinedViewVersion < node.retiredViewVersion
-                                        && standIn.isRetired()),
-                "no other directory has stood in for it");
-        require(node.farewell, "its node did not stop cleanly, so nothing shows that it has the last events");
-        require(disk.boot() == node.boot && disk.position() >= node.witnessedPosition, "it is an old copy");
-        require(
-                !node.awaitsTestimony() && node.disk.owed.isEmpty() && node.compared && node.health.isProven(),
-                "its node had crashed before, and was not verified when it stopped");
-        return new RegistryReply.Done("it has all that its node wrote");
     }
 
     RegistryReply waitOf(StreamName stream) {

@@ -48,13 +48,20 @@ public final class DiskEvidence {
     /** Whether it was retired under the third version, and no stream that waits for this disk has been recovered since. */
     public boolean vouchCanStandIn;
 
+    /** Whether it was retired under the third version. Witnesses of earlier releases dropped its events then. */
+    public boolean witnessesKeepEvents;
+
     public boolean isOwedTestimonyBy(int witness) {
         return owed.stream().anyMatch(each -> each.witnesses().contains(witness));
     }
 
     /** Whether any of the fields that only the third version sets has a value. Otherwise the row keeps its earlier bytes. */
     boolean hasThirdVersionFields() {
-        return bootedProcess != null || restartPosition != 0 || !owed.isEmpty() || vouchCanStandIn;
+        return bootedProcess != null
+                || restartPosition != 0
+                || !owed.isEmpty()
+                || vouchCanStandIn
+                || witnessesKeepEvents;
     }
 
     void readThirdVersionFields(WireReader in) {
@@ -62,6 +69,7 @@ public final class DiskEvidence {
         restartPosition = in.varlong();
         owed = in.list(OwedTestimony::read);
         vouchCanStandIn = in.bool();
+        witnessesKeepEvents = in.bool();
     }
 
     void writeThirdVersionFields(WireWriter out) {
@@ -72,6 +80,7 @@ public final class DiskEvidence {
         out.varint(restartPosition);
         out.list(owed, OwedTestimony::write);
         out.bool(vouchCanStandIn);
+        out.bool(witnessesKeepEvents);
     }
 
     void read(WireReader in) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest.CheckReturnedDisk;
+import io.streamlift.protocol.registry.AdminRequest.GetLastWord;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.RegistryReply;
 import org.junit.jupiter.api.Test;
@@ -33,18 +34,31 @@ class ReturnedDiskCheckTest {
     }
 
     @Test
-    void noneAfterACrash() {
+    void afterACrashItsWitnessesSpeakForItsStreamsAtFactorOne() {
         startWithoutTheVolumeAndThenWithIt();
+        scene.pass(1_000);
 
-        assertThat(scene.rejection(TRUE_DISK)).contains("did not stop cleanly");
+        assertThat(scene.ask(TRUE_DISK)).isInstanceOf(RegistryReply.Done.class);
+        assertThat(lastWord().coversReplicated()).isFalse();
+        assertThat(lastWord().witnesses().stream()).containsExactlyInAnyOrder(2, 3);
     }
 
     @Test
-    void noneOfANodeThatStoppedUnproven() {
+    void nothingIsShownWhileThoseWitnessesAreDown() {
+        startWithoutTheVolumeAndThenWithIt();
+        scene.kill(2);
+        scene.kill(3);
+
+        assertThat(scene.ask(TRUE_DISK)).isInstanceOf(RegistryReply.Unavailable.class);
+        assertThat(scene.ask(new GetLastWord(1))).isInstanceOf(RegistryReply.Done.class);
+    }
+
+    @Test
+    void theFarewellOfANodeThatStoppedUnprovenSaysNothingOfItsReplicatedStreams() {
         sayFarewell(false);
         startWithoutTheVolumeAndThenWithIt();
 
-        assertThat(scene.rejection(TRUE_DISK)).contains("not verified");
+        assertThat(lastWord().coversReplicated()).isFalse();
     }
 
     @Test
@@ -54,6 +68,10 @@ class ReturnedDiskCheckTest {
         startWithoutTheVolumeAndThenWithIt();
 
         assertThat(scene.rejection(TRUE_DISK)).contains("stood in");
+    }
+
+    private RegistryReply.LastWord lastWord() {
+        return (RegistryReply.LastWord) scene.ask(new GetLastWord(1));
     }
 
     private void sayFarewell(boolean compared) {

@@ -6,22 +6,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.local.LocalProcess;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node with {@code --replace-lost-disk} starts once without its volume, and then with it again. */
 class ReturnedDiskTest {
     private static final List<String> STREAMS = List.of("one/1", "two/1");
 
-    @Test
-    void itsStreamsServeWholeWithNoCommand() throws Exception {
-        try (TestCluster cluster = new TestCluster("returned-disk", 3, true)) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itsStreamsServeWholeWithNoCommand(boolean crashed) throws Exception {
+        try (TestCluster cluster = new TestCluster("returned-disk-" + crashed, 3, true)) {
             cluster.appendToEach(STREAMS);
             cluster.wave("one/", 1, "node-1");
             cluster.wave("two/", 2, "node-1", "node-2");
             cluster.appendToEach(STREAMS);
             LocalProcess node = cluster.local.process("node-1");
             Path volume = node.dataDir().resolveSibling("volume");
-            node.stop();
+            if (crashed) {
+                node.kill();
+                node.clearSharedMemory();
+            } else {
+                node.stop();
+            }
             node.copyDataTo(volume);
             node.wipe();
             node.start();

@@ -39,23 +39,6 @@ class FrozenStreamIssues {
     }
 
     @Test
-    void aCrashedNodeThatMayReplaceItsDiskServesAgainOnceItsVolumeIsMounted() {
-        stream.appendAndAwaitAck("first");
-        SimNode a = cluster.node("a");
-        a.crash();
-        var volume = a.backUp();
-        a.wipeDisk();
-        a.start();
-        cluster.runFor(ofSeconds(15));
-
-        a.restore(volume);
-        a.start();
-        cluster.runFor(ofSeconds(15));
-
-        assertThat(stream.tryReadAll()).as("a read").isPresent();
-    }
-
-    @Test
     void aSoleOwnerThatReachesNobodyButItsClientsServesThem() {
         cluster.runFor(ofSeconds(3));
 

@@ -380,14 +380,19 @@ class HandBackTest {
     }
 
     @Test
-    void theyDropThoseOfAnOwnerThatIsRetired() {
+    void theyKeepThoseOfARetiredOwnerUntilItsStreamsAreRecovered() {
         stream.appendAndAwaitAck("last");
         a.crash();
         cluster.runFor(ofSeconds(10));
         assertThat(holders()).isNotEmpty();
 
         a.retire();
-        cluster.runFor(ofSeconds(3));
+        cluster.runFor(ofSeconds(2));
+        assertThat(holders()).isNotEmpty();
+
+        stream.recover(stream.planRecovery(List.of()), cluster.node("b"));
+        // A witness asks about a retired node at least once a minute.
+        cluster.runFor(ofSeconds(63));
 
         assertThat(holders()).isEmpty();
     }
