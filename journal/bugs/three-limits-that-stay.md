@@ -1,9 +1,8 @@
 # Three limits of the core that stay
 
-**Found by** a review of the faults that the manual of 70ac8b2b admits. Each now has a test that is expected to fail. No fix was built for any of them.
+**Found by** a review of the faults that the manual of 70ac8b2b admits. Each now has a test that is expected to fail.
 
-**A reverted machine passes for a paused one** (`PutBackIssues`). Where nobody in reach heard more, [no fix is possible](machine-put-back-with-its-memory.md). Two further cases could be narrowed.
-A peer that has restarted remembers only what it witnessed at factor 1. Saving what it has heard of every node would help, but a power cut takes the end of that unless it is flushed before each acknowledgement. And a node that stays cut off until it has run and written as much as it lost overtakes both counters. Registry members avoid that by counting what each has heard of the other, which for nodes needs a new field in every frame.
+**A reverted machine passes for a paused one** (`PutBackIssues`). Where nobody in reach heard more, [no fix is possible](machine-put-back-with-its-memory.md). Two further cases [were fixed later](reverted-machine-outwaits-its-peers.md).
 
 **A lone survivor of the registry that lacks a command stops for good** (`lone-registry-survivor-stops-for-good`). [Going on cannot be made right](no-way-on-from-a-registry-that-is-behind.md). Its directory is marked unfit but not changed further, and no copy of it could serve either, since the same node would refuse that one too.
 What `--trust-this-directory` spoils is only its use as a voter, should a newer directory turn up. That one has all of its records, and can be trusted alone. A salvage could take metadata and settings from the unfit directory, but could not say that they are the latest.

@@ -4,6 +4,7 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -71,6 +72,12 @@ public interface NodeStorage {
                 .distinct()
                 .toArray());
     }
+
+    /** What earlier processes have given to {@link #saveHeard}. */
+    Map<Integer, Heard> heard();
+
+    /** Keeps what has been heard of each peer, if it can. One loop calls it while shards run. It blocks only if the file must be made anew. */
+    void saveHeard(Map<Integer, Heard> peers);
 
     /** Opens one shard's access. Its callbacks run on {@code loop}. */
     ShardStorage openShard(Executor loop);

@@ -80,7 +80,11 @@ final class OfflineBackup {
                 .flatMap(StoppedNode::statements)
                 .sorted(Comparator.comparingLong(WitnessStatement::serial))
                 .toList();
+        List<DiskWatermark> heard = nodes.stream().flatMap(StoppedNode::heard).toList();
         for (StoppedNode node : nodes) {
+            if (heard.stream().anyMatch(node::isBehind)) {
+                old.add(node);
+            }
             for (WitnessStatement statement : statements) {
                 if (node.isBehind(statement.reached())) {
                     old.add(node);

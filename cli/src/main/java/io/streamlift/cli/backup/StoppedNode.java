@@ -100,6 +100,10 @@ final class StoppedNode {
                 .filter(statement -> statement.disk().node() != NodeList.NOBODY);
     }
 
+    Stream<DiskWatermark> heard() {
+        return directory.files().heard().stream();
+    }
+
     /** Whether its node has stated that it had come further than this directory has. */
     boolean isBehind(DiskWatermark stated) {
         return stated.node() == id

@@ -1,8 +1,11 @@
 package io.streamlift.node.peer;
 
 import io.streamlift.protocol.registry.DiskWatermark;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.storage.Heard;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -11,40 +14,21 @@ import java.util.function.Consumer;
 /**
  * Notices that this machine has been put back together with its memory, which nothing on the machine itself can show (P5).
  * Whoever answers the node says how far it has heard it come. If that is further than the node has come, it has lost part of its past.
- * Any thread may use it.
+ *
+ * <p>Heartbeats and the journal go on while a node is cut off, and would overtake what its peers have heard. So it also counts
+ * <i>rounds</i> with each peer: the next begins only when the peer has echoed the last. That is the rule of
+ * testing/spec/model/putback.pml. Any thread may use it.
  */
 public final class RollbackDetector {
     /** Ten seconds of heartbeats. Nobody waits for a frame that others have overtaken by so much. */
     private static final long STALE_BEATS = 20;
-
-    /**
-     * The most that one node has heard of another.
-     *
-     * @param beat the number of its latest heartbeat in that boot
-     * @param formerPosition how far its journal came in the boot just before, or 0
-     */
-    public record Heard(int boot, long beat, long position, long formerPosition) {
-        public static final Heard NOTHING = new Heard(0, 0, 0, 0);
-
-        private Heard and(Heard news) {
-            if (news.boot != boot) {
-                return news.boot < boot
-                        ? this
-                        : new Heard(news.boot, news.beat, news.position, positionIn(news.boot - 1));
-            }
-            return new Heard(boot, Math.max(beat, news.beat), Math.max(position, news.position), formerPosition);
-        }
-
-        private long positionIn(int thatBoot) {
-            return thatBoot == boot ? position : thatBoot == boot - 1 ? formerPosition : 0;
-        }
-    }
 
     private final int boot;
     private final int vouchedBoot;
     private final long startPosition;
     private final Consumer<String> exposed;
     private final Map<Integer, Heard> peers = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> echoedRounds = new ConcurrentHashMap<>();
     private final AtomicBoolean broken = new AtomicBoolean();
     private volatile long beat;
     private final AtomicLong position;
@@ -61,9 +45,11 @@ public final class RollbackDetector {
         this.exposed = exposed;
     }
 
-    /** Takes what earlier processes on this disk have witnessed, so that a restart does not make this node forget a peer's past. */
-    public void recall(List<DiskWatermark> witnessed) {
-        witnessed.forEach(disk -> peers.merge(disk.node(), new Heard(disk.boot(), 0, disk.position(), 0), Heard::and));
+    /** Takes what earlier processes on this disk have heard and witnessed, so that a restart does not make this node forget a peer's past. */
+    public void recall(Map<Integer, Heard> heard, List<DiskWatermark> witnessed) {
+        peers.putAll(heard);
+        witnessed.forEach(
+                disk -> peers.merge(disk.node(), new Heard(disk.boot(), 0, disk.position(), 0, 0), Heard::and));
     }
 
     /** Numbers a heartbeat. Only one thread may. */
@@ -89,16 +75,37 @@ public final class RollbackDetector {
         return peers.getOrDefault(peer, Heard.NOTHING);
     }
 
+    public Map<Integer, Heard> heardOfAll() {
+        return new TreeMap<>(peers);
+    }
+
+    public long roundWith(int peer) {
+        return echoedRounds.getOrDefault(peer, 0L) + 1;
+    }
+
     /** Notes a frame's sender, and says whether this node may go on. */
     public boolean holdsBefore(Sender sender) {
-        peers.merge(sender.node(), new Heard(sender.boot(), sender.beat(), sender.journalPosition(), 0), Heard::and);
+        peers.merge(
+                sender.node(),
+                new Heard(sender.boot(), sender.beat(), sender.journalPosition(), 0, sender.round()),
+                Heard::and);
         Heard ofUs = sender.heardOfReceiver();
         long formerPosition = vouchedBoot == 0 ? 0 : ofUs.positionIn(vouchedBoot);
         if (formerPosition > startPosition) {
             expose("node " + sender.node() + " has seen its journal reach position " + formerPosition
                     + ", and it started at " + startPosition);
         }
-        return ofUs.boot() == boot ? holdsBefore("node " + sender.node(), ofUs.beat(), ofUs.position()) : holds();
+        if (ofUs.boot() != boot) {
+            return holds();
+        }
+        long round = roundWith(sender.node());
+        if (ofUs.round() > round) {
+            expose("node " + sender.node() + " has had " + ofUs.round() + " exchanges with it, and it remembers "
+                    + round);
+        } else if (ofUs.round() == round) {
+            echoedRounds.merge(sender.node(), round, Math::max);
+        }
+        return holdsBefore("node " + sender.node(), ofUs.beat(), ofUs.position());
     }
 
     /** Says whether this node may go on, now that somebody has heard that heartbeat and position of its present boot.
@@ -110,7 +117,9 @@ public final class RollbackDetector {
             expose(who + " has seen its journal reach position " + heardPosition + ", and it is only at " + told);
         }
         long sent = beat;
-        if (heardBeat > sent) {
+        if (heardBeat == RegistryReply.Pulse.PUT_BACK) {
+            expose(who + " has given it answers that it does not remember");
+        } else if (heardBeat > sent) {
             expose(who + " has heard its heartbeat " + heardBeat + ", and it has sent only " + sent);
         }
         return holds();
@@ -129,10 +138,15 @@ public final class RollbackDetector {
         return !broken.get();
     }
 
-    /** Whether the frame is from long before others that have arrived. Its sender may have been put back, and not know yet. */
+    /**
+     * Whether the frame is from long before others that have arrived, or from well after them and yet from an earlier round. Its sender
+     * may have been put back, and not know yet.
+     */
     public boolean isStale(Sender sender) {
         Heard heard = heardOf(sender.node());
-        return sender.boot() == heard.boot() && sender.beat() < heard.beat() - STALE_BEATS;
+        return sender.boot() == heard.boot()
+                && (sender.beat() < heard.beat() - STALE_BEATS
+                        || (heard.isPast(sender.round()) && sender.beat() > heard.beat() + 1));
     }
 
     private void expose(String evidence) {

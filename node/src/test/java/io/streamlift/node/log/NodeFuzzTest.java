@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.streamlift.node.peer.Connectivity;
 import io.streamlift.node.peer.PeerFrame;
-import io.streamlift.node.peer.RollbackDetector;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.storage.Heard;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -34,7 +34,8 @@ class NodeFuzzTest {
                                 true,
                                 Connectivity.LOSSY,
                                 6,
-                                new RollbackDetector.Heard(7, 8, 9, 10)))))
+                                11,
+                                new Heard(7, 8, 9, 10, 12)))))
                 .toList();
     }
 

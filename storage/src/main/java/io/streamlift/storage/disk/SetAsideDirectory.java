@@ -1,10 +1,12 @@
 package io.streamlift.storage.disk;
 
+import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.Identity;
 import io.streamlift.storage.WitnessStatement;
+import io.streamlift.storage.engine.HeardFile;
 import io.streamlift.storage.engine.IdentityFile;
 import io.streamlift.storage.engine.StoppedWitness;
 import io.streamlift.storage.engine.WitnessStore;
@@ -89,6 +91,14 @@ public final class SetAsideDirectory implements AutoCloseable {
     /** What other nodes had last stated to this one. It is complete only after the {@link #replay}. */
     public List<WitnessStatement> witnessed() {
         return witness.statements();
+    }
+
+    /** How far it had heard its peers' journals come, up to some seconds before a crash. */
+    public List<DiskWatermark> heard() {
+        return HeardFile.read(folder).entrySet().stream()
+                .map(peer -> new DiskWatermark(
+                        peer.getKey(), peer.getValue().boot(), peer.getValue().position()))
+                .toList();
     }
 
     public States states() {

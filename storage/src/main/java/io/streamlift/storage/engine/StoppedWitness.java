@@ -6,10 +6,10 @@ import java.util.List;
 
 /** What a directory on which no node runs had witnessed of other nodes. Its file may lack the last statements, which its journal has. */
 public final class StoppedWitness {
-    private final WitnessTable table;
+    private final WitnessTable table = new WitnessTable();
 
     public StoppedWitness(Folder folder) {
-        table = new WitnessFile(folder).read();
+        new MirroredFile(folder, WitnessStore.FILE).read(table::merge);
     }
 
     /** Takes a batch of the journal that {@linkplain WitnessStore#isStatement is a statement}. */

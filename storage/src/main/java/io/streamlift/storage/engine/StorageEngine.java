@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.DamagedException;
+import io.streamlift.storage.Heard;
 import io.streamlift.storage.Identity;
 import io.streamlift.storage.NoRoomException;
 import io.streamlift.storage.NodeStorage;
@@ -52,6 +53,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
     private @Nullable SealedStore store;
     private @Nullable Recovery replayed;
     private @Nullable WitnessStore witnesses;
+    private @Nullable HeardFile heardFile;
     private volatile @Nullable Running running;
     private boolean foundNoRoom;
 
@@ -172,6 +174,18 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
     }
 
     @Override
+    public synchronized Map<Integer, Heard> heard() {
+        return HeardFile.read(volume.folder());
+    }
+
+    @Override
+    public synchronized void saveHeard(Map<Integer, Heard> peers) {
+        if (!fuse.isBlown()) {
+            heardFile().save(peers);
+        }
+    }
+
+    @Override
     public synchronized ShardStorage openShard(Executor loop) {
         if (running == null) {
             running = start(requireNonNull(replayed, "shards are opened after the journal is replayed"));
@@ -216,6 +230,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
     /** Makes the seals so far durable, which shortens the next replay. No worker may be running a task. */
     public synchronized void flush() {
         if (store != null && running != null && !fuse.hasFailed() && !running.isMakingRoom()) {
+            heardFile().flush();
             spillNow();
         }
     }
@@ -227,6 +242,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         if (running != null) {
             running.journal.close();
             witnesses().close();
+            heardFile().close();
         }
         closeStore();
     }
@@ -333,6 +349,13 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
             witnesses = new WitnessStore(volume.folder(), workers.witness());
         }
         return witnesses;
+    }
+
+    private HeardFile heardFile() {
+        if (heardFile == null) {
+            heardFile = new HeardFile(volume.folder(), workers.witness());
+        }
+        return heardFile;
     }
 
     private void closeStore() {

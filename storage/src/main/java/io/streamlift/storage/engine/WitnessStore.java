@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * What other nodes have stated to this one of their journals. Any thread may use it.
  *
- * <p>A statement goes into this node's own journal, where it shares a flush with the node's other work. The {@link WitnessFile} is the
+ * <p>A statement goes into this node's own journal, where it shares a flush with the node's other work. The {@link MirroredFile} is the
  * checkpoint, and is saved before the journal may be recycled. The file takes a statement itself if the disk is too full for the journal to
  * grow, or if it does not name that node yet.
  *
@@ -28,6 +28,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class WitnessStore {
     private static final Logger LOG = LoggerFactory.getLogger(WitnessStore.class);
+
+    static final String FILE = "witnessed";
 
     /** A shard's batch begins with the length of a stream's name, which is never 0. */
     private static final byte[] BATCH_PREFIX = "\0witness".getBytes(StandardCharsets.US_ASCII);
@@ -50,10 +52,10 @@ public final class WitnessStore {
     private final Executor worker;
 
     /** Its lock is held during a save, and is taken before this object's. */
-    private final WitnessFile file;
+    private final MirroredFile file;
 
     // Guarded by this, which is never held during I/O.
-    private final WitnessTable latest;
+    private final WitnessTable latest = new WitnessTable();
     private final WitnessTable durable = new WitnessTable();
     private final ArrayDeque<Journalled> journalled = new ArrayDeque<>();
     private List<Runnable> awaitingSave = new ArrayList<>();
@@ -64,8 +66,8 @@ public final class WitnessStore {
 
     WitnessStore(Folder folder, Executor worker) {
         this.worker = worker;
-        file = new WitnessFile(folder);
-        latest = file.read();
+        file = new MirroredFile(folder, FILE);
+        file.read(latest::merge);
     }
 
     /** Whether a batch of the journal is a statement, and so no shard's. */

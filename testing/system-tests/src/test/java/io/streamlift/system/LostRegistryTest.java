@@ -150,6 +150,26 @@ class LostRegistryTest {
     }
 
     @Test
+    void soIsAnOldCopyOfANodeThatHadNoWitnesses() throws Exception {
+        try (TestCluster old = new TestCluster("lost-registry-unwitnessed", 3)) {
+            old.cli("settings --default-factor 3").succeeded();
+            old.appendToEach(List.of("s"));
+            LocalProcess home = old.homeOf("s");
+            home.pause();
+            home.copyDataTo(dir.resolve("copy"));
+            home.resume();
+            old.appendToEach(List.of("s"));
+            old.appendToEach(List.of("s"));
+            home.stop();
+            old.local.nodes().forEach(LocalProcess::stop);
+
+            home.restoreDataFrom(dir.resolve("copy"));
+
+            salvage(old.local.nodes()).failedSaying("it is an old copy");
+        }
+    }
+
+    @Test
     void aDiskThatWasReplacedIsNotMissed() throws Exception {
         try (TestCluster old = new TestCluster("lost-registry-replaced", 3)) {
             old.cli("settings --default-factor 3").succeeded();

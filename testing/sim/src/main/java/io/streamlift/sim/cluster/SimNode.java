@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.streamlift.node.peer.Connectivity;
 import io.streamlift.node.peer.PeerFrame;
 import io.streamlift.node.peer.PeerMessage;
-import io.streamlift.node.peer.RollbackDetector;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.DiskWatermark;
@@ -19,6 +18,7 @@ import io.streamlift.sim.world.Network;
 import io.streamlift.sim.world.SimProcess;
 import io.streamlift.sim.world.Violation;
 import io.streamlift.sim.world.World;
+import io.streamlift.storage.Heard;
 import io.streamlift.storage.WitnessStatement;
 import io.streamlift.storage.memory.MemoryDisk;
 import java.time.Duration;
@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 public final class SimNode implements CopyHolder {
     private static final Duration RESTART_DELAY = Duration.ofMillis(200);
     private static final Duration STOP_PATIENCE = Duration.ofSeconds(10);
+
+    /** More rounds with a peer than any scenario has really had. */
+    private static final long LOST_ROUND = 1 << 30;
 
     final SimulatedCluster cluster;
     final Hardware hardware;
@@ -250,11 +253,16 @@ public final class SimNode implements CopyHolder {
      * A process cannot be copied, so this only leaves the traces of that minute with those who would have heard it.
      */
     public void putBackRunning(boolean heardByRegistry, SimNode... heardBy) {
+        putBackRunning(1 << 20, true, heardByRegistry, heardBy);
+    }
+
+    /** The same, for a minute in which its journal grew by so many bytes. Witnesses store those only if they were at factor 1. */
+    public void putBackRunning(long bytes, boolean atFactorOne, boolean heardByRegistry, SimNode... heardBy) {
         world.note(this, "is put back with its memory");
         NodeRequest.Heartbeat last = Objects.requireNonNull(lastHeartbeat);
         long beat = last.sequence() + 120;
         DiskWatermark disk =
-                new DiskWatermark(id, last.disk().boot(), last.disk().position() + (1 << 20));
+                new DiskWatermark(id, last.disk().boot(), last.disk().position() + bytes);
         if (heardByRegistry) {
             cluster.registry()
                     .ask(new NodeRequest.Heartbeat(
@@ -265,7 +273,7 @@ public final class SimNode implements CopyHolder {
                             last.compared(),
                             last.health(),
                             last.viewVersion(),
-                            last.registryPosition(),
+                            last.registryPosition() + 1,
                             last.usedBytes(),
                             last.freeBytes(),
                             last.traffic(),
@@ -273,23 +281,26 @@ public final class SimNode implements CopyHolder {
                             last.panelVersion(),
                             List.of()));
         }
-        Sender sender = new Sender(
-                id,
-                disk.boot(),
-                disk.position(),
-                0,
-                1,
-                Fitness.FIT,
-                0,
-                false,
-                true,
-                Connectivity.UNKNOWN,
-                beat,
-                RollbackDetector.Heard.NOTHING);
-        WireWriter attestation = new WireWriter();
-        PeerFrame.add(new PeerMessage.Attest(last.panelVersion(), 0, WitnessStatement.of(disk, 0, 0)), attestation);
         for (SimNode peer : heardBy) {
-            Objects.requireNonNull(peer.life).receive(this, PeerFrame.finish(sender, attestation));
+            Sender sender = new Sender(
+                    id,
+                    disk.boot(),
+                    disk.position(),
+                    0,
+                    1,
+                    Fitness.FIT,
+                    0,
+                    false,
+                    true,
+                    Connectivity.UNKNOWN,
+                    beat,
+                    LOST_ROUND,
+                    Heard.NOTHING);
+            WireWriter frame = new WireWriter();
+            if (atFactorOne) {
+                PeerFrame.add(new PeerMessage.Attest(last.panelVersion(), 0, WitnessStatement.of(disk, 0, 0)), frame);
+            }
+            Objects.requireNonNull(peer.life).receive(this, PeerFrame.finish(sender, frame));
         }
         cluster.excuses().diskRestored(id);
         cluster.excuses().diskLost(id);

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @ExtendWith(ExpectedToFail.class)
 class PutBackIssues {
     @Test
-    void evenByAPeerThatIsNoWitnessAndHasRestartedSince() {
+    void evenByAPeerThatIsNoWitnessAndCrashedJustAfterItHeardThat() {
         SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c");
         SimNode a = cluster.node("a");
         SimStream stream = cluster.createStreamOn("a");

@@ -1,5 +1,6 @@
 package io.streamlift.sim.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -134,6 +135,49 @@ class PutBackWithMemoryTest {
         cluster.network().heal();
 
         requireLost(cluster, stream);
+    }
+
+    /** It wrote nothing in the lost minute, which is as if its journal had since grown by as much. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andOneWhoseJournalHasComeAsFarAgain(boolean byTheRegistry) {
+        cluster.isolate("a");
+        cluster.runFor(ofSeconds(1));
+        a.putBackRunning(0, false, byTheRegistry, byTheRegistry ? new SimNode[0] : new SimNode[] {b, c});
+        cluster.runFor(ofSeconds(90));
+
+        cluster.network().heal();
+        var _ = stream.tryReadAll();
+
+        requireLost(cluster, stream);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void peersThatAreNoWitnessesStillKnowAfterARestart(boolean powerCut) {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        cluster.runFor(ofSeconds(3));
+        int id = a.id();
+        a.pause();
+        cluster.isolate("a");
+        a.putBackRunning(1 << 20, false, false, b, c);
+        cluster.runFor(powerCut ? ofSeconds(6) : ofMillis(1));
+        for (SimNode peer : List.of(b, c)) {
+            if (powerCut) {
+                peer.crash();
+            } else {
+                peer.stop();
+            }
+            cluster.runUntil(() -> !peer.isRunning());
+            peer.start();
+            cluster.runUntil(peer::isServing);
+        }
+
+        cluster.network().heal();
+        a.resume();
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(a.isServing() && a.id() == id).as("it goes on under its id").isFalse();
     }
 
     @Test

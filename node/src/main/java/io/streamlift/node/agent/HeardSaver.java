@@ -1,0 +1,43 @@
+package io.streamlift.node.agent;
+
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.storage.Heard;
+import io.streamlift.storage.NodeStorage;
+import java.util.Map;
+
+/** Saves what the node has heard of its peers, so that after a restart it can still tell one that has been put back. */
+final class HeardSaver {
+    /** A crash forgets at most this much. Saving before every answer would cost each append a second flush. */
+    private static final long SAVE_MILLIS = 5_000;
+
+    private final ShardContext home;
+    private final NodeStorage storage;
+    private Map<Integer, Heard> saved;
+    private long savedMillis;
+
+    HeardSaver(ShardContext home, NodeStorage storage) {
+        this.home = home;
+        this.storage = storage;
+        saved = home.rollbackDetector.heardOfAll();
+        savedMillis = home.nowMillis() - SAVE_MILLIS;
+    }
+
+    void tick() {
+        if (home.nowMillis() - savedMillis >= SAVE_MILLIS) {
+            save();
+        }
+    }
+
+    /** A peer that has written nothing has nothing to forget, so an idle cluster saves nothing. */
+    void save() {
+        Map<Integer, Heard> heard = home.rollbackDetector.heardOfAll();
+        boolean anyHasWritten = heard.entrySet().stream()
+                .anyMatch(peer -> peer.getValue().position()
+                        > saved.getOrDefault(peer.getKey(), Heard.NOTHING).position());
+        if (anyHasWritten && !home.journal.isStalled()) {
+            storage.saveHeard(heard);
+            saved = heard;
+            savedMillis = home.nowMillis();
+        }
+    }
+}
