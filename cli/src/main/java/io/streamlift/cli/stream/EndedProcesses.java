@@ -6,9 +6,7 @@ import io.streamlift.protocol.net.Addresses;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.NetworkInterface;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Map;
@@ -16,7 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Tells the registry of retired nodes whose processes have provably ended, so that the operator need not. The proof is that this process
- * can listen at the node's address. A refused connection is none, since a firewall gives the same answer. Any thread may use it.
+ * can listen at the node's loopback address. A refused connection is none, since a firewall gives the same answer. Any thread may use it.
  */
 final class EndedProcesses {
     private static final int PATIENCE_MILLIS = 1_000;
@@ -32,7 +30,7 @@ final class EndedProcesses {
     boolean confirm(NodeInfo node) {
         return node.state() == NodeInfo.State.RETIRED
                 && ended.computeIfAbsent(node.id(), id -> {
-                    if (!isVacant(node.address())) {
+                    if (!hasEnded(node)) {
                         return false;
                     }
                     session.ask(new AdminRequest.ConfirmStopped(id), RegistryReply.Done.class);
@@ -42,15 +40,15 @@ final class EndedProcesses {
 
     /** Whether {@link #confirm} would succeed. Tells the registry nothing. */
     static boolean hasEnded(NodeInfo node) {
-        return node.state() == NodeInfo.State.RETIRED && isVacant(node.address());
+        return node.state() == NodeInfo.State.RETIRED && node.hasLoopbackAddress() && isVacant(node.address());
     }
 
-    /** Whether the address is this machine's, and nothing listens there. */
+    /** Whether nothing listens at the address. */
     private static boolean isVacant(String hostAndPort) {
         try (ServerSocket listener = new ServerSocket()) {
             InetSocketAddress address = Addresses.resolve(hostAndPort);
-            // A kernel can be set to bind any address, and a port that is forwarded to a container is not bound.
-            if (!isLocal(address.getAddress()) || accepts(address)) {
+            // A port that is forwarded to a container is not bound.
+            if (accepts(address)) {
                 return false;
             }
             listener.bind(address);
@@ -58,10 +56,6 @@ final class EndedProcesses {
         } catch (IOException | IllegalArgumentException e) {
             return false;
         }
-    }
-
-    private static boolean isLocal(InetAddress host) throws IOException {
-        return host.isLoopbackAddress() || NetworkInterface.getByInetAddress(host) != null;
     }
 
     private static boolean accepts(InetSocketAddress address) {

@@ -19,10 +19,16 @@ final class Heirs {
      * they were. Never a survivor, since the heir drops what it holds.
      */
     static @Nullable NodeInfo of(ClusterStatus status, StreamEntry stream, NodeList survivors) {
-        List<NodeInfo> able = status.nodes().stream()
+        List<ClusterStatus.NodeStatus> free = status.nodes().stream()
                 .filter(node -> !node.draining() && node.takesAppends())
+                .filter(node -> node.info().state() == NodeInfo.State.UP
+                        && !survivors.contains(node.info().id()))
+                .toList();
+        // On a node that lacks its witnesses, as one that awaits their testimony does, the stream would wait.
+        boolean anyServes = free.stream().anyMatch(node -> !node.lacksWitnesses());
+        List<NodeInfo> able = free.stream()
+                .filter(node -> !anyServes || !node.lacksWitnesses())
                 .map(ClusterStatus.NodeStatus::info)
-                .filter(node -> node.state() == NodeInfo.State.UP && !survivors.contains(node.id()))
                 .toList();
         if (able.isEmpty()) {
             return null;

@@ -163,7 +163,7 @@ final class StreamRecoverer {
     private Attempt carryOut(
             StreamEntry stream, RecoveryPlan<Holder> plan, Found found, long waitMillis, List<ReplicaReport> replicas) {
         Copy<Holder> best = plan.best();
-        Copy<Holder> survivor = plan.survivor();
+        Copy<Holder> survivor = shouldLeaveItsNode(stream, plan, found) ? null : plan.survivor();
         boolean named = best == null && emptyOn != null;
         NodeInfo heir = survivor != null
                 ? null
@@ -201,6 +201,18 @@ final class StreamRecoverer {
                         String.join("; ", notes),
                         replicas),
                 waitMillis);
+    }
+
+    /** Nothing would move the stream off a node whose drain has ended. It goes on there only if no other can be given all of its copy. */
+    private boolean shouldLeaveItsNode(StreamEntry stream, RecoveryPlan<Holder> plan, Found found) {
+        Copy<Holder> survivor = plan.survivor();
+        return survivor != null
+                && plan.start() <= survivor.floor()
+                && status.nodes().stream()
+                        .anyMatch(node -> node.draining()
+                                && found.survivors().contains(node.info().id())
+                                && node.info().name().equals(survivor.holder().name()))
+                && Heirs.of(status, stream, found.survivors()) != null;
     }
 
     /** The node that passes the request on times the wait too, from its own start if that came after the loss. */

@@ -48,6 +48,17 @@ class HeirsTest {
                 .isBetween(35L, 65L);
     }
 
+    @Test
+    void aNodeThatAwaitsTestimonyIsTheLastChoice() {
+        List<NodeStatus> nodes = List.of(
+                node(1, "n1", NodeInfo.State.RETIRED, Readiness.READY),
+                node(2, "n1", NodeInfo.State.UP, Readiness.UNPROVEN),
+                node(3, "n2", NodeInfo.State.UP, Readiness.READY));
+        var status = new ClusterStatus(new UUID(1, 1), 1, 0, nodes, List.of(), List.of(1L), 0, 0, 0, 0, 1);
+
+        assertThat(heirOf(status, "s", 1)).isEqualTo("n2");
+    }
+
     private static String heirOf(ClusterStatus status, String stream, int... quorum) {
         var entry = new StreamEntry(StreamName.of(stream), new StreamRecord(1, NodeList.of(quorum), NodeList.EMPTY));
         return requireNonNull(Heirs.of(status, entry, NodeList.EMPTY)).name();
@@ -60,7 +71,7 @@ class HeirsTest {
                 false,
                 readiness,
                 readiness != Readiness.FULL,
-                false,
+                readiness == Readiness.UNPROVEN,
                 NodeList.EMPTY,
                 NodeList.EMPTY,
                 0,

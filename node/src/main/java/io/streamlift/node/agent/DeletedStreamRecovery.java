@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Recovers the lost streams that are deleted for good, since they have nothing to lose and need no order. After each retirement, the first
- * node that is up passes over the lost streams and takes those itself, so that a disk holds each deletion again. Repair restores the factor.
+ * node in the slot table that is up passes over the lost streams and takes those itself, so that a disk holds each deletion again. Repair restores the factor.
  */
 public final class DeletedStreamRecovery {
     private static final int PAGE_STREAMS = 256;
@@ -56,10 +56,12 @@ public final class DeletedStreamRecovery {
 
     private void take(ClusterView view) {
         viewVersion = view.version();
-        isFirst = view.nodes().stream()
-                .filter(node -> node.state() == NodeInfo.State.UP)
+        // A node that is drained has no slots.
+        isFirst = view.slots().stream()
+                .flatMapToInt(NodeList::stream)
+                .filter(id -> view.node(id) instanceof NodeInfo node && node.state() == NodeInfo.State.UP)
                 .limit(1)
-                .anyMatch(node -> node.id() == home.self());
+                .anyMatch(id -> id == home.self());
         long nowRetired = view.nodes().stream()
                 .filter(node -> node.state() == NodeInfo.State.RETIRED)
                 .count();

@@ -20,6 +20,11 @@ public record NodeInfo(int id, String name, String zone, String address, String 
         RETIRED
     }
 
+    /** Any other address, whether a name or a number, can be given to another machine while this node's runs on. */
+    public boolean hasLoopbackAddress() {
+        return address.matches("(localhost|127(\\.[0-9]+){3}|\\[[0:]+:1]):[0-9]+");
+    }
+
     public static NodeInfo read(WireReader in) {
         return new NodeInfo(in.varint(), in.string(), in.string(), in.string(), in.string(), in.oneOf(State.values()));
     }

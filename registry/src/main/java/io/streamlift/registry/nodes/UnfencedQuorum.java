@@ -9,7 +9,6 @@ import io.streamlift.registry.table.Tables;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 
 /**
  * Finds nodes that could still be serving a lost stream, which a recovery would then fork. A settled quorum needs no word from the
@@ -17,8 +16,6 @@ import java.util.regex.Pattern;
  * Modelled in testing/spec/model/fence.pml.
  */
 public final class UnfencedQuorum {
-    private static final Pattern FIXED_ADDRESS = Pattern.compile("(localhost|[0-9.]+|\\[.*]):[0-9]+");
-
     private final NodeTable nodes;
     private final NodeList quorum;
     private final NodeList next;
@@ -106,10 +103,10 @@ public final class UnfencedQuorum {
         }
     }
 
-    /** Two processes cannot listen at one address. A host name shows nothing, since it can move while the old machine runs on. */
+    /** Two processes cannot listen at one address. Only one that cannot move to another machine shows anything. */
     private boolean hasLostItsAddress(NodeEntry node) {
         String address = node.info.address();
-        return FIXED_ADDRESS.matcher(address).matches()
+        return node.info.hasLoopbackAddress()
                 && nodes.all().stream()
                         .anyMatch(other -> other.bootedMillis > node.bootedMillis
                                 && other.info.address().equals(address));

@@ -127,6 +127,21 @@ class RecoveryCommandsTest {
         assertThat(scene.ask(recover)).isInstanceOf(Records.class);
     }
 
+    @ParameterizedTest
+    @CsvSource({"10.0.0.1, false", "[fd00::1], false", "n5.test, false", "127.0.0.1, true", "[::1], true"})
+    void aSuccessorAtAnAddressThatCanMoveShowsNothing(String host, boolean cannotMove) {
+        int old = scene.add(host, "z0").id;
+        scene.create(2, "s");
+        scene.move(STREAM, old, 2, 3);
+        scene.retire(old);
+        scene.retire(2);
+        scene.add(host, "z0");
+        scene.pass(10_000);
+
+        assertThat(scene.ask(new AdminRequest.GetRecoveryWait(STREAM)))
+                .isInstanceOf(cannotMove ? RegistryReply.RecoveryWait.class : RegistryReply.Rejected.class);
+    }
+
     @Test
     void aMemberThatHadHeardOfTheOthersRetirementCannotServeWithIt() {
         scene.create(1, "s");

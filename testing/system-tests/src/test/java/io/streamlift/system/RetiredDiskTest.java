@@ -56,6 +56,26 @@ class RetiredDiskTest {
         }
     }
 
+    @Test
+    void aStreamWhoseBestCopyIsOnADrainedNodeIsRecoveredOntoAnother() throws Exception {
+        try (TestCluster cluster = new TestCluster("retired-beside-drained", 3)) {
+            cluster.appendToEach(List.of("chat/1"));
+            cluster.wave("chat/", 2, "node-1", "node-2");
+            eventually(
+                    "the old copies are dropped",
+                    () -> cluster.status().nodes().stream().allMatch(node -> node.toDrop() == 0));
+            cluster.local.process("node-2").stop();
+            cluster.cli("node retire node-2 --force --accept-data-loss").succeeded();
+            cluster.cli("node drain node-1").succeeded();
+
+            assertThat(cluster.json("stream recover chat/1 --accept-data-loss")
+                            .get("node")
+                            .asString())
+                    .isEqualTo("node-3");
+            assertThat(cluster.readAll("chat/1")).hasSize(1);
+        }
+    }
+
     /** As when every node waits at its start for a witness that is gone. */
     @Test
     void aNodeIsRetiredThoughNoNodeServes() throws Exception {

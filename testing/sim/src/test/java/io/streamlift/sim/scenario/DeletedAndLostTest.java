@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,5 +38,20 @@ class DeletedAndLostTest {
         assertThat(deleted.record().retention().deleted()).isTrue();
         assertThat(deleted.record().recovery().awaitsReset()).isFalse();
         cluster.healAndVerify();
+    }
+
+    @Test
+    void itIsNotPutOnANodeThatHasBeenDrained() {
+        SimStream deleted = cluster.createStreamOn("b");
+        deleted.appendAndAwaitAck("deleted");
+        deleted.retainAndAwait(new RetentionChange(Request.END, null, true));
+        var _ = cluster.registry().administer(new AdminRequest.Drain(new UUID(1, 1), "a", 0));
+        cluster.runFor(ofSeconds(20));
+
+        cluster.node("b").crash();
+        cluster.node("b").retire();
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(deleted.quorum()).doesNotContain("a", "b");
     }
 }
