@@ -1,6 +1,7 @@
 package io.streamlift.cli.backup;
 
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.DiskWatermark;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,7 +27,9 @@ final class UnaccountedNodes {
                 .collect(Collectors.toMap(StoppedNode::token, StoppedNode::possibleIds, (first, _) -> first))
                 .values());
         int highest = given.stream()
-                .flatMap(node -> Stream.concat(node.witnessed(), Stream.of(node.id())))
+                .flatMap(node ->
+                        Stream.of(node.witnessed(), node.heard().map(DiskWatermark::node), Stream.of(node.id())))
+                .flatMap(ids -> ids)
                 .reduce(highestListed, Math::max);
         IntStream.rangeClosed(1, highest)
                 .filter(id -> !present.contains(id)

@@ -31,10 +31,12 @@ final class HeardSaver {
     /** A peer that has written nothing has nothing to forget, so an idle cluster saves nothing. */
     void save() {
         Map<Integer, Heard> heard = home.rollbackDetector.heardOfAll();
-        boolean anyHasWritten = heard.entrySet().stream()
-                .anyMatch(peer -> peer.getValue().position()
-                        > saved.getOrDefault(peer.getKey(), Heard.NOTHING).position());
-        if (anyHasWritten && !home.journal.isStalled()) {
+        // A salvage asks for every node up to the highest id that any directory knows.
+        heard.putIfAbsent(home.membership.view().nodes().getLast().id(), Heard.NOTHING);
+        boolean hasNews = heard.entrySet().stream()
+                .anyMatch(peer -> !(saved.get(peer.getKey()) instanceof Heard before)
+                        || peer.getValue().position() > before.position());
+        if (hasNews && !home.journal.isStalled()) {
             storage.saveHeard(heard);
             saved = heard;
             savedMillis = home.nowMillis();

@@ -49,7 +49,7 @@ final class MirroredFile {
     /** Throws {@link io.streamlift.storage.NoRoomException} if the file has to be made anew, and the disk is full. */
     void save(byte[] table) {
         int sizeBytes = HEADER_BYTES + table.length;
-        if (fits(table)) {
+        if (file != null && fits(table)) {
             byte[] half = half(table, halfBytes);
             for (long start : new long[] {0, halfBytes}) {
                 file.write(start, half, half.length);

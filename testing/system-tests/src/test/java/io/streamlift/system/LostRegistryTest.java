@@ -170,6 +170,21 @@ class LostRegistryTest {
     }
 
     @Test
+    void theNewestNodeIsAskedForThoughNoOtherSharesAStreamWithIt() throws Exception {
+        try (TestCluster old = new TestCluster("lost-registry-newest", 1)) {
+            old.appendToEach(List.of("s"));
+            old.local.addNodes(1);
+            old.wave("s", 1, "node-2");
+            eventually(
+                    "the old copy is dropped",
+                    () -> old.status().nodes().stream().allMatch(node -> node.toDrop() == 0));
+            old.local.nodes().forEach(LocalProcess::stop);
+
+            salvage(List.of(old.local.process("node-1"))).failedSaying("the node with id 2");
+        }
+    }
+
+    @Test
     void aDiskThatWasReplacedIsNotMissed() throws Exception {
         try (TestCluster old = new TestCluster("lost-registry-replaced", 3)) {
             old.cli("settings --default-factor 3").succeeded();
