@@ -1,5 +1,7 @@
 package io.streamlift.node.agent;
 
+import static java.util.Objects.requireNonNull;
+
 import io.streamlift.node.loop.Countdown;
 import io.streamlift.node.recovery.RecoveryCheck;
 import io.streamlift.node.recovery.RecoveryPlan;
@@ -59,7 +61,7 @@ public final class DeletedStreamRecovery {
         // A node that is drained has no slots.
         isFirst = view.slots().stream()
                 .flatMapToInt(NodeList::stream)
-                .filter(id -> view.node(id) instanceof NodeInfo node && node.state() == NodeInfo.State.UP)
+                .filter(id -> requireNonNull(view.node(id)).state() == NodeInfo.State.UP)
                 .limit(1)
                 .anyMatch(id -> id == home.self());
         long nowRetired = view.nodes().stream()

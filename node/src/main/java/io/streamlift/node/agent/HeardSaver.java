@@ -34,8 +34,8 @@ final class HeardSaver {
         // A salvage asks for every node up to the highest id that any directory knows.
         heard.putIfAbsent(home.membership.view().nodes().getLast().id(), Heard.NOTHING);
         boolean hasNews = heard.entrySet().stream()
-                .anyMatch(peer -> !(saved.get(peer.getKey()) instanceof Heard before)
-                        || peer.getValue().position() > before.position());
+                .anyMatch(peer -> !saved.containsKey(peer.getKey())
+                        || peer.getValue().position() > saved.get(peer.getKey()).position());
         if (hasNews && !home.journal.isStalled()) {
             storage.saveHeard(heard);
             saved = heard;

@@ -133,6 +133,7 @@ class RecoveryCommandsTest {
         int old = scene.add(host, "z0").id;
         scene.create(2, "s");
         scene.move(STREAM, old, 2, 3);
+        scene.pass(1_000);
         scene.retire(old);
         scene.retire(2);
         scene.add(host, "z0");
