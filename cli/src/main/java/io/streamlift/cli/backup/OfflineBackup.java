@@ -15,6 +15,7 @@ import io.streamlift.node.recovery.RecoveryPlan;
 import io.streamlift.node.recovery.Salvage;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.GoneIds;
 import io.streamlift.protocol.stream.StreamName;
