@@ -1,5 +1,9 @@
 package io.streamlift.storage;
 
+import io.streamlift.protocol.registry.DiskWatermark;
+import java.util.List;
+import java.util.Map;
+
 /**
  * The most that one node has heard of another, by which it can tell that the other has gone back in time.
  *
@@ -9,6 +13,12 @@ package io.streamlift.storage;
  */
 public record Heard(int boot, long beat, long position, long formerPosition, long round) {
     public static final Heard NOTHING = new Heard(0, 0, 0, 0, 0);
+
+    public static List<DiskWatermark> watermarksOf(Map<Integer, Heard> peers) {
+        return peers.entrySet().stream()
+                .map(peer -> new DiskWatermark(peer.getKey(), peer.getValue().boot, peer.getValue().position))
+                .toList();
+    }
 
     /** A heartbeat from an earlier round does not count, since its sender may have been put back. */
     public Heard and(Heard news) {

@@ -33,9 +33,7 @@ final class HeardSaver {
         Map<Integer, Heard> heard = home.rollbackDetector.heardOfAll();
         // A salvage asks for every node up to the highest id that any directory knows.
         heard.putIfAbsent(home.membership.view().nodes().getLast().id(), Heard.NOTHING);
-        boolean hasNews = heard.entrySet().stream()
-                .anyMatch(peer -> !saved.containsKey(peer.getKey())
-                        || peer.getValue().position() > saved.get(peer.getKey()).position());
+        boolean hasNews = !Heard.watermarksOf(heard).equals(Heard.watermarksOf(saved));
         if (hasNews && !home.journal.isStalled()) {
             storage.saveHeard(heard);
             saved = heard;

@@ -126,6 +126,30 @@ final class DiskVerification {
                 .orElse(null);
     }
 
+    /**
+     * What shows that the disk which asks to start knows more than a peer's that was vouched for, or null if nothing does. Their streams may
+     * have gone on without events that only this disk has, and a log cannot be joined to another history.
+     */
+    @Nullable
+    String whyContradictsVouch(Boot boot) {
+        for (DiskWatermark heard : boot.heard()) {
+            DiskWatermark vouched = nodes.exists(heard.node()) ? nodes.get(heard.node()).disk.vouchedFor : null;
+            if (vouched != null && heard.boot() == vouched.boot() && heard.position() > vouched.position()) {
+                return "the vouch for node '" + nodes.get(heard.node()).name()
+                        + "' was false: its disk ended at position "
+                        + vouched.position() + ", and this node saw it reach " + heard.position()
+                        + ". Streams that the two share may have gone on without acknowledged events that this directory has."
+                        + " Save those with `streamlift backup salvage`, and run `streamlift node retire " + boot.name()
+                        + " --force`";
+            }
+        }
+        return null;
+    }
+
+    private static boolean isProven(NodeEntry node) {
+        return node.compared && node.health.isProven();
+    }
+
     /** Notes a request to start, whatever its answer will be. */
     void asked(NodeEntry node, Boot boot) {
         if (tables.globals.isFirstRelease()) {
@@ -189,11 +213,29 @@ final class DiskVerification {
             node.disk.closedMillis = tables.globals.isFirstRelease() ? 0 : tables.globals.nowMillis;
             closed.set(node.id());
         }
-        NodeList awaited = testimonies.unheard(node).filter(id -> isWorthWaitingFor(nodes.get(id), node, whole));
+        NodeList unheard = testimonies.unheard(node);
+        if (mayDisplaceAServingOriginal(node, boot, unheard)) {
+            return "node '" + node.name() + "' may still be serving at " + node.info.address()
+                    + ", with witnesses that are silent too. Start those, or if that process has ended, run `streamlift cluster vouch`";
+        }
+        NodeList awaited = unheard.filter(id -> isWorthWaitingFor(nodes.get(id), node, whole));
         return awaited.isEmpty()
                 ? null
                 : "node '" + node.name()
                         + "' has streams at factor 1, and its witnesses are about to say whether this disk has all their events";
+    }
+
+    /** Were a copy booted beside such an original, each disk would come to have what the other lacks, and both would count as old. */
+    private boolean mayDisplaceAServingOriginal(NodeEntry node, Boot boot, NodeList unheard) {
+        return tables.globals.hasThirdVersion()
+                && !boot.address().equals(node.info.address())
+                && !node.awaitsTestimony()
+                && !node.disk.askerVouched
+                && Stream.of(node.panel, node.formerPanel)
+                        .anyMatch(panel -> panel.members()
+                                        .count(id ->
+                                                unheard.contains(id) && Testimonies.canTestify(nodes.get(id), node))
+                                >= panel.needed());
     }
 
     /** To be called once the boot is issued. The first release chose witnesses only then, by the new process's zone and health. */
@@ -217,9 +259,16 @@ final class DiskVerification {
             disk.vouchedBoot = node.boot + 1;
         }
         DiskWatermark found = diskOf(node, boot);
+        if (tables.globals.hasThirdVersion()
+                && (disk.unproven == null || isProven(node) || found.boot() <= disk.unproven.boot())) {
+            disk.unproven = found;
+        }
         if (disk.unverified != null && disk.unverified.isSupersededBy(found)) {
             node.witnessedBoot = found.boot();
             disk.supersededBoot = node.boot;
+        }
+        if (disk.vouchedBoot == node.boot + 1 && !node.bootedCompared) {
+            disk.vouchedFor = disk.unproven;
         }
         if (tables.globals.isFirstRelease()) {
             return;
@@ -267,6 +316,7 @@ final class DiskVerification {
             if (tables.globals.hasThirdVersion()) {
                 if (bootedBefore && node.mayBeRunning(tables.globals.nowMillis)) {
                     disk.vouchedBoot = node.boot;
+                    disk.vouchedFor = isProven(node) ? disk.vouchedFor : disk.unproven;
                 }
                 disk.askerVouched |= isStarting(node) && disk.firstAskedMillis < beforeMillis;
                 if ((isStarting(node) && disk.askerVouched)

@@ -1,6 +1,7 @@
 package io.streamlift.registry.table;
 
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.List;
@@ -51,6 +52,12 @@ public final class DiskEvidence {
     /** Whether it was retired under the third version. Witnesses of earlier releases dropped its events then. */
     public boolean witnessesKeepEvents;
 
+    /** What the disk held at the first start after its peers last proved it. It is null until a start under the third version. */
+    public @Nullable DiskWatermark unproven;
+
+    /** What {@link #unproven} was when a vouch last stood in for the peers. */
+    public @Nullable DiskWatermark vouchedFor;
+
     public boolean isOwedTestimonyBy(int witness) {
         return owed.stream().anyMatch(each -> each.witnesses().contains(witness));
     }
@@ -61,7 +68,8 @@ public final class DiskEvidence {
                 || restartPosition != 0
                 || !owed.isEmpty()
                 || vouchCanStandIn
-                || witnessesKeepEvents;
+                || witnessesKeepEvents
+                || unproven != null;
     }
 
     void readThirdVersionFields(WireReader in) {
@@ -70,6 +78,8 @@ public final class DiskEvidence {
         owed = in.list(OwedTestimony::read);
         vouchCanStandIn = in.bool();
         witnessesKeepEvents = in.bool();
+        unproven = in.bool() ? DiskWatermark.read(in) : null;
+        vouchedFor = in.bool() ? DiskWatermark.read(in) : null;
     }
 
     void writeThirdVersionFields(WireWriter out) {
@@ -81,6 +91,15 @@ public final class DiskEvidence {
         out.list(owed, OwedTestimony::write);
         out.bool(vouchCanStandIn);
         out.bool(witnessesKeepEvents);
+        writeOptional(unproven, out);
+        writeOptional(vouchedFor, out);
+    }
+
+    private static void writeOptional(@Nullable DiskWatermark disk, WireWriter out) {
+        out.bool(disk != null);
+        if (disk != null) {
+            disk.write(out);
+        }
     }
 
     void read(WireReader in) {

@@ -4,6 +4,7 @@ import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.DamagedException;
+import io.streamlift.storage.Heard;
 import io.streamlift.storage.Identity;
 import io.streamlift.storage.WitnessStatement;
 import io.streamlift.storage.engine.HeardFile;
@@ -95,10 +96,7 @@ public final class SetAsideDirectory implements AutoCloseable {
 
     /** How far it had heard its peers' journals come, up to some seconds before a crash. */
     public List<DiskWatermark> heard() {
-        return HeardFile.read(folder).entrySet().stream()
-                .map(peer -> new DiskWatermark(
-                        peer.getKey(), peer.getValue().boot(), peer.getValue().position()))
-                .toList();
+        return Heard.watermarksOf(HeardFile.read(folder));
     }
 
     public States states() {

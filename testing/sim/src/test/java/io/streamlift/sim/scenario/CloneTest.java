@@ -2,15 +2,11 @@ package io.streamlift.sim.scenario;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.streamlift.node.recovery.Salvage;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
-import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.sim.cluster.Hardware;
-import io.streamlift.sim.cluster.OldDisk;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimTail;
@@ -113,10 +109,10 @@ class CloneTest {
         stream.appendAndAwaitAck("witnessed by b");
     }
 
-    /** The witness c hears of no closing, so the original goes on with it while the copy has the later boot. */
+    /** The witness c hears of no closing, so the original goes on with it. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aCopyThatBootsUnverifiedForksNothingAndAllIsRecoveredFromTheOriginal(boolean copyDies) {
+    void aCopyDoesNotBootWhileTheOriginalMayServeWithASilentWitness(boolean copyDies) {
         SimStream stream = begin();
         SimNode c = cluster.node("c");
         SimNode clone = freezeAndClone();
@@ -127,33 +123,37 @@ class CloneTest {
         }
         clone.start();
         cluster.runFor(ofSeconds(10));
-        assertThat(clone.isServing()).isTrue();
-        assertThat(cluster.await(clone.door().append(stream, stream.prepare(1, "fork"), true)))
-                .isInstanceOf(Response.Failure.class);
+        assertThat(clone.isServing()).isFalse();
         if (copyDies) {
             clone.crash();
         }
         a.resume();
         cluster.runFor(ofSeconds(3));
-        // Past the door's check of durability, which would look for the event on the disk of the later boot.
-        List<Response> answers = new ArrayList<>();
-        EventBlock events = EventBlock.of(stream.prepare(1, "new").events());
-        a.door().connect(answers::add).accept(List.of(new Request.Append(1, stream.name(), 0, true, 1, events)));
-        cluster.runFor(ofSeconds(1));
-        assertThat(answers).singleElement().isInstanceOf(Response.Appended.class);
+        appendTo(a, stream);
+        int id = a.id();
 
         cluster.network().heal();
-        cluster.runUntil(() -> !a.isServing());
-        cluster.runUntil(() -> !clone.isServing());
-        clone.crash();
-        a.retireKeepingDisk();
-        cluster.runUntil(a::isServing);
-        cluster.runFor(ofSeconds(5));
+        cluster.runFor(ofSeconds(20));
 
-        assertThat(stream.tryReadAll()).isEmpty();
-        OldDisk.Copy original = requireNonNull(a.oldDisks().getLast().copyOf(stream, Salvage.PART_BYTES));
-        stream.recover(stream.planRecovery(List.of(original)), a);
+        assertThat(clone.isServing()).isFalse();
+        assertThat(a.id()).isEqualTo(id);
         assertThat(stream.readAll()).containsExactly("base", "new");
+    }
+
+    @Test
+    void aDiskThatHasMovedWhileItsWitnessesAreDeadServesOnceItIsVouchedFor() {
+        SimStream stream = begin();
+        cluster.nodes().forEach(SimNode::crash);
+        SimNode moved = a.cloneAs("moved");
+        moved.start();
+        cluster.runFor(ofSeconds(15));
+        assertThat(moved.isServing()).isFalse();
+
+        var _ = cluster.vouching().vouch();
+
+        cluster.runUntil(moved::isServing);
+        cluster.runFor(ofSeconds(1));
+        appendTo(moved, stream);
     }
 
     /** A witness that has not heard of the copy's address still sends its answers to the original. */

@@ -2,16 +2,18 @@ package io.streamlift.sim.scenario;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.known.ExpectedToFail;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
-/** A machine that is put back with its memory is found out by whoever has heard more of it. */
+/** A machine that is put back is found out by whoever has heard more of it. */
 @ExtendWith(ExpectedToFail.class)
 class PutBackIssues {
     @Test
@@ -39,5 +41,16 @@ class PutBackIssues {
         cluster.runFor(ofSeconds(30));
 
         assertThat(a.isServing() && a.id() == id).as("it goes on under its id").isFalse();
+    }
+
+    @Test
+    void soIsADiskThatWasVouchedFor() {
+        var scenario = new FalseVouchTest();
+
+        assertThatCode(() -> scenario.vouchAndReturn(true, Duration.ZERO))
+                .as("the leader, when the peer with the longer log returns")
+                .doesNotThrowAnyException();
+
+        scenario.requireBothCopiesKeptApart();
     }
 }

@@ -1,0 +1,71 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.client.Request;
+import io.streamlift.sim.cluster.Backup;
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Five events are on b and c alone. After a power cut the operator vouches for a and b, and then c returns. */
+class FalseVouchTest {
+    private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c");
+    private final SimNode a = cluster.node("a");
+    private final SimNode b = cluster.node("b");
+    private final SimNode c = cluster.node("c");
+    private final SimStream stream = cluster.createStreamOn("b");
+
+    @Test
+    void aPeerThatKnowsTheVouchToBeFalseStaysOutAndKeepsItsCopy() {
+        vouchAndReturn(true, ofSeconds(6));
+
+        requireBothCopiesKeptApart();
+    }
+
+    @Test
+    void afterATrueVouchItRejoins() {
+        vouchAndReturn(false, ofSeconds(6));
+
+        assertThat(c.isServing()).isTrue();
+        cluster.healAndVerify();
+    }
+
+    void requireBothCopiesKeptApart() {
+        assertThat(c.isServing()).as("c serves").isFalse();
+        assertThat(c.canRead(stream, 5)).isTrue();
+        assertThat(List.of(a, b)).allMatch(SimNode::isServing);
+    }
+
+    void vouchAndReturn(boolean onAnOldCopy, Duration untilThePowerCut) {
+        stream.moveAndAwaitSettled("b", "c", "a");
+        stream.appendAndAwaitAck("first");
+        cluster.runFor(ofSeconds(3));
+        cluster.registry().stop();
+        a.crash();
+        Backup old = b.backUp();
+        for (int event = 1; event <= 5; event++) {
+            stream.appendAndAwaitAck("event " + event);
+        }
+        cluster.runFor(untilThePowerCut);
+        cluster.nodes().forEach(SimNode::crash);
+        if (onAnOldCopy) {
+            b.restore(old);
+        }
+        cluster.registry().start();
+        List.of(a, b).forEach(SimNode::start);
+        cluster.runFor(ofSeconds(10));
+        var _ = cluster.vouching().vouch();
+        cluster.runFor(ofSeconds(3));
+        // It elects a leader. Its answer is not checked, since a false vouch makes that wrong.
+        b.door().connect(_ -> {}).accept(List.of(new Request.Read(1, stream.name(), 0, true, 0, 100, false)));
+        cluster.runFor(ofSeconds(3));
+
+        c.start();
+        cluster.runFor(ofSeconds(20));
+    }
+}
