@@ -72,9 +72,8 @@ public final class Handovers {
      */
     public void ifJittery(Leader leader) {
         int own = shard.jitter.perMille();
-        if (own < JITTERY_PER_MILLE
+        if (!isHotBesideJitter(leader.record(), leader.idBytes())
                 || !leader.isOfLongStream()
-                || leader.idBytes() < HOT_ID_BYTES
                 || shard.nowMillis() - longStreamWonMillis < LEAST_TERM_MILLIS) {
             return;
         }
@@ -85,6 +84,11 @@ public final class Handovers {
             shard.stats.count(Stat.HANDOVERS_FOR_JITTER);
             leader.handOver(next);
         }
+    }
+
+    /** Whether {@link #ifJittery} might give such a stream away, which a row cannot do. */
+    boolean isHotBesideJitter(StreamRecord record, long idBytes) {
+        return idBytes >= HOT_ID_BYTES && record.factor() > 1 && shard.jitter.perMille() >= JITTERY_PER_MILLE;
     }
 
     /** Whether the preferred leader would soon pass the stream on again, if it were given it back. */

@@ -60,6 +60,7 @@ public final class RowLeaders {
                 && shard.idBudget.mayGrow(idBytes)
                 && call.ageMillis(shard.nowMillis()) < OpenRow.LOSS_MILLIS
                 && mayGoOnLeading(record)
+                && !leaders.handovers.isHotBesideJitter(record, idBytes)
                 && RetryDetector.isSurelyNew(shard, record, known, append.events());
         if (plain) {
             EventBlock events = Appends.stamp(shard, call, append, known, end);

@@ -50,7 +50,10 @@ public final class RecoveryCheck {
     public static NodeRequest.CheckedRecovery complete(
             AdminRequest.Recover recovery, long agedViewVersion, boolean hasThirdVersion) {
         Point end = Lineage.endIn(recovery.end());
-        long committedEnd = Lineage.committedIn(recovery.end()).position();
+        // A copy that is shown to be whole has every event that anyone has seen, however far its commit point lags.
+        long committedEnd = recovery.isWhole()
+                ? end.position()
+                : Lineage.committedIn(recovery.end()).position();
         boolean isOwn = hasThirdVersion && end.ballot().epoch() == recovery.epoch();
         return new NodeRequest.CheckedRecovery(
                 recovery,
