@@ -42,6 +42,11 @@ public final class AdmissionControl {
     /** However quiet it has been, a burst of this many is admitted. A hot stream brings one when it fails over. */
     private static final int MIN_OPEN_CALLS = Response.Window.MOST;
 
+    /** A failover adds about a second to a request, and a node must have room for that within the two that P4 allows. */
+    private static final long SLOW_MILLIS = 250;
+
+    private static final double TOLERATED_SLOW_SHARE = 0.01;
+
     final Stats stats;
     final Turn turn;
     final NodeLoad load;
@@ -55,6 +60,7 @@ public final class AdmissionControl {
     private final ShardMemory.Meter subscriptionMeter;
     private final long limitBytes;
     private final SlowCalls slowCalls;
+    private final KeepingUp keepingUp;
     private long heldBytes;
     private int subscriptions;
     private int openCalls;
@@ -65,6 +71,7 @@ public final class AdmissionControl {
     private boolean refused;
     private int promptRequests;
     private int lateRequests;
+    private long mostUnreadNanos;
     private int connections;
 
     public AdmissionControl(
@@ -77,7 +84,8 @@ public final class AdmissionControl {
         this.stats = stats;
         this.limitBytes = limitBytes;
 
-        this.slowCalls = new SlowCalls(turn.nowNanos());
+        this.slowCalls = new SlowCalls(SLOW_MILLIS, TOLERATED_SLOW_SHARE, turn.nowNanos());
+this.keepingUp = new KeepingUp(turn.nowNanos());
     }
 
     public Caller caller(ClientLink link) {
@@ -99,6 +107,7 @@ public final class AdmissionControl {
             readBytes += bytes;
         }
         slowCalls.arrived();
+keepingUp.overdueCalls.arrived();
         return request instanceof Request.Subscribe subscribe
                 ? new Subscription(caller, subscribe, turn.nowNanos(), bytes)
                 : new Call(caller, request, turn.nowNanos(), bytes);
@@ -142,11 +151,13 @@ public final class AdmissionControl {
     public LoadMonitor.Sample tick(long elapsedMillis, long loopMillis, long diskMillis) {
         latelyAdmitted *= StrictMath.exp(-elapsedMillis / MEMORY_MILLIS);
         boolean slow = slowCalls.tick(turn.nowNanos(), openCalls);
-        var input = new LoadMonitor.Input(promptRequests, lateRequests, connections);
+        var input = new LoadMonitor.Input(promptRequests, lateRequests, mostUnreadNanos / 1_000_000, connections);
         var sample =
                 new LoadMonitor.Sample(elapsedMillis, loopMillis, diskMillis, mostActiveCalls, refused, slow, input);
+        keepingUp.tick(turn.nowNanos(), openCalls, sample, load);
         promptRequests = 0;
         lateRequests = 0;
+        mostUnreadNanos = 0;
         mostActiveCalls = 0;
         refused = false;
         return sample;
@@ -156,6 +167,11 @@ public final class AdmissionControl {
         unattended.removeIf(call -> call.isAnswered()
                 || (call.ageMillis(nowMillis) >= call.patienceMillis
                         && call.timeOutIfOverdue(nowMillis, StreamRecord.NONE)));
+    }
+
+    /** See {@link KeepingUp}. */
+    public boolean keepsUp() {
+        return keepingUp.isProven();
     }
 
     public long heldBytes() {
@@ -176,6 +192,7 @@ public final class AdmissionControl {
     }
 
     void noteUnread(long nanos) {
+        mostUnreadNanos = Math.max(mostUnreadNanos, nanos);
         if (nanos > LoadMonitor.Input.LATE_NANOS) {
             lateRequests++;
         } else {
@@ -194,6 +211,7 @@ public final class AdmissionControl {
             readBytes -= bytes;
         }
         slowCalls.ended(arrivedNanos);
+keepingUp.overdueCalls.ended(arrivedNanos);
         heldBytes -= bytes;
         openCalls--;
     }

@@ -5,16 +5,15 @@ package io.streamlift.node.call;
  * calls that stay open through a whole window, which needs no clock reading or list entry for each.
  */
 final class SlowCalls {
-    /** A failover adds about a second to a request, and a node must have room for that within the two that P4 allows. */
-    private static final long WINDOW_NANOS = 250_000_000;
-
-    private static final double TOLERATED_SHARE = 0.01;
-
+    private final long windowNanos;
+    private final double toleratedShare;
     private long windowBeganNanos;
     private int openSinceBeforeWindow;
     private long arrived;
 
-    SlowCalls(long nowNanos) {
+    SlowCalls(long windowMillis, double toleratedShare, long nowNanos) {
+this.windowNanos = windowMillis * 1_000_000;
+this.toleratedShare = toleratedShare;
         windowBeganNanos = nowNanos;
     }
 
@@ -28,10 +27,10 @@ final class SlowCalls {
 
     /** Returns whether a window has just ended through which too many calls stayed open. */
     boolean tick(long nowNanos, int openCalls) {
-        if (nowNanos - windowBeganNanos < WINDOW_NANOS) {
+        if (nowNanos - windowBeganNanos < windowNanos) {
             return false;
         }
-        boolean tooMany = openSinceBeforeWindow > TOLERATED_SHARE * (double) arrived;
+        boolean tooMany = openSinceBeforeWindow > toleratedShare * (double) arrived;
         openSinceBeforeWindow = openCalls;
         windowBeganNanos = nowNanos;
         arrived = 0;

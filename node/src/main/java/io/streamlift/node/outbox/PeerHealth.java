@@ -47,6 +47,17 @@ public final class PeerHealth {
                 || (isLossy(leader) && !isLossy(other) && fitnessOf(other) != Fitness.SLOW && peers.isAlive(other));
     }
 
+    /**
+     * What this node tells the registry, where it decides readiness. A node that keeps up has no backlog that an operator could wait
+     * out. It is still called slow if most of its peers are fit, since then its machine is at fault.
+     */
+    public Fitness ownFitnessAmongPeers() {
+        NodeList heard = table.select(
+                peer -> peer.id != membership.self() && peer.everAnswered && !peer.down && peer.wasHeardLately(table.awakeMillis));
+        boolean standsOut = heard.majority(node -> fitnessOf(node) == Fitness.FIT);
+        return load.keepsUp() && !(standsOut && isSlow(membership.self())) ? Fitness.FIT : load.fitness();
+    }
+
     public boolean isSlow(int node) {
         return fitnessOf(node) == Fitness.SLOW;
     }

@@ -46,6 +46,9 @@ public final class LoadMonitor {
 
     private static final long WARY_MILLIS = 10_000;
 
+    /** A loop that has kept nothing waiting for this long has time to spare, and need not be wary for as long as that lasts. */
+    private static final long UNHURRIED_MILLIS = 1_000;
+
     private static final long LATE_MILLIS = 100;
 
     /** One stall counts for no more than this, however long it was. It makes the shard busy, and it takes three to be slow. */
@@ -80,8 +83,8 @@ public final class LoadMonitor {
             Input input) {}
 
     /** How many requests came in, by how long they had lain unread, and how many connections there are to send more. */
-    public record Input(int prompt, int late, int connections) {
-        public static final Input NONE = new Input(0, 0, 0);
+    public record Input(int prompt, int late, long mostUnreadMillis, int connections) {
+        public static final Input NONE = new Input(0, 0, 0, 0);
 
         /** A quarter of the wait at which a change is refused as stale. */
         public static final long LATE_NANOS = Limits.MAX_UNREAD_MILLIS * 1_000_000 / 4;
@@ -96,9 +99,13 @@ public final class LoadMonitor {
     /** The verdict of the shard's {@code Peers}, kept here for the other loops to read. */
     volatile Connectivity connectivity = Connectivity.UNKNOWN;
 
+    /** The same for its {@code AdmissionControl}. */
+    volatile boolean keepsUp;
+
     private int lateTicks;
     private int unreadTicks;
     private long sinceCrowdedMillis = WARY_MILLIS;
+    private long unhurriedMillis;
     private long limitedMillis;
     private long calmMillis;
     private long promptMillis;
@@ -162,7 +169,9 @@ public final class LoadMonitor {
     private boolean steerWindow(Sample sample) {
         lateTicks = sample.loopMillis() > WANTED_LOOP_MILLIS ? Math.min(lateTicks + 1, STANDING_TICKS) : 0;
         sinceCrowdedMillis += sample.elapsedMillis();
-        double factor = sinceCrowdedMillis < WARY_MILLIS ? WARY_GROWTH : GROWTH;
+        boolean prompt = Math.max(sample.loopMillis(), sample.input().mostUnreadMillis()) <= WANTED_LOOP_MILLIS;
+        unhurriedMillis = prompt ? unhurriedMillis + sample.elapsedMillis() : 0;
+        double factor = sinceCrowdedMillis < WARY_MILLIS && unhurriedMillis < UNHURRIED_MILLIS ? WARY_GROWTH : GROWTH;
         if (sample.mostOpenCalls() >= CROWD) {
             double least = lateTicks < STANDING_TICKS && sample.mostOpenCalls() < STALL_CROWD ? 1 : DEEPEST_CUT;
             factor = Math.clamp(Math.sqrt(WANTED_LOOP_MILLIS / Math.max(1, sample.loopMillis())), least, factor);

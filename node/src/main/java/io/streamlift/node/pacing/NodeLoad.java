@@ -37,6 +37,15 @@ public final class NodeLoad {
         }
     }
 
+    public void judgeCalls(int shard, boolean keepsUp) {
+        shards.get(shard).keepsUp = keepsUp;
+    }
+
+    /** Whether every shard has long answered all its requests in time, though the node is not fit. */
+    public boolean keepsUp() {
+        return shards.stream().allMatch(shard -> shard.keepsUp);
+    }
+
     public Connectivity connectivity() {
         return connectivity;
     }

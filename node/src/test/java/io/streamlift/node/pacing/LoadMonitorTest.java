@@ -126,7 +126,7 @@ class LoadMonitorTest {
             unread = Math.max(0, unread + 256 * Math.min(20, monitor.window()) / 20.0 - 100);
             double waitSeconds = unread / 2_000;
             staleTicks += waitSeconds >= 2 ? 1 : 0;
-            read(waitSeconds > 0.5, 256);
+            read(waitSeconds, 256);
         }
 
         assertThat(staleTicks).isZero();
@@ -139,7 +139,7 @@ class LoadMonitorTest {
         run(5_000, 0, 0, 0);
 
         for (int tick = 0; tick < 4; tick++) {
-            read(true, 256);
+            read(1, 256);
         }
 
         assertThat(monitor.window()).isEqualTo(Response.Window.MOST);
@@ -150,15 +150,32 @@ class LoadMonitorTest {
         run(5_000, 0, 0, 0);
 
         for (int tick = 0; tick < 100; tick++) {
-            read(true, 8);
+            read(1, 8);
         }
 
         assertThat(monitor.window()).isEqualTo(Response.Window.LEAST);
         assertThat(monitor.fitness()).isEqualTo(Fitness.BUSY);
     }
 
-    private void read(boolean late, int connections) {
-        var input = new LoadMonitor.Input(late ? 0 : 100, late ? 100 : 0, connections);
+    @Test
+    void theWindowReopensSoonOnceTheLoopHasTimeForItsCrowd() {
+        for (int tick = 0; tick < 100; tick++) {
+            read(1, 1_000);
+        }
+        assertThat(monitor.window()).isEqualTo(1);
+
+        for (int tick = 0; tick < 50; tick++) {
+            read(0, 1_000);
+        }
+
+        assertThat(monitor.window()).isGreaterThanOrEqualTo(Response.Window.LEAST);
+    }
+
+    private void read(double waitSeconds, int connections) {
+        boolean late = waitSeconds > 0.5;
+        // A node cannot see the first 200 ms of a wait in a socket.
+        long seenMillis = (long) Math.max(0, 1_000 * waitSeconds - 200);
+        var input = new LoadMonitor.Input(late ? 0 : 100, late ? 100 : 0, seenMillis, connections);
         monitor.tick(new LoadMonitor.Sample(50, 0, 0, 0, false, false, input));
     }
 

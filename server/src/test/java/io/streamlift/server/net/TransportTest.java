@@ -1,5 +1,8 @@
 package io.streamlift.server.net;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
+import io.netty.channel.embedded.EmbeddedChannel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -175,6 +178,26 @@ class TransportTest {
             release.countDown();
             reader.close();
         }
+    }
+
+    @Test
+    void historyThatWaitsToBeExpandedGoesWithItsBrokenLink() {
+        EmbeddedChannel channel = new EmbeddedChannel();
+        Queue<Runnable> busyLoop = new ArrayDeque<>();
+        Intake intake = new Intake(busyLoop::add, List.of(busyLoop::add), () -> 0, 1 << 20, 1 << 20);
+        receiver.expandedBytes = 1 << 20;
+        PeerConnection connection = new PeerConnection(channel, receiver, 1, intake);
+        channel.pipeline().addLast(connection);
+        IntStream.range(10, 20).forEach(size -> connection.onFrame(noise(size)));
+        connection.afterRead();
+
+        channel.finishAndReleaseAll();
+        while (!busyLoop.isEmpty()) {
+            busyLoop.remove().run();
+        }
+
+        assertThat(receiver.broken).containsExactly(1);
+        assertThat(receiver.frames).hasSize(1);
     }
 
     @Test
