@@ -10,8 +10,6 @@ import java.util.function.Consumer;
 
 /** An append. Every attempt carries the same event ids, which is what makes repeating it safe (P6). */
 final class AppendCall extends StreamCall {
-    /** About as many bytes cost a node as much as a request does. */
-    private static final int BYTES_PER_WEIGHT = 8 << 10;
 
     private final long expected;
     private final EventBlock events;
@@ -45,7 +43,7 @@ final class AppendCall extends StreamCall {
 
     @Override
     int weight() {
-        return 1 + events.sizeBytes() / BYTES_PER_WEIGHT;
+        return Response.Window.weightOf(events);
     }
 
     @Override

@@ -68,6 +68,8 @@ public final class AdmissionControl {
     private long readBytes;
     private double latelyAdmitted;
     private int mostActiveCalls;
+    private int busiestConnection;
+    private boolean busiestIsTaken;
     private boolean refused;
     private int promptRequests;
     private int lateRequests;
@@ -102,6 +104,7 @@ this.keepingUp = new KeepingUp(turn.nowNanos());
                 };
         heldBytes += bytes;
         openCalls++;
+        weigh(caller, request, 1);
         if (request.isRead()) {
             openReads++;
             readBytes += bytes;
@@ -169,6 +172,20 @@ keepingUp.overdueCalls.arrived();
                         && call.timeOutIfOverdue(nowMillis, StreamRecord.NONE)));
     }
 
+    /** The most room in the window that one connection's appends have taken since this was last asked, or else when one last came or went. */
+    public int takeBusiestConnection() {
+        busiestIsTaken = true;
+        return openCalls == 0 ? 0 : busiestConnection;
+    }
+
+    private void weigh(Caller caller, Request.Routed request, int sign) {
+        if (request instanceof Request.Append append) {
+            caller.appendWeight += sign * Response.Window.weightOf(append.events());
+            busiestConnection = Math.max(busiestIsTaken ? 0 : busiestConnection, caller.appendWeight);
+            busiestIsTaken = false;
+        }
+    }
+
     /** See {@link KeepingUp}. */
     public boolean keepsUp() {
         return keepingUp.isProven();
@@ -205,7 +222,8 @@ keepingUp.overdueCalls.arrived();
         stats.set(Stat.SUBSCRIPTIONS, subscriptions);
     }
 
-    void release(Request.Routed request, int bytes, long arrivedNanos) {
+    void release(Caller caller, Request.Routed request, int bytes, long arrivedNanos) {
+        weigh(caller, request, -1);
         if (request.isRead()) {
             openReads--;
             readBytes -= bytes;

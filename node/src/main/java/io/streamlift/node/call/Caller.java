@@ -14,6 +14,9 @@ public final class Caller {
     final Object identity;
     private boolean counted;
 
+    /** The room in the window that its unanswered appends take. */
+    int appendWeight;
+
     Caller(Replies.Client client, Object identity, AdmissionControl intake) {
         this.client = client;
         this.identity = identity;

@@ -20,7 +20,7 @@ public final class LoadMonitor {
      * On a disk that is given more than it can write, each flush is longer than the last, and at a second the node is taken for dead. A
      * disk that is only slow to answer needs a wide window, so this is well above {@link #LATE_MILLIS}.
      */
-    private static final double TOLERATED_DISK_MILLIS = 300;
+    static final double TOLERATED_DISK_MILLIS = 300;
 
     /** With fewer requests open than this, clients are not what makes the loop late, and a smaller window would not help. */
     private static final int CROWD = 512;
@@ -90,6 +90,7 @@ public final class LoadMonitor {
         public static final long LATE_NANOS = Limits.MAX_UNREAD_MILLIS * 1_000_000 / 4;
     }
 
+    private final DiskWindow forDisk = new DiskWindow();
     private volatile double window = Response.Window.LEAST;
     private volatile Fitness fitness = Fitness.BUSY;
 
@@ -101,6 +102,9 @@ public final class LoadMonitor {
 
     /** The same for its {@code AdmissionControl}. */
     volatile boolean keepsUp;
+
+    /** The least window that still lets all connections together keep the loop busy. */
+    private int crowdFloor = Response.Window.LEAST;
 
     private int lateTicks;
     private int unreadTicks;
@@ -137,8 +141,12 @@ public final class LoadMonitor {
         }
     }
 
+    void judgeDisk(DiskWindow.Sample sample, int shards) {
+        forDisk.tick(sample, shards, crowdFloor);
+    }
+
     int window() {
-        return (int) window;
+        return (int) Math.min(window, forDisk.window());
     }
 
     Fitness fitness() {
@@ -182,12 +190,12 @@ public final class LoadMonitor {
         if (sample.refused()) {
             factor = Math.min(factor, CUT_FOR_REFUSALS);
         }
+        crowdFloor = Math.clamp(CROWD / Math.max(1, sample.input().connections()), 1, Response.Window.LEAST);
         double floor = Math.min(window, Response.Window.LEAST);
         if (hasQueueInSockets(sample.input())) {
             // Many connections can keep such a queue standing with the least window each, until every request is stale.
             factor = DEEPEST_CUT;
-            floor = Math.min(
-                    floor, Math.max(1, CROWD / Math.max(1, sample.input().connections())));
+            floor = Math.min(floor, crowdFloor);
             sinceCrowdedMillis = floor < Response.Window.LEAST ? 0 : sinceCrowdedMillis;
         }
         window = Math.clamp(window * factor, floor, Response.Window.MOST);

@@ -37,6 +37,11 @@ public final class NodeLoad {
         }
     }
 
+    /** Takes effect at the next {@link #tick}. */
+    public void judgeDisk(int shard, DiskWindow.Sample sample) {
+        shards.get(shard).judgeDisk(sample, shards.size());
+    }
+
     public void judgeCalls(int shard, boolean keepsUp) {
         shards.get(shard).keepsUp = keepsUp;
     }
