@@ -55,10 +55,18 @@ public final class Handovers {
 
     /** A slow or lossy node gives each stream that is asked for to a fit member, as fast as those can be expected to take them. */
     public void ifSlow(Leader leader) {
-        if (isShedding() && toAny(leader, Successors.fitter(shard, leader.record(), leader::mayHandOverTo))) {
+        if (isShedding()) {
+            asSlow(leader, Successors.fitter(shard, leader.record(), leader::mayHandOverTo));
+        }
+    }
+
+    boolean asSlow(Leader leader, int successor) {
+        boolean handedOver = slowHandoversLeft > 0 && toAny(leader, successor);
+        if (handedOver) {
             slowHandoversLeft--;
             shard.stats.count(Stat.HANDOVERS_WHEN_SLOW);
         }
+        return handedOver;
     }
 
     /** Whether {@link #ifSlow} might find a member to give such a stream to. */

@@ -80,6 +80,21 @@ public final class Leaders {
         return standIn == NodeList.NOBODY ? likely : standIn;
     }
 
+    /**
+     * Has another member serve a stream whose requests this node, being slow, would refuse. Returns that member, or
+     * {@link NodeList#NOBODY}. The member need not have caught up, since its election fetches what it lacks.
+     */
+    public int passOn(Replica replica) {
+        StreamRecord record = replica.record();
+        if (!record.quorum().contains(shard.self()) || replica.state().isRecordInDoubt()) {
+            return NodeList.NOBODY;
+        }
+        int likely = leaderForClients(replica);
+        int member = Successors.ofBackloggedNode(shard, record, node -> node == likely);
+        Leader leader = member == NodeList.NOBODY ? null : current(replica);
+        return leader == null || handovers.asSlow(leader, member) ? member : NodeList.NOBODY;
+    }
+
     /** Sets out to lead, asking the quorum first, and serves the call if there is one. */
     public void volunteer(Replica replica, @Nullable Call call) {
         if (call != null

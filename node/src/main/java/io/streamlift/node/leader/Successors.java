@@ -14,6 +14,16 @@ final class Successors {
         return record.quorum().first(node -> canSucceed.test(node) && isReadyToRelieve(shard, node));
     }
 
+    /** For a slow node that refuses requests. Even a busy member serves better, if a majority is no slower than that. */
+    static int ofBackloggedNode(ShardContext shard, StreamRecord record, IntPredicate preferred) {
+        NodeList sound = record.quorum().filter(node -> isPeerWithRoom(shard, node) && !shard.peers.health.isSlow(node));
+        if (!record.quorum().majority(sound::contains)) {
+            return NodeList.NOBODY;
+        }
+        int best = sound.first(preferred);
+        return best == NodeList.NOBODY ? sound.get(0) : best;
+    }
+
     /** For a node whose disk is full. */
     static int withRoom(ShardContext shard, StreamRecord record, IntPredicate canSucceed) {
         return record.quorum().first(node -> isPeerWithRoom(shard, node) && canSucceed.test(node));
