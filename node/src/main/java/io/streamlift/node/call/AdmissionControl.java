@@ -87,7 +87,7 @@ public final class AdmissionControl {
         this.limitBytes = limitBytes;
 
         this.slowCalls = new SlowCalls(SLOW_MILLIS, TOLERATED_SLOW_SHARE, turn.nowNanos());
-this.keepingUp = new KeepingUp(turn.nowNanos());
+        this.keepingUp = new KeepingUp(turn.nowNanos());
     }
 
     public Caller caller(ClientLink link) {
@@ -110,7 +110,7 @@ this.keepingUp = new KeepingUp(turn.nowNanos());
             readBytes += bytes;
         }
         slowCalls.arrived();
-keepingUp.overdueCalls.arrived();
+        keepingUp.overdueCalls.arrived();
         return request instanceof Request.Subscribe subscribe
                 ? new Subscription(caller, subscribe, turn.nowNanos(), bytes)
                 : new Call(caller, request, turn.nowNanos(), bytes);
@@ -229,7 +229,7 @@ keepingUp.overdueCalls.arrived();
             readBytes -= bytes;
         }
         slowCalls.ended(arrivedNanos);
-keepingUp.overdueCalls.ended(arrivedNanos);
+        keepingUp.overdueCalls.ended(arrivedNanos);
         heldBytes -= bytes;
         openCalls--;
     }

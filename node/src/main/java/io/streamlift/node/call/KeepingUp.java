@@ -1,8 +1,8 @@
 package io.streamlift.node.call;
 
-import io.streamlift.protocol.registry.Fitness;
-import io.streamlift.node.pacing.NodeLoad;
 import io.streamlift.node.pacing.LoadMonitor;
+import io.streamlift.node.pacing.NodeLoad;
+import io.streamlift.protocol.registry.Fitness;
 
 /**
  * Tells whether a shard has for a good while answered all that it was offered, in time if not promptly. Its delay is then the pace of its

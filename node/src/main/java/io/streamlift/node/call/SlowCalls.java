@@ -12,8 +12,8 @@ final class SlowCalls {
     private long arrived;
 
     SlowCalls(long windowMillis, double toleratedShare, long nowNanos) {
-this.windowNanos = windowMillis * 1_000_000;
-this.toleratedShare = toleratedShare;
+        this.windowNanos = windowMillis * 1_000_000;
+        this.toleratedShare = toleratedShare;
         windowBeganNanos = nowNanos;
     }
 

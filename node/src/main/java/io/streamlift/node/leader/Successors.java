@@ -16,7 +16,8 @@ final class Successors {
 
     /** For a slow node that refuses requests. Even a busy member serves better, if a majority is no slower than that. */
     static int ofBackloggedNode(ShardContext shard, StreamRecord record, IntPredicate preferred) {
-        NodeList sound = record.quorum().filter(node -> isPeerWithRoom(shard, node) && !shard.peers.health.isSlow(node));
+        NodeList sound =
+                record.quorum().filter(node -> isPeerWithRoom(shard, node) && !shard.peers.health.isSlow(node));
         if (!record.quorum().majority(sound::contains)) {
             return NodeList.NOBODY;
         }

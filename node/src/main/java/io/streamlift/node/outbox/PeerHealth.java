@@ -52,8 +52,10 @@ public final class PeerHealth {
      * out. It is still called slow if most of its peers are fit, since then its machine is at fault.
      */
     public Fitness ownFitnessAmongPeers() {
-        NodeList heard = table.select(
-                peer -> peer.id != membership.self() && peer.everAnswered && !peer.down && peer.wasHeardLately(table.awakeMillis));
+        NodeList heard = table.select(peer -> peer.id != membership.self()
+                && peer.everAnswered
+                && !peer.down
+                && peer.wasHeardLately(table.awakeMillis));
         boolean standsOut = heard.majority(node -> fitnessOf(node) == Fitness.FIT);
         return load.keepsUp() && !(standsOut && isSlow(membership.self())) ? Fitness.FIT : load.fitness();
     }

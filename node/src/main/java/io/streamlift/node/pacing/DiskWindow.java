@@ -27,7 +27,12 @@ public final class DiskWindow {
      * @param busiestConnection the most room in the window that one connection has taken since the last tick
      */
     public record Sample(
-            long elapsedMillis, long waitMillis, long lastWaitMillis, long baseMillis, long backlogBytes, int busiestConnection) {
+            long elapsedMillis,
+            long waitMillis,
+            long lastWaitMillis,
+            long baseMillis,
+            long backlogBytes,
+            int busiestConnection) {
         private boolean showsQueue() {
             return backlogBytes > SMALL_BACKLOG_BYTES && lastWaitMillis > PROMPT_MILLIS && busiestConnection > 0;
         }

@@ -67,7 +67,7 @@ class DiskWindowTest {
                 waitMillis = Math.max(waitMillis, flushing == 0 ? 0 : nowMillis - flushingSinceMillis);
                 if (nowMillis >= flushEndsMillis) {
                     stored += flushing;
- lastWaitMillis = flushing == 0 ? lastWaitMillis : nowMillis - flushingSinceMillis;
+                    lastWaitMillis = flushing == 0 ? lastWaitMillis : nowMillis - flushingSinceMillis;
                     flushing = gathered;
                     flushingSinceMillis = gatheredSinceMillis;
                     flushEndsMillis = nowMillis + latencyMillis + flushing / writtenAMilli;
@@ -77,7 +77,10 @@ class DiskWindowTest {
             worstWaitMillis = Math.max(worstWaitMillis, waitMillis);
             long backlogBytes = 1_024L * (gathered + flushing);
             int busiest = Math.ceilDiv(mostOpen, connections);
-            monitor.judgeDisk(new DiskWindow.Sample(TICK_MILLIS, waitMillis, lastWaitMillis, latencyMillis, backlogBytes, busiest), 1);
+            monitor.judgeDisk(
+                    new DiskWindow.Sample(
+                            TICK_MILLIS, waitMillis, lastWaitMillis, latencyMillis, backlogBytes, busiest),
+                    1);
             var input = new LoadMonitor.Input(1, 0, 0, connections);
             monitor.tick(new LoadMonitor.Sample(TICK_MILLIS, 0, waitMillis, mostOpen, false, false, input));
         }

@@ -175,8 +175,8 @@ public sealed interface Response {
         public static final int LEAST_SUBSCRIPTIONS = 8;
         public static final Window FIRST = new Window(LEAST, LEAST_SUBSCRIPTIONS, false);
 
-    /** About as many bytes cost a node as much as a request does. */
-    private static final int BYTES_PER_WEIGHT = 8 << 10;
+        /** About as many bytes cost a node as much as a request does. */
+        private static final int BYTES_PER_WEIGHT = 8 << 10;
 
         /** The room that an append of these events takes. */
         public static int weightOf(EventBlock events) {

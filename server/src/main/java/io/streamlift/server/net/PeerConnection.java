@@ -75,7 +75,8 @@ final class PeerConnection extends Connection {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         if (!saidGoodbye) {
-            // The peer sends them again on its next link, and a link that keeps breaking would leave more behind each time.
+            // The peer sends them again on its next link, and a link that keeps breaking would leave more behind each
+            // time.
             unexpanded.clear();
             node.linkBroke(peer);
         }

@@ -73,7 +73,8 @@ class BackloggedLeaderTest {
     }
 
     private void assertThatAppendsArePrompt() {
-        var outcomes = replicated.stream().map(stream -> stream.append("during")).toList();
+        var outcomes =
+                replicated.stream().map(stream -> stream.append("during")).toList();
         cluster.runFor(ofMillis(800));
 
         assertThat(outcomes).allSatisfy(outcome -> assertThat(outcome).isCompletedWithValue(SimClient.Outcome.STORED));
