@@ -21,6 +21,8 @@ public final class DiskWindow {
     private static final long EPISODE_MILLIS = 1_000;
 
     /**
+     * What a shard knows of its journal at a tick.
+     *
      * @param waitMillis the longest that a batch has waited for the journal since the last tick
      * @param lastWaitMillis how long the last batch that was flushed had waited
      * @param baseMillis how long batches have lately waited that found no queue
