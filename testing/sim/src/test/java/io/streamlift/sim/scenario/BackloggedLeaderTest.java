@@ -45,7 +45,7 @@ class BackloggedLeaderTest {
 
     @Test
     void itsDiskHangsAndTheStreamsAreNotInMemory() {
-        cluster.runFor(ofSeconds(300));
+        cluster.runFor(ofSeconds(290));
         bulky.forEach(stream -> stream.appendAndAwaitAck("loaded"));
         a.disk().stall();
 
