@@ -8,7 +8,7 @@
 
 **Fix.** The room that such a batch must leave free now grows with its size, up to 256 KiB, which is less than any reader that is far behind is sent. Below that size it waits for no turn.
 
-**What is left.** A new reader that is far behind cannot be told from the slow ones, and waits its turn among those of its own caller.
+**What is left.** A new reader that is far behind cannot be told from the slow ones, and waits its turn among those of its own caller. That has [a later fix](far-tail-waits-behind-slow-readers.md).
 
 **Test.** `TailMemoryTest.aNewReaderThatIsOnlyALittleBehindPassesSlowOnesOfItsOwnCaller`.
 

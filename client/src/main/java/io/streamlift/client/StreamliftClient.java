@@ -57,6 +57,7 @@ public final class StreamliftClient implements AutoCloseable {
     private static final long VIEW_PAUSE_MILLIS = 100;
 
     private final List<Lane> lanes;
+    private final UnfinishedSearches unfinishedSearches;
     private final ClientOptions options;
     private final long timeoutMillis;
     private final boolean waitsForRoom;
@@ -64,8 +65,14 @@ public final class StreamliftClient implements AutoCloseable {
     private final long user;
 
     private StreamliftClient(
-            List<Lane> lanes, ClientOptions options, boolean waitsForRoom, Consent consent, long user) {
+            List<Lane> lanes,
+            UnfinishedSearches unfinishedSearches,
+            ClientOptions options,
+            boolean waitsForRoom,
+            Consent consent,
+            long user) {
         this.lanes = lanes;
+        this.unfinishedSearches = unfinishedSearches;
         this.options = options;
         this.timeoutMillis = options.deadline().toMillis();
         this.waitsForRoom = waitsForRoom;
@@ -83,7 +90,7 @@ public final class StreamliftClient implements AutoCloseable {
                 .mapToObj(index -> new Lane(options, index))
                 .toList();
         lanes.forEach(lane -> lane.loop.start());
-        return new StreamliftClient(lanes, options, false, Consent.ALWAYS, 0);
+        return new StreamliftClient(lanes, new UnfinishedSearches(), options, false, Consent.ALWAYS, 0);
     }
 
     /** Stores the events, all or none, at the stream's end. The first append creates the stream. */
@@ -271,8 +278,14 @@ public final class StreamliftClient implements AutoCloseable {
                 stream,
                 name -> transfer(name)
                         .times()
-                        .thenCompose(times -> new TimeLookup(steps, name, timeMillis, backward)
-                                .search(times)
+                        .thenCompose(times -> new TimeLookup(
+                                        TimeLookup.pagesWithin(steps, name, backward),
+                                        unfinishedSearches,
+                                        name,
+                                        timeMillis,
+                                        backward,
+                                        times)
+                                .search()
                                 .thenApply(event -> answer.apply(times, event))));
     }
 
@@ -366,12 +379,14 @@ public final class StreamliftClient implements AutoCloseable {
 
     /** This client, with the same connections, under another deadline. */
     public StreamliftClient withDeadline(Duration deadline) {
-        return new StreamliftClient(lanes, options.withDeadline(deadline), waitsForRoom, consent, user);
+        return new StreamliftClient(
+                lanes, unfinishedSearches, options.withDeadline(deadline), waitsForRoom, consent, user);
     }
 
     /** This client, with the same connections, under another {@link ClientOptions#maxReadBytes}. */
     public StreamliftClient withMaxReadBytes(int bytes) {
-        return new StreamliftClient(lanes, options.withMaxReadBytes(bytes), waitsForRoom, consent, user);
+        return new StreamliftClient(
+                lanes, unfinishedSearches, options.withMaxReadBytes(bytes), waitsForRoom, consent, user);
     }
 
     /**
@@ -382,7 +397,7 @@ public final class StreamliftClient implements AutoCloseable {
      * refused as overload; the gain was not measured. See journal/overload.md.
      */
     public StreamliftClient waitingForRoom() {
-        return new StreamliftClient(lanes, options, true, consent, user);
+        return new StreamliftClient(lanes, unfinishedSearches, options, true, consent, user);
     }
 
     /**
@@ -390,7 +405,7 @@ public final class StreamliftClient implements AutoCloseable {
      * at an append, a change of retention or an admin request is sent without the consent.
      */
     public StreamliftClient withConsent(Consent given) {
-        return new StreamliftClient(lanes, options, waitsForRoom, given, user);
+        return new StreamliftClient(lanes, unfinishedSearches, options, waitsForRoom, given, user);
     }
 
     /**
@@ -400,7 +415,7 @@ public final class StreamliftClient implements AutoCloseable {
      * @param caller is told from others by its hash code
      */
     public StreamliftClient onBehalfOf(Object caller) {
-        return new StreamliftClient(lanes, options, waitsForRoom, consent, caller.hashCode());
+        return new StreamliftClient(lanes, unfinishedSearches, options, waitsForRoom, consent, caller.hashCode());
     }
 
     /** Cuts every connection and makes none for so long, as an outage would. Requests and subscriptions carry on. */

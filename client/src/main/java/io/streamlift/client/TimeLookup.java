@@ -21,8 +21,15 @@ final class TimeLookup {
     /** So many events are read whole instead of being halved. */
     private static final int FEW = 256;
 
-    private final Steps steps;
-    private final StreamName stream;
+    /** Reads one page in the search's direction. */
+    interface Pages {
+        CompletableFuture<Response.Page> read(long from, int limit);
+    }
+
+    private final Pages pages;
+    private final UnfinishedSearches unfinished;
+    private final UnfinishedSearches.Search search;
+    private final Response.Times times;
     private final long timeMillis;
     private final boolean backward;
     private final CompletableFuture<Optional<StoredEvent>> found = new CompletableFuture<>();
@@ -42,16 +49,33 @@ final class TimeLookup {
     /** {@link #FEW}, or as many as fill a page if that is fewer. */
     private int few = FEW;
 
-    TimeLookup(Steps steps, StreamName stream, long timeMillis, boolean backward) {
-        this.steps = steps;
-        this.stream = stream;
+    TimeLookup(
+            Pages pages,
+            UnfinishedSearches unfinished,
+            StreamName stream,
+            long timeMillis,
+            boolean backward,
+            Response.Times times) {
+        this.pages = pages;
+        this.unfinished = unfinished;
+        this.search = new UnfinishedSearches.Search(stream, times.recoveryEpoch(), timeMillis, backward);
         this.timeMillis = timeMillis;
         this.backward = backward;
+        this.times = times;
     }
 
-    CompletableFuture<Optional<StoredEvent>> search(Response.Times times) {
+    /** A long scan ends when the deadline has passed, since a guess could leave events out. */
+    static Pages pagesWithin(Steps steps, StreamName stream, boolean backward) {
+        return (from, limit) -> steps.isOverdue()
+                ? CompletableFuture.failedFuture(
+                        new StreamliftException(ErrorCode.REFUSED, "the search for the time took too long"))
+                : steps.client().transfer(stream).page(from, limit, backward);
+    }
+
+    CompletableFuture<Optional<StoredEvent>> search() {
         unsearchedFrom = times.nextPosition();
-        times.ranges().stream()
+        unfinished
+                .leftOf(search, times.ranges())
                 .filter(range -> isFarEnough(backward ? range.earliestMillis() : range.latestMillis()))
                 .forEachOrdered(backward ? ranges::addFirst : ranges::addLast);
         beginRange();
@@ -145,20 +169,14 @@ final class TimeLookup {
         return backward ? range.endExclusive() - 1 - others : range.from() + others;
     }
 
-    /** Reads one page. A long scan ends when the deadline has passed, since a guess could leave events out. */
     private void read(long from, int limit, Consumer<Response.Page> then) {
-        if (steps.isOverdue()) {
-            found.completeExceptionally(
-                    new StreamliftException(ErrorCode.REFUSED, "the search for the time took too long"));
-            return;
-        }
-        CompletableFuture<?> unused = steps.client()
-                .transfer(stream)
-                .page(from, limit, backward)
-                .thenAccept(then)
-                .exceptionally(failure -> {
-                    found.completeExceptionally(Steps.causeOf(failure));
-                    return null;
-                });
+        CompletableFuture<?> unused = pages.read(from, limit).thenAccept(then).exceptionally(failure -> {
+            if (!ranges.isEmpty()) {
+                long next = positionOf(passed);
+                unfinished.ruleOut(search, backward ? next + 1 : 0, backward ? times.nextPosition() : next);
+            }
+            found.completeExceptionally(Steps.causeOf(failure));
+            return null;
+        });
     }
 }

@@ -42,6 +42,9 @@ final class BatchAppendCall implements Receiver {
     /** A stream has stalled once it has served nothing for this long. A promotion or a failover is over sooner. */
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** While one stream has stalled, others count as stalled this soon, since they may be on the same node. */
+    private static final long FURTHER_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     /** How often stalled streams are looked for, while the caller is owed too much. */
     private static final long STALL_CHECK_MILLIS = 50;
 
@@ -67,8 +70,8 @@ final class BatchAppendCall implements Receiver {
             this.stream = stream;
         }
 
-        long stalledBytes(long nowNanos) {
-            return group != null && nowNanos - unservedSinceNanos >= STALL_NANOS ? group.bytes() + waitingBytes : 0;
+        long stalledBytes(long sinceNanos) {
+            return group != null && sinceNanos - unservedSinceNanos >= 0 ? group.bytes() + waitingBytes : 0;
         }
     }
 
@@ -194,12 +197,16 @@ final class BatchAppendCall implements Receiver {
     private void findStalled() {
         stallCheckIsDue = false;
         long nowNanos = System.nanoTime();
-        long bytes = lines.values().stream()
-                .mapToLong(line -> line.stalledBytes(nowNanos))
-                .sum();
+        long bytes = unservedBytes(nowNanos - STALL_NANOS) > 0 ? unservedBytes(nowNanos - FURTHER_STALL_NANOS) : 0;
         // Before the next streams count as stalled, the call may take its usual bound, and what is already on its way.
         stalledBytes = bytes > 0 && call.pin(bytes, MAX_OWED_BYTES * 5 / 4) ? bytes : 0;
         owe(0);
+    }
+
+    private long unservedBytes(long sinceNanos) {
+        return lines.values().stream()
+                .mapToLong(line -> line.stalledBytes(sinceNanos))
+                .sum();
     }
 
     private void stopWaiting(Line line, Member append) {

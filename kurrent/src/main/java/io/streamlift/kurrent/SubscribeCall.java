@@ -68,6 +68,7 @@ final class SubscribeCall implements TailListener {
         call.thread().execute(() -> {
             endWait.run();
             call.noteServed();
+            call.probeWith(() -> streams.kept(source.stream()));
             nextPosition = start.from();
             beyondEnd = !start.resumes();
             call.send(Source.subscribed());

@@ -10,7 +10,9 @@ import io.streamlift.kurrent.schema.Target;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Reach;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.StreamName;
 import java.io.IOException;
 import java.util.List;
@@ -22,14 +24,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A node that is cut off sends gRPC clients elsewhere. */
 class CutOffTest {
+    private static final StreamName SOUND = StreamName.of("sound");
+    private static final StreamRecord RECORD = new StreamRecord(1, NodeList.of(1), NodeList.EMPTY);
     private static final byte[] GOSSIP =
             GrpcFuzzTest.callPath("/event_store.client.gossip.Gossip/Read", GrpcFuzzTest.body(Wire.NOTHING));
 
     private final CutOff cutOff = new CutOff();
-    private final ScriptedNode node = new ScriptedNode(request ->
-            request instanceof Request.Append append && append.stream().equals(StreamName.of("sound"))
-                    ? new Response.Appended(request.id(), 0, 1)
-                    : new Response.Failure(request.id(), ErrorCode.REFUSED, "it has no quorum"));
+    private final ScriptedNode node = new ScriptedNode(request -> switch (request) {
+        case Request.Append append when append.stream().equals(SOUND) -> new Response.Appended(request.id(), 0, 1);
+        case Request.Retain question
+        when question.stream().equals(SOUND) -> ScriptedNode.retained(request, RECORD.retention(), 0);
+        case Request.Subscribe _ -> new Response.Subscribed(request.id(), 0, RECORD);
+        default -> new Response.Failure(request.id(), ErrorCode.REFUSED, "it has no quorum");
+    });
 
     CutOffTest() throws IOException {}
 
@@ -47,6 +54,19 @@ class CutOffTest {
             settleOn(Reach.NOBODY);
 
             assertThat(caller.isClosedWithin(30_000)).isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"sound,7000,false", "s,20000,true"})
+    void itKeepsAnEarlierConnectionOnlyIfItServesItsSubscriptions(String stream, int millis, boolean closed)
+            throws IOException {
+        try (RawCaller caller = new RawCaller(node, cutOff)) {
+            caller.send(subscriptionTo(stream));
+            assertThat(caller.isClosedWithin(2_500)).isFalse();
+            settleOn(Reach.MINORITY);
+
+            assertThat(caller.isClosedWithin(millis)).isEqualTo(closed);
         }
     }
 
@@ -92,6 +112,17 @@ class CutOffTest {
         cutOff.observe(Reach.ENOUGH);
         cutOff.observe(Reach.NOBODY);
         assertThat(isChosen()).as("just after a pause").isTrue();
+    }
+
+    private static byte[] subscriptionTo(String stream) {
+        var query = ReadRequest.Query.newBuilder()
+                .setSubscribe(Wire.NOTHING)
+                .setStream(ReadRequest.Start.newBuilder()
+                        .setStream(GrpcFuzzTest.name(stream))
+                        .setEnd(Wire.NOTHING));
+        return GrpcFuzzTest.call(
+                "Read",
+                GrpcFuzzTest.body(ReadRequest.newBuilder().setQuery(query).build()));
     }
 
     private static BatchPart appendTo(String stream) {

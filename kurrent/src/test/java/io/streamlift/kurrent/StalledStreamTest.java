@@ -1,5 +1,6 @@
 package io.streamlift.kurrent;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -38,8 +39,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -143,6 +146,30 @@ class StalledStreamTest {
             callOnOneConnection(port, Collections.nCopies(calls, GrpcFuzzTest.body(append(0, "dead"))));
 
             assertThat(arrived.await(PATIENCE_SECONDS, TimeUnit.SECONDS)).isTrue();
+        }
+    }
+
+    /** If each 4 MiB of them held the call back for 2 s, that would take 10 s. */
+    @Test
+    void appendsToEverNewStreamsOfADeadNodeAreSoonPassed() throws IOException {
+        Map<String, Long> arrivalNanos = new ConcurrentHashMap<>();
+        CompletableFuture<Long> lastNanos = new CompletableFuture<>();
+        BatchPart[] appends = IntStream.rangeClosed(0, 270)
+                .mapToObj(index -> append(index, "s" + index))
+                .toArray(BatchPart[]::new);
+        try (ScriptedNode node = new ScriptedNode(request -> {
+                    arrivalNanos.putIfAbsent(((Request.Append) request).stream().toString(), System.nanoTime());
+                    if (arrivalNanos.containsKey("s270")) {
+                        lastNanos.complete(System.nanoTime());
+                    }
+                    return new Response.Failure(request.id(), ErrorCode.REFUSED, "its node is down");
+                });
+                RawCaller port = new RawCaller(node)) {
+            callOnOneConnection(port, List.of(GrpcFuzzTest.body(appends)));
+
+            assertThat(lastNanos).succeedsWithin(Duration.ofSeconds(PATIENCE_SECONDS));
+            assertThat(Duration.ofNanos(lastNanos.join() - requireNonNull(arrivalNanos.get("s50"))))
+                    .isLessThan(Duration.ofSeconds(8));
         }
     }
 

@@ -1,5 +1,7 @@
 package io.streamlift.cli.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.streamlift.server.http.EventLine;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -12,6 +14,9 @@ import java.util.stream.IntStream;
 final class EventLines {
     /** Room for the largest event both as JSON and in base 64. */
     private static final int MAX_LINE_BYTES = 8 << 20;
+
+    /** The length of a byte-order mark. */
+    private static final int MARK_BYTES = 3;
 
     private final Consumer<EventLine.Parsed> taker;
     private final ByteArrayOutputStream line = new ByteArrayOutputStream();
@@ -56,7 +61,8 @@ final class EventLines {
 
     private void endLine() {
         byte[] text = line.toByteArray();
-        if (!IntStream.range(0, text.length).allMatch(at -> Character.isWhitespace(text[at]))) {
+        boolean marked = new String(text, 0, Math.min(text.length, MARK_BYTES), UTF_8).equals("\uFEFF");
+        if (!IntStream.range(marked ? MARK_BYTES : 0, text.length).allMatch(at -> Character.isWhitespace(text[at]))) {
             taker.accept(EventLine.read(text));
         }
         line.reset();

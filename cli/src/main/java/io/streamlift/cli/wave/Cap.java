@@ -10,8 +10,13 @@ public final class Cap {
             description = "The most that each node may copy. Seldom needed: nodes slow down when appends do.")
     double mibPerSecond;
 
+    /** Only 0 gives 0, which means no cap. */
     static long toBytes(double mibPerSecond) {
-        return Math.round(mibPerSecond * (1 << 20));
+        if (Double.isNaN(mibPerSecond)) {
+            throw new IllegalArgumentException("a cap must be a number");
+        }
+        long bytes = Math.round(mibPerSecond * (1 << 20));
+        return bytes != 0 ? bytes : (long) Math.signum(mibPerSecond);
     }
 
     public long bytesPerSecond() {

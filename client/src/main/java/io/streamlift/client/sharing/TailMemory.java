@@ -45,6 +45,9 @@ public final class TailMemory {
     /** Even a reader that is far behind may wait this long for its next batch. */
     private static final long FETCH_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** A slow reader is no longer slow once it has quickly taken this much, which is more than its socket's buffers can absorb. */
+    private static final long PROOF_OF_SPEED_BYTES = 32 << 20;
+
     private static final long CHECK_MILLIS = 250;
 
     /** The bytes of one batch. */
@@ -59,7 +62,7 @@ public final class TailMemory {
     }
 
     /** Queues take turns, so neither another caller's readers nor a crowd that never read hold up one that keeps up. */
-    private record QueueKey(Object caller, boolean hasRead, boolean keepsUp) {}
+    private record QueueKey(Object caller, boolean hasRead, boolean keepsUp, boolean slow) {}
 
     private final long capacity;
     private final LongSupplier clock;
@@ -68,6 +71,7 @@ public final class TailMemory {
     private final Map<Object, Long> paidByCaller = new HashMap<>();
     private final Map<QueueKey, Set<Holder>> queues = new LinkedHashMap<>();
     private long used;
+    private long usedBySlow;
 
     /** All that has ever been admitted for readers that did not keep up. */
     private long admittedBytes;
@@ -118,7 +122,17 @@ public final class TailMemory {
     }
 
     private boolean fits(Holder holder, long bytes) {
-        return used == 0 || used + Math.max(roomNeeded(holder, bytes), bytes + roomOwed(holder, bytes)) <= capacity;
+        return !exceedsPartOfSlow(holder, bytes)
+                && (used == 0
+                        || used + Math.max(roomNeeded(holder, bytes), bytes + roomOwed(holder, bytes)) <= capacity);
+    }
+
+    /** Readers that are known to be slow leave room for those that may be fast, even if these are as far behind. */
+    private boolean exceedsPartOfSlow(Holder holder, long bytes) {
+        return holder.isSlow()
+                && bytes > LIVE_BYTES
+                && usedBySlow > capacity / 8
+                && usedBySlow + bytes > capacity / 5 * 2;
     }
 
     /** Large batches leave room for small ones, each caller for the others, and readers that may be slow for those that keep up. */
@@ -137,10 +151,16 @@ public final class TailMemory {
         if (queues.isEmpty() || holder.keepsUp || (bytes <= LIVE_BYTES && holder.charges.isEmpty())) {
             return 0;
         }
-        Holder next = queues.values().iterator().next().iterator().next();
-        return next.equals(holder) || admittedBytes - next.admittedBeforeItsTurn < capacity
-                ? 0
-                : roomNeeded(next, next.wantedBytes);
+        for (Set<Holder> queue : queues.values()) {
+            Holder next = queue.iterator().next();
+            if (holder.isSlow() || !exceedsPartOfSlow(next, next.wantedBytes)) {
+                if (next.equals(holder) || admittedBytes - next.admittedBeforeItsTurn < capacity) {
+                    return 0;
+                }
+                return exceedsPartOfSlow(next, next.wantedBytes) ? capacity : roomNeeded(next, next.wantedBytes);
+            }
+        }
+        return 0;
     }
 
     /** Reserves room for the readers whose turn has come, and returns what wakes them. */
@@ -277,6 +297,13 @@ public final class TailMemory {
         /** For how long it last had them. */
         private long busyNanos = STALL_NANOS;
 
+        /** Since when it has been taking its oldest batch. */
+        private long batchBegunNanos;
+
+        /** What it must yet take quickly to make up for a batch that took it over {@link #STALL_NANOS}. */
+        private long slowForBytes;
+
+        private long paidBytes;
         private boolean evicted;
         private boolean closed;
 
@@ -312,6 +339,7 @@ public final class TailMemory {
                 if (charges.isEmpty()) {
                     progressed();
                     changedNanos = progressNanos;
+                    batchBegunNanos = progressNanos;
                 }
                 charges.add(charge);
                 pay(bytes);
@@ -332,6 +360,11 @@ public final class TailMemory {
                 }
                 progressed();
                 hasRead = true;
+                setSlowFor(
+                        progressNanos - batchBegunNanos >= STALL_NANOS
+                                ? PROOF_OF_SPEED_BYTES
+                                : slowForBytes - charge.bytes);
+                batchBegunNanos = progressNanos;
                 if (charges.isEmpty()) {
                     busyNanos = progressNanos - changedNanos;
                     changedNanos = progressNanos;
@@ -357,6 +390,16 @@ public final class TailMemory {
             }
         }
 
+        private boolean isSlow() {
+            return slowForBytes > 0;
+        }
+
+        private void setSlowFor(long bytes) {
+            usedBySlow -= isSlow() ? paidBytes : 0;
+            slowForBytes = Math.max(0, bytes);
+            usedBySlow += isSlow() ? paidBytes : 0;
+        }
+
         /** A wait for memory says nothing about the reader. */
         private void judgePace() {
             if (wantedBytes > 0 || reservedBytes > 0) {
@@ -365,6 +408,7 @@ public final class TailMemory {
             long unchangedNanos = clock.getAsLong() - changedNanos;
             if (charges.isEmpty()) {
                 keepsUp |= unchangedNanos > Math.max(busyNanos, FETCH_NANOS);
+                setSlowFor(keepsUp ? 0 : slowForBytes);
             } else {
                 keepsUp &= unchangedNanos < STALL_NANOS;
             }
@@ -376,13 +420,15 @@ public final class TailMemory {
             }
             long reserved = reservedBytes;
             reserve(0);
-            boolean itsTurn = reserved > 0 || bytes <= SMALL_BYTES || !(hasQueue(true) || hasQueue(keepsUp));
+            boolean itsTurn = reserved > 0
+                    || bytes <= SMALL_BYTES
+                    || !(hasQueue(true, false) || hasQueue(keepsUp, false) || hasQueue(keepsUp, isSlow()));
             return bytes <= reserved || (itsTurn && fits(this, bytes));
         }
 
-        private boolean hasQueue(boolean ofThoseThatKeepUp) {
-            return queues.containsKey(new QueueKey(caller, true, ofThoseThatKeepUp))
-                    || queues.containsKey(new QueueKey(caller, false, ofThoseThatKeepUp));
+        private boolean hasQueue(boolean ofThoseThatKeepUp, boolean ofSlowOnes) {
+            return queues.containsKey(new QueueKey(caller, true, ofThoseThatKeepUp, ofSlowOnes))
+                    || queues.containsKey(new QueueKey(caller, false, ofThoseThatKeepUp, ofSlowOnes));
         }
 
         private boolean hasStalled(long now) {
@@ -415,6 +461,8 @@ public final class TailMemory {
         private void pay(long bytes) {
             if (bytes != 0) {
                 used += bytes;
+                paidBytes += bytes;
+                usedBySlow += isSlow() ? bytes : 0;
                 gauge.add(bytes);
                 paidByCaller.merge(caller, bytes, Long::sum);
                 paidByCaller.remove(caller, 0L);
@@ -423,7 +471,7 @@ public final class TailMemory {
 
         private void joinQueue() {
             if (queue == null) {
-                queue = new QueueKey(caller, hasRead, keepsUp);
+                queue = new QueueKey(caller, hasRead, keepsUp, isSlow());
                 queuedNanos = clock.getAsLong();
                 admittedBeforeItsTurn = admittedBytes;
                 queues.computeIfAbsent(queue, key -> new LinkedHashSet<>()).add(this);

@@ -35,6 +35,44 @@ class TailMemoryTest {
     }
 
     @Test
+    void aFastReaderThatIsFarBehindPassesReadersThatHaveShownThemselvesSlow() {
+        List<Reader> slow = crowd("app", 60);
+        for (int turn = 0; turn < 20; turn++) {
+            nowNanos += 10 * TailMemory.STALL_NANOS;
+            slow.stream().filter(reader -> reader.holds).toList().forEach(reader -> {
+                reader.take();
+                reader.offer();
+            });
+        }
+
+        Reader fast = new Reader("app", new Charge(MIB));
+        for (int batch = 0; batch < 100; batch++) {
+            assertThat(fast.holds).as("batch %d", batch).isTrue();
+            fast.take();
+            fast.offer();
+        }
+    }
+
+    @Test
+    void slowReadersStillGetTurnsBesideACrowdOfFastOnes() {
+        Reader slow = new Reader("app", new Charge(MIB));
+        nowNanos += TailMemory.STALL_NANOS;
+        List<Reader> fast = crowd("app", 30);
+        slow.take();
+        slow.offer();
+        assertThat(slow.holds).isFalse();
+
+        for (int step = 0; step < 1_000 && !slow.holds; step++) {
+            Reader next = fast.get(step % fast.size());
+            if (next.holds) {
+                next.take();
+                next.offer();
+            }
+        }
+        assertThat(slow.holds).isTrue();
+    }
+
+    @Test
     void slowReadersAreAllServedInTurnAndNoneIsEvicted() {
         List<Reader> readers = crowd("app", 100);
         for (Reader next : readers) {

@@ -13,8 +13,10 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One call, as the method that serves it sees it. Once it has ended, whatever is sent to it is dropped. */
@@ -213,6 +215,11 @@ public final class Call {
     /** Notes that an append was stored, or a subscription has opened. See {@link CutOffWatch}. */
     public void noteServed() {
         CutOffWatch.of(stream.parent()).noteServed();
+    }
+
+    /** Gives a question that succeeds only if this node can still serve the call. See {@link CutOffWatch}. */
+    public void probeWith(Supplier<CompletableFuture<?>> question) {
+        whenGone(CutOffWatch.of(stream.parent()).addProbe(question));
     }
 
     /** Notes that the call waits for the cluster, until the result is run on the call's thread. See {@link CutOffWatch}. */

@@ -3,12 +3,18 @@ package io.streamlift.kurrent.grpc;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerAdapter;
 import io.netty.channel.ChannelHandlerContext;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
- * Closes a connection when its node becomes {@link CutOff}, and from then on if a call on it goes unserved. Every client and proxy
- * then looks for another node, as if this one had died. No status could say as much, and also that a change is in doubt.
+ * Closes a connection when its node becomes {@link CutOff}, unless it is in use and wholly served, and later if a call on it goes unserved.
+ * Every client and proxy then looks for another node, as if this one had died. No status could say as much, and also that a change is in doubt.
  *
  * <p>A caller that has come back and is served in part may have nowhere better to go, so it is made to look only now and then.
  */
@@ -19,7 +25,12 @@ final class CutOffWatch extends ChannelHandlerAdapter {
     /** Five minutes. */
     private static final int CHECKS_WHILE_SERVED = 150;
 
+    /** For each open subscription, a question to its stream. A subscription is as silent without a leader as without events. */
+    private final Set<Supplier<CompletableFuture<?>>> probes = new LinkedHashSet<>();
+
     private boolean wasCutOff;
+    private boolean openedWhileCutOff;
+    private boolean servedSinceCheck;
 
     /** The check after which a call was first served while the node was cut off. */
     private long servedSince = Long.MAX_VALUE;
@@ -41,6 +52,7 @@ final class CutOffWatch extends ChannelHandlerAdapter {
     public void handlerAdded(ChannelHandlerContext context) {
         Channel connection = context.channel();
         wasCutOff = CutOff.of(connection).holds();
+        openedWhileCutOff = wasCutOff;
         var timer = context.executor()
                 .scheduleWithFixedDelay(() -> check(connection), CHECK_MILLIS, CHECK_MILLIS, TimeUnit.MILLISECONDS);
         var _ = connection.closeFuture().addListener(_ -> timer.cancel(false));
@@ -69,24 +81,49 @@ final class CutOffWatch extends ChannelHandlerAdapter {
         failed |= failure.isUnserved();
     }
 
+    /** Returns what removes the probe. */
+    Runnable addProbe(Supplier<CompletableFuture<?>> probe) {
+        probes.add(probe);
+        return () -> probes.remove(probe);
+    }
+
     void noteServed() {
-        if (wasCutOff) {
+        servedSinceCheck = true;
+        if (openedWhileCutOff) {
             servedSince = Math.min(servedSince, checks);
         }
     }
 
     private void check(Channel connection) {
         boolean cutOff = CutOff.of(connection).holds();
-        boolean spared = CutOff.of(connection).mayBeBestChoice()
+        boolean spared = openedWhileCutOff
+                && CutOff.of(connection).mayBeBestChoice()
                 && servedSince <= checks
                 && checks - servedSince < CHECKS_WHILE_SERVED;
-        if (cutOff && (!wasCutOff || (!spared && (failed || oldWaits > 0)))) {
+        boolean idle = !servedSinceCheck && probes.isEmpty();
+        if (cutOff && ((!wasCutOff && idle) || (!spared && (failed || oldWaits > 0)))) {
             GrpcServer.disconnect(connection);
+        } else if (cutOff && !wasCutOff) {
+            probeInTurn(connection, List.copyOf(probes).iterator(), beginWait());
         }
+        openedWhileCutOff &= cutOff;
+        servedSinceCheck = false;
         wasCutOff = cutOff;
         failed = false;
         oldWaits += newWaits;
         newWaits = 0;
         checks++;
+    }
+
+    /** The wait ends only if every probe succeeds. */
+    private static void probeInTurn(
+            Channel connection, Iterator<Supplier<CompletableFuture<?>>> left, Runnable endWait) {
+        if (left.hasNext() && connection.isActive()) {
+            var _ = left.next()
+                    .get()
+                    .thenRunAsync(() -> probeInTurn(connection, left, endWait), connection.eventLoop());
+        } else {
+            endWait.run();
+        }
     }
 }

@@ -23,6 +23,7 @@ final class Arena {
     private byte[][] segments = new byte[0][];
 
     private int[] liveBytesIn = new int[0];
+    private int[] freedBytesIn = new int[0];
     private final BitSet numbers = new BitSet();
     private final ArrayDeque<byte[]> spare = new ArrayDeque<>();
     private int filling = NO_SEGMENT;
@@ -30,6 +31,7 @@ final class Arena {
     private int hand;
     private long sizeBytes;
     private long liveBytes;
+    private long freedBytes;
 
     /** Kept only so that the compiler cannot leave the reading out. */
     int touched;
@@ -53,6 +55,8 @@ final class Arena {
         int segment = segmentOf(address);
         liveBytesIn[segment] -= size;
         liveBytes -= size;
+        freedBytesIn[segment] += size;
+        freedBytes += size;
         if (liveBytesIn[segment] == 0) {
             close(segment);
         }
@@ -82,7 +86,12 @@ final class Arena {
         return liveBytes;
     }
 
-    /** What freed records still take up. */
+    /** What freed records take up in full segments. Moving the other records regains only this. */
+    long freedBytes() {
+        return freedBytes - (filling == NO_SEGMENT ? 0 : freedBytesIn[filling]);
+    }
+
+    /** The same, with the ends of segments that the next record did not fit. */
     long wastedBytes() {
         return sizeBytes - liveBytes - (filling == NO_SEGMENT ? 0 : wastedBytesIn(filling));
     }
@@ -93,7 +102,7 @@ final class Arena {
         for (int compared = 0; compared < SEGMENTS_TO_COMPARE; ) {
             hand = numbers.nextSetBit(hand + 1);
             if (hand >= 0 && hand != filling) {
-                best = best == NO_SEGMENT || wastedBytesIn(hand) > wastedBytesIn(best) ? hand : best;
+                best = best == NO_SEGMENT || freedBytesIn[hand] > freedBytesIn[best] ? hand : best;
                 compared++;
             }
         }
@@ -117,6 +126,7 @@ final class Arena {
         if (filling == segments.length) {
             segments = Arrays.copyOf(segments, 2 * filling + 1);
             liveBytesIn = Arrays.copyOf(liveBytesIn, segments.length);
+            freedBytesIn = Arrays.copyOf(freedBytesIn, segments.length);
         }
         segments[filling] =
                 size <= segmentBytes && !spare.isEmpty() ? spare.pop() : new byte[Math.max(size, segmentBytes)];
@@ -128,6 +138,8 @@ final class Arena {
         segments[segment] = CLOSED;
         numbers.clear(segment);
         sizeBytes -= bytes.length;
+        freedBytes -= freedBytesIn[segment];
+        freedBytesIn[segment] = 0;
         filling = segment == filling ? NO_SEGMENT : filling;
         if (bytes.length == segmentBytes && spare.size() < MAX_SPARE_SEGMENTS) {
             spare.push(bytes);

@@ -191,7 +191,7 @@ public final class RowTable {
 
     /** Empties one segment of states if they waste too much, and says whether it did. */
     public boolean compact() {
-        if (states.wastedBytes() <= states.liveBytes() / 2 + 2L * segmentBytes) {
+        if (states.freedBytes() <= states.liveBytes() / 2 + 2L * segmentBytes) {
             return false;
         }
         long address = states.wastefulSegment();

@@ -20,6 +20,7 @@ import io.streamlift.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -82,6 +83,17 @@ class RowTableTest {
         }
         assertThat(segments).isBetween(10, 100);
         kept.forEach(this::unfoldAndCompare);
+    }
+
+    @Test
+    void compactionEndsThoughEachStateLeavesNearlyHalfOfItsSegmentEmpty() {
+        for (int i = 0; i < 50; i++) {
+            ReplicaState model = blank(StreamName.of("s" + i));
+            model.apply(new Change.Write(GROUP.slice(0, Logs.events(1, 0, 1, 2_200), 0)));
+            fold(model);
+        }
+
+        assertThat(IntStream.range(0, 1_000).allMatch(_ -> table.compact())).isFalse();
     }
 
     private void grow(ReplicaState model, SplittableRandom random) {

@@ -56,14 +56,14 @@ public final class ViewChange {
                 after.unvouched());
     }
 
-    /** One change for several that follow each other. */
+    /** One change for several that follow each other. They may overlap, so a later one may reach furthest back. */
     static ViewChange merged(List<ViewChange> oldestFirst) {
         if (oldestFirst.size() == 1) {
             return oldestFirst.get(0);
         }
         ViewChange last = oldestFirst.get(oldestFirst.size() - 1);
-        ViewChange all = new ViewChange(
-                oldestFirst.get(0).since, last.version, new TreeMap<>(), new TreeMap<>(), last.unvouched);
+        long since = oldestFirst.stream().mapToLong(ViewChange::since).min().orElseThrow();
+        ViewChange all = new ViewChange(since, last.version, new TreeMap<>(), new TreeMap<>(), last.unvouched);
         for (ViewChange change : oldestFirst) {
             all.nodes.putAll(change.nodes);
             all.slots.putAll(change.slots);

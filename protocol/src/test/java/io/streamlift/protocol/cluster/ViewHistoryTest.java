@@ -50,6 +50,19 @@ class ViewHistoryTest {
         assertThat(differences).isGreaterThan(100);
     }
 
+    /** A node that was far behind is sent more than it lacks, so that change reaches further back than those before it. */
+    @Test
+    void aDifferenceAppliesThoughTheChangesInItOverlap() {
+        SplittableRandom random = new SplittableRandom(3);
+        ViewHistory node = new ViewHistory(changed(first, random));
+        for (int step = 0; step < 20; step++) {
+            ClusterView next = changed(node.view(), random);
+            node = step == 10 ? node.with(ViewChange.between(first, next)) : node.with(next);
+        }
+
+        assertThat(node.sinceOrWhole(first.version()).applyTo(first)).isEqualTo(node.view());
+    }
+
     @Test
     void aHolderThatIsFarBehindGetsTheWholeView() {
         SplittableRandom random = new SplittableRandom(2);

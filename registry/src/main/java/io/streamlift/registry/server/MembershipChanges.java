@@ -164,6 +164,14 @@ final class MembershipChanges {
                 return reply(new Rejected(
                         "without '" + request.name() + "', too few members would be up to form a majority"));
             }
+            List<String> absent = registry.invitedMembers().stream()
+                    .filter(name ->
+                            voters.stream().noneMatch(peer -> peer.name().equals(name)))
+                    .toList();
+            if (voters.size() == 2 && staying.size() == 1 && !absent.isEmpty()) {
+                return reply(new Rejected("without '" + request.name()
+                        + "' one voter would be left; first start or remove " + String.join(", ", absent)));
+            }
             // A late copy is told "done" too, though the member may have been added again since.
             return registry.serve(asSent)
                     .thenComposeAsync(done ->

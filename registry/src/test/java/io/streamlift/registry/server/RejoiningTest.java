@@ -52,6 +52,18 @@ class RejoiningTest {
     }
 
     @Test
+    void aRemovalBesideASuspendedMemberLeavesNoLoneVoter() throws IOException {
+        try (Members members = new Members(root, "a", "b", "c")) {
+            stopAndAwaitSuspension(members, "c");
+
+            assertThat(members.ask(new AdminRequest.RemoveMember("b")))
+                    .isInstanceOf(RegistryReply.Rejected.class)
+                    .asString()
+                    .contains("one voter", "c");
+        }
+    }
+
+    @Test
     void membersThatRestartAgainAndAgainAmongSnapshotsAreAlwaysFed() throws IOException {
         try (Members members = new Members(root, "a", "b", "c")) {
             for (int round = 0; round < 12; round++) {

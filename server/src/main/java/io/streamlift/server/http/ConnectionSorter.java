@@ -58,7 +58,7 @@ final class ConnectionSorter extends ByteToMessageDecoder {
             return;
         }
         context.pipeline().remove(timeout);
-        if (HEALTH_CHECKS.stream().anyMatch(start::startsWith)) {
+        if (isHealthCheck(start)) {
             handOver(context, http1);
         } else {
             chosen = start.startsWith(HTTP2) ? http2 : http1;
@@ -91,6 +91,10 @@ final class ConnectionSorter extends ByteToMessageDecoder {
     private void handOver(ChannelHandlerContext context, Consumer<ChannelPipeline> protocol) {
         protocol.accept(context.pipeline());
         context.pipeline().remove(this);
+    }
+
+    static boolean isHealthCheck(String requestLine) {
+        return HEALTH_CHECKS.stream().anyMatch(requestLine::startsWith);
     }
 
     private static boolean isUndecided(String start) {

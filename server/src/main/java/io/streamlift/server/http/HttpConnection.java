@@ -342,7 +342,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         // A balancer of TCP connections can choose another node only for a new one.
         arrival.last |= outcome.status() >= HttpResponseStatus.SERVICE_UNAVAILABLE.code() && traffic.cutOff.holds();
         HttpUtil.setKeepAlive(response.headers(), arrival.head.protocolVersion(), !arrival.last);
-        traffic.answered(outcome.status());
+        traffic.answered(outcome.status() >= 500
+                && !ConnectionSorter.isHealthCheck(arrival.head.method() + " " + arrival.head.uri()));
         Budget.Share unsent = traffic.memory.open(() -> HttpPort.disconnect(channel));
         unsent.identifyAs(slot).hold(reply.body().length);
         var _ = channel.writeAndFlush(response).addListener(written -> {

@@ -212,7 +212,7 @@ final class SseResponse {
         var keepAlive = channel.eventLoop()
                 .scheduleWithFixedDelay(
                         () -> send(SseText.KEEP_ALIVE), KEEP_ALIVE_SECONDS, KEEP_ALIVE_SECONDS, TimeUnit.SECONDS);
-        traffic.answered(HttpResponseStatus.OK.code());
+        traffic.answered(false);
         var _ = channel.closeFuture().addListener(_ -> keepAlive.cancel(false));
     }
 

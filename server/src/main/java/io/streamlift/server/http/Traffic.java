@@ -46,9 +46,9 @@ final class Traffic {
         }
     }
 
-    void answered(int status) {
+    void answered(boolean serverError) {
         requests.increment();
-        if (status >= 500) {
+        if (serverError) {
             serverErrors.increment();
         }
     }

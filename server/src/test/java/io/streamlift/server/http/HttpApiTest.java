@@ -83,6 +83,17 @@ class HttpApiTest {
         assertThat(get("/")).startsWith("200 <!doctype html>");
     }
 
+    @Test
+    void aFailedProbeIsNoServerError() throws Exception {
+        serving.set(false);
+        for (String probe : List.of("/healthz", "/healthz?require=fit", "/readyz")) {
+            assertThat(get(probe)).startsWith("503");
+        }
+        assertThat(get("/v1/streams/healthz")).startsWith("503");
+
+        assertThat(get("/metrics")).contains("streamlift_http_server_errors_total 1.0\n");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 20})
     void aHangUpIsSeenThoughRequestsArePipelinedBehindAChange(int behind) throws Exception {

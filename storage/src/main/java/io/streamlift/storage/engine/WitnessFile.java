@@ -25,6 +25,7 @@ final class WitnessFile {
     private final Folder folder;
     private @Nullable OpenFile file;
     private int halfBytes;
+    private boolean wasHalfSaved;
 
     WitnessFile(Folder folder) {
         this.folder = folder;
@@ -39,6 +40,7 @@ final class WitnessFile {
                 byte[] bytes = folder.read(NAME, Integer.MAX_VALUE);
                 load(bytes, 0, table);
                 load(bytes, bytes.length / 2, table);
+                wasHalfSaved |= !Arrays.equals(bytes, 0, bytes.length / 2, bytes, bytes.length / 2, bytes.length);
             } catch (UncheckedIOException e) {
                 LOG.warn("What this node had witnessed of others cannot be read: {}", e.toString());
             }
@@ -65,6 +67,11 @@ final class WitnessFile {
         folder.replace(NAME, whole);
         file = folder.open(NAME);
         halfBytes = grownBytes;
+    }
+
+    /** Whether its halves differed when it was read. The newer may then be only in the page cache, after a flush that failed. */
+    boolean wasHalfSaved() {
+        return wasHalfSaved;
     }
 
     boolean exists() {

@@ -85,7 +85,7 @@ public final class WitnessStore {
     /** Takes a statement that the journal holds. That must not hide the loss of the file, which had the earlier ones. */
     synchronized void replay(byte[] batch) {
         if (!latest.isEmpty()) {
-            fileIsBehind |= latest.raise(statementIn(batch));
+            fileIsBehind |= latest.raise(statementIn(batch)) || file.wasHalfSaved();
         }
     }
 

@@ -18,8 +18,11 @@ import org.slf4j.LoggerFactory;
 final class Findings {
     private static final Logger LOG = LoggerFactory.getLogger(Findings.class);
 
-    /** Any more wait for the next scrub. */
-    private static final int MAX_OPEN = 1024;
+    /** The scrub waits while so many are new. */
+    private static final int MAX_NEW = 1024;
+
+    /** So many that no peer has mended at once are reported again and again. Any more wait for the next scrub. */
+    private static final int MAX_LASTING = 1024;
 
     private static final long SPACING_MILLIS = 10;
     private static final long FIRST_RETRY_MILLIS = 1_000;
@@ -28,6 +31,7 @@ final class Findings {
     private final Lane lane;
     private final long longestRetryMillis;
     private final Set<DamagedRange> open = new HashSet<>();
+    private final Set<DamagedRange> lasting = new HashSet<>();
     private @Nullable Consumer<DamagedRange> listener;
 
     Findings(SealedStore store, Lane lane, long longestRetryMillis) {
@@ -40,12 +44,16 @@ final class Findings {
         this.listener = listener;
     }
 
+    boolean isFull() {
+        return open.size() - lasting.size() >= MAX_NEW;
+    }
+
     void add(Entry chunk) {
         DamagedRange range = new DamagedRange(chunk.stream(), chunk.first(), chunk.end());
-        if (listener != null && open.size() < MAX_OPEN && open.add(range)) {
+        if (listener != null && open.add(range)) {
             LOG.warn(
                     "The history of {} is damaged from {} up to {}", range.stream(), range.from(), range.toExclusive());
-            lane.after(SPACING_MILLIS * open.size(), () -> report(range, range, FIRST_RETRY_MILLIS));
+            lane.after(SPACING_MILLIS * (open.size() - lasting.size()), () -> report(range, range, FIRST_RETRY_MILLIS));
         }
     }
 
@@ -54,10 +62,18 @@ final class Findings {
         DamagedRange left = history.stillDamaged(before);
         if (left == null) {
             open.remove(found);
+            lasting.remove(found);
             return;
         }
         requireNonNull(listener).accept(left);
         long pause = left.equals(before) ? pauseMillis : FIRST_RETRY_MILLIS;
+        if (pause > FIRST_RETRY_MILLIS && !lasting.contains(found)) {
+            if (lasting.size() == MAX_LASTING) {
+                open.remove(found);
+                return;
+            }
+            lasting.add(found);
+        }
         lane.after(pause, () -> report(found, left, Math.min(2 * pause, longestRetryMillis)));
     }
 }

@@ -97,6 +97,10 @@ final class Scrubber {
     }
 
     private void scrub(Table table, TableWalk walk) {
+        if (tree == Tree.HISTORY && findings.isFull()) {
+            lane.after(LONGEST_REST_MILLIS, () -> scrub(table, walk));
+            return;
+        }
         // Reads use the disk too.
         store.pacer().awaitTurn(store.sizes().pieceBytes(), 0);
         if (!walk.step(this::check)) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.registry.DiskWatermark;
+import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.NodeStorage;
 import io.streamlift.storage.Samples;
 import io.streamlift.storage.ShardStorage;
@@ -58,6 +59,33 @@ class WitnessJournalTest {
         assertThat(answered).isEqualTo(Map.of(1, 2L, 2, 2L));
         assertThat(positions).containsExactly((long) BLOCK);
         assertThat(file()).isEqualTo(file);
+    }
+
+    /** A save that failed in its first flush leaves a half that the next process can read, though the disk may never get it. */
+    @Test
+    void aHalfWrittenFileIsSavedAgainBeforeTheJournalIsRecycled() {
+        byte[] durable = file();
+        witnessAndWait(1, 5);
+        disk.crash(random);
+        WitnessFile saved = new WitnessFile(disk.folder());
+        WitnessTable table = saved.read();
+        assertThat(table.raise(WitnessStatement.of(new DiskWatermark(1, 1, 5), 0, 0)))
+                .isTrue();
+        saved.save(table.encode());
+        byte[] cached = file();
+        System.arraycopy(durable, 0, cached, cached.length / 2, cached.length / 2);
+        disk.folder().replace("witnessed", cached);
+
+        cutThePower();
+        shard.journal(new byte[] {42}, _ -> {});
+        shard.seal(List.of(Samples.adding(StreamName.of("s"), List.of())), 1, () -> {});
+        tasks.idle();
+        byte[] onDisk = file();
+        System.arraycopy(durable, 0, onDisk, 0, onDisk.length / 2);
+        disk.folder().replace("witnessed", onDisk);
+        cutThePower();
+
+        assertThat(storage.witnessed()).contains(new DiskWatermark(1, 1, 5));
     }
 
     @Test

@@ -85,6 +85,18 @@ class UpkeepTest {
     }
 
     @Test
+    void damageThatIsNeverMendedHidesNoOther() {
+        int count = 1_100;
+        seal(Samples.adding(STREAM, chunks(0, count)));
+        tasks.idle();
+        stored(Kind.CHUNK).forEach(chunk -> Stored.damage(folder, chunk));
+        upkeep.scrub(reports::add);
+        tasks.runFor(A_SCRUB_MILLIS);
+
+        assertThat(reports.stream().distinct().count()).isEqualTo(count);
+    }
+
+    @Test
     void runsStayFewAndNoFileIsLeftBehind() {
         for (int round = 0; round < 200; round++) {
             addToTenStreams(round);

@@ -91,6 +91,12 @@ class CommandLineTest {
                         .get("to_move")
                         .asInt())
                 .isEqualTo(1);
+        for (String selection : List.of("--prefix chat/", "--from chat/ --before chat0")) {
+            assertThat(json("wave start " + selection + " --factor 3 --dry-run")
+                            .get("bytes")
+                            .asLong())
+                    .isBetween(1L, 10_000L);
+        }
         JsonNode wave = json("wave start --prefix chat/ --factor 3 --watch");
         assertThat(wave.get("state").asString()).isEqualTo("done");
         assertThat(json("wave list").at("/waves/0/id")).isEqualTo(wave.get("id"));

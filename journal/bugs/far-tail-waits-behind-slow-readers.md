@@ -1,0 +1,16 @@
+# A fast tail that was far behind waited for slow readers
+
+**Found by** [an outside test of the memory for tails](slow-readers-silence-one-that-reconnects.md), whose fix left this case.
+
+**How it showed.** Beside 60 slow readers of the same caller, it got one batch for each round of theirs.
+
+**Cause.** Readers were told apart only by whether they kept up, which one that is far behind cannot show.
+
+**Fix.** A reader that takes over 3 s for a batch counts as slow, until it has caught up or has quickly taken 32 MiB. Slow readers have queues of their own, and two fifths of the memory.
+Two designs were dropped before they were built. Promoting a reader for one quick batch would promote all, since a socket's buffers take the first few at once. Letting a quick reader keep its room fails when its next batch is larger.
+
+**What cannot be fixed.** Nothing tells a slow reader from a fast one until it has been sent a batch. So a tail that arrives with a crowd of slow ones waits while those ahead of it are tried, once each.
+
+**Test.** `TailMemoryTest.aFastReaderThatIsFarBehindPassesReadersThatHaveShownThemselvesSlow`.
+
+**Cost.** About a quarter fewer slow readers are served at once.
