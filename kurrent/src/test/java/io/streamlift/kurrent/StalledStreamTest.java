@@ -162,7 +162,8 @@ class StalledStreamTest {
                     if (arrivalNanos.containsKey("s270")) {
                         lastNanos.complete(System.nanoTime());
                     }
-                    return new Response.Failure(request.id(), ErrorCode.REFUSED, "its node is down");
+                    // No answer, and room for all the others.
+                    return new Response.Window(Response.Window.MOST, 1, false);
                 });
                 RawCaller port = new RawCaller(node)) {
             callOnOneConnection(port, List.of(GrpcFuzzTest.body(appends)));

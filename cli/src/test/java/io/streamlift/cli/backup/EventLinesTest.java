@@ -10,11 +10,11 @@ import org.junit.jupiter.api.Test;
 
 class EventLinesTest {
     private static final String LINE =
-            "{\"stream\": \"s\", \"position\": %s, \"time\": \"2020-01-01T00:00:00Z\", \"data\": 1}";
+            "{\"stream\": \"s\", \"position\": 7, \"time\": \"2020-01-01T00:00:00Z\", \"data\": 1}";
 
     @Test
     void aBlankLineAfterAByteOrderMarkIsSkipped() {
-        assertThat(positionsIn("\uFEFF\r\n" + LINE.formatted(7))).containsExactly(7L);
+        assertThat(positionsIn("\uFEFF\r\n" + LINE)).containsExactly(7L);
     }
 
     private static List<Long> positionsIn(String file) {

@@ -42,7 +42,7 @@ final class AdminCall extends NodeCall {
     @Override
     Request attempt(Link link, long id) {
         Request plain = super.attempt(link, id);
-        standIn = link.knowsThirdVersion ? null : SecondVersion.answer(request);
+        standIn = link.knowsThirdVersion() ? null : SecondVersion.answer(request);
         if (standIn != null) {
             // A call ends only with an answer, so the node is asked something that every caller may ask.
             return new Request.Administer(id, new AdminRequest.ListWaves());
@@ -50,9 +50,9 @@ final class AdminCall extends NodeCall {
         if (request.unwrapped() instanceof AdminRequest.Sequenced change) {
             var ordered = new AdminRequest.Ordered(
                     ticket, change, request instanceof AdminRequest.Ordered given ? given.delegate() : 0);
-            return new Request.Administer(id, link.knowsThirdVersion ? ordered : SecondVersion.translate(ordered));
+            return new Request.Administer(id, link.knowsThirdVersion() ? ordered : SecondVersion.translate(ordered));
         }
-        return link.knowsThirdVersion ? plain : new Request.Administer(id, SecondVersion.translate(request));
+        return link.knowsThirdVersion() ? plain : new Request.Administer(id, SecondVersion.translate(request));
     }
 
     @Override

@@ -35,7 +35,7 @@ final class AppendCall extends StreamCall {
 
     @Override
     Request attempt(Link link, long id) {
-        if (births.isEmpty() || link.knowsThirdVersion) {
+        if (births.isEmpty() || link.knowsThirdVersion()) {
             return new Request.Append(id, stream, route.epoch(), insist, expected, events, importMillis, births);
         }
         long earlierMillis = Math.max(1, importMillis - births.lagMillis(events));

@@ -1,5 +1,6 @@
 package io.streamlift.client.core;
 
+import java.util.Arrays;
 /**
  * When to ping a node, and what its silence means. Silence is counted in ticks, not read from the clock: a client that was
  * itself paused sees one tick, and does not blame every node at once.
@@ -16,6 +17,14 @@ final class FailureDetector {
 
     private static final int MAX_TICKS_BETWEEN_RECONNECTS = Dispatcher.ticks(500);
 
+    /** So many pongs in a row must be late to show a long way, and not a pause of the node. */
+    private static final int ROUND_TRIPS_KEPT = 3;
+
+    /** Of this connection's last pings, in a ring. */
+    private final int[] roundTripTicks = new int[ROUND_TRIPS_KEPT];
+
+    private long pongs;
+    private long suspectMillis = SUSPECT_MILLIS;
     private int silentTicks;
     private int ticksSincePing;
     private int reconnectGapTicks;
@@ -29,6 +38,8 @@ final class FailureDetector {
 
     /** A connection has been begun or closed. */
     void restart() {
+        pongs = 0;
+        suspectMillis = SUSPECT_MILLIS;
         pinged = false;
         silentTicks = 0;
     }
@@ -38,7 +49,17 @@ final class FailureDetector {
     }
 
     void ponged() {
+        if (pinged) {
+            roundTripTicks[(int) (pongs++ % ROUND_TRIPS_KEPT)] = ticksSincePing;
+            long leastMillis = Arrays.stream(roundTripTicks).limit(pongs).min().orElseThrow() * Dispatcher.TICK_MILLIS;
+            suspectMillis = Math.min(CLOSE_MILLIS / 2, Math.max(SUSPECT_MILLIS, leastMillis * 3 / 2));
+        }
         pinged = false;
+    }
+
+    /** How long a pong may be owed before the node is suspect. */
+    long suspectMillis() {
+        return suspectMillis;
     }
 
     void callSent() {

@@ -180,6 +180,12 @@ final class Links {
         return link == null ? isListedUp(node) : !link.isDown() && !link.isRelayed();
     }
 
+    /** 0 for a node that has just been heard, 1 for one with an idle connection, and 2 for any other. */
+    int doubtOfReaching(int node) {
+        Link link = existing(node);
+        return link == null || !link.isOpen() ? 2 : link.wasJustHeard() ? 0 : 1;
+    }
+
     /** Whether the registry heard the node when it made the view. */
     boolean isListedUp(int node) {
         NodeInfo info = view == null ? null : view.node(node);

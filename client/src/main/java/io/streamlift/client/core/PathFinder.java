@@ -1,5 +1,8 @@
 package io.streamlift.client.core;
 
+import java.util.stream.IntStream;
+import java.util.Comparator;
+import java.util.BitSet;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
@@ -34,8 +37,16 @@ final class PathFinder {
 
     private static final int MAX_STAY_TICKS = Dispatcher.ticks(60_000);
 
+    /** The multiplier of Fibonacci hashing. */
+    private static final int GOLDEN_RATIO = 0x9E3779B9;
+
     private final Link link;
     private final Links links;
+    private final int firstTurn;
+
+    /** The relays that have been tried since the node was lost, or since all had been. */
+    private final BitSet tried = new BitSet();
+
     private final List<Probe> probes = new ArrayList<>(0);
     private long tick;
     private long wantedUntilTick;
@@ -45,14 +56,13 @@ final class PathFinder {
     private int gapTicks = FIRST_GAP_TICKS;
     private int stayTicks = FIRST_STAY_TICKS;
     private int recommended = NodeList.NOBODY;
-    private int turn;
     private boolean wasLastRelayed;
 
     /** {@code firstTurn} spreads different clients over different relays. */
     PathFinder(Link link, Links links, int firstTurn) {
         this.link = link;
         this.links = links;
-        this.turn = firstTurn;
+        this.firstTurn = firstTurn;
     }
 
     /** A call would have gone to the node, had it been usable. */
@@ -67,6 +77,7 @@ final class PathFinder {
 
     /** The node has gone down. One that closed its connection is most likely dead, and its peers are busy replacing it. */
     void lost(boolean silently) {
+        tried.clear();
         gapTicks = FIRST_GAP_TICKS;
         nextRelayTick = silently ? tick : tick + FIRST_GAP_TICKS;
         nextDirectTick = tick + TICKS_TO_REDIAL;
@@ -129,16 +140,26 @@ final class PathFinder {
         IntPredicate eligible = peer -> peer != failedRelay
                 && links.mayRelay(peer)
                 && probes.stream().noneMatch(probe -> probe.connection.relay == peer);
-        int relay = recommended;
+        int relay = eligible.test(recommended) ? recommended : nextRelay(eligible);
         recommended = NodeList.NOBODY;
-        for (int left = links.nodeCount(); left > 0 && !eligible.test(relay); left--) {
-            relay = 1 + Math.floorMod(turn++, links.nodeCount());
-        }
-        if (eligible.test(relay)) {
+        if (relay != NodeList.NOBODY) {
+            tried.set(relay);
             // If the node has only just come back, the direct path must win the race.
             link.connectIfClosed();
             probes.add(new Probe(relay));
         }
+    }
+
+    /** Peers that have just been heard come first. The order is scattered, since nodes with adjacent ids are often cut off together. */
+    private int nextRelay(IntPredicate eligible) {
+        List<Integer> peers = IntStream.rangeClosed(1, links.nodeCount()).filter(eligible).boxed().toList();
+        if (peers.stream().allMatch(tried::get)) {
+            tried.clear();
+        }
+        return peers.stream()
+                .filter(peer -> !tried.get(peer))
+                .min(Comparator.comparingInt(links::doubtOfReaching).thenComparingInt(peer -> (peer + firstTurn) * GOLDEN_RATIO))
+                .orElse(NodeList.NOBODY);
     }
 
     /** A connection on trial. */

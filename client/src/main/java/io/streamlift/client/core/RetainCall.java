@@ -49,7 +49,7 @@ final class RetainCall extends StreamCall {
 
     @Override
     Request attempt(Link link, long id) {
-        nodeReportsRestatedLimits = link.knowsThirdVersion;
+        nodeReportsRestatedLimits = link.knowsThirdVersion();
         int ask = change.onlyAsks()
                 ? Request.Retain.ONLY_ASK
                 : creating ? ONLY_CREATE : Request.Retain.ASK_BEFORE_CHANGING;

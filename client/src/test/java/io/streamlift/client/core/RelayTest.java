@@ -1,5 +1,8 @@
 package io.streamlift.client.core;
 
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.AdminRequest;
+import java.util.stream.IntStream;
 import static io.streamlift.client.core.ScriptedCluster.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,6 +32,38 @@ class RelayTest {
         int connections = cluster.connectionsOpened;
         appendFor(20_000);
         assertThat(cluster.connectionsOpened).isEqualTo(connections);
+    }
+
+    @Test
+    void aNodeThatWasNeverReachedDirectlyIsKnownByItsRelease() {
+        ScriptedCluster fresh = new ScriptedCluster(3);
+        fresh.node(1).cutFromClient = true;
+        fresh.node(1).appends();
+        List.of(2, 3).forEach(id -> fresh.node(id).redirects(1, 1, 1));
+        fresh.append();
+        List.of(2, 3).forEach(id -> fresh.node(id).answers(request -> new Response.Administered(request.id(), new RegistryReply.Unavailable("cut off"))));
+        fresh.node(1).answers(request -> new Response.Administered(request.id(), new RegistryReply.Done("its own answer")));
+
+        List<Response> answers = new ArrayList<>();
+        fresh.client.administer(new AdminRequest.GetBackupFacts(List.of(STREAM)), 10_000, answers::add);
+
+        assertThat(fresh.await(answers)).asString().contains("its own answer");
+    }
+
+    @Test
+    void aRelayIsSoonFoundThoughAWholeZoneIsOutOfReach() {
+        for (int first = 2; first <= 10; first++) {
+            ScriptedCluster large = new ScriptedCluster(16);
+            large.node(1).appends();
+            IntStream.rangeClosed(2, 16).forEach(id -> large.node(id).redirects(1, 1, 1));
+            large.append();
+            large.node(1).cutFromClient = true;
+            IntStream.range(first, first + 7).forEach(id -> large.node(id).cutFromClient = true);
+
+            long beganMillis = large.nowMillis();
+            assertThat(large.append()).isInstanceOf(Response.Appended.class);
+            assertThat(large.nowMillis() - beganMillis).as("the zone from %d", first).isLessThan(3_000);
+        }
     }
 
     @Test

@@ -42,6 +42,7 @@ final class ScriptedCluster implements Transport {
     final ClientCore client;
     int connectionsOpened;
     long relayedCalls;
+    long oneWayMillis = 1;
 
     private final List<Node> nodes = new ArrayList<>();
     private final Queue<Task> tasks =
@@ -323,6 +324,6 @@ final class ScriptedCluster implements Transport {
     }
 
     private void later(Runnable action) {
-        tasks.add(new Task(now + 1, sequence++, action));
+        tasks.add(new Task(now + oneWayMillis, sequence++, action));
     }
 }

@@ -1,5 +1,9 @@
 package io.streamlift.client.core;
 
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.AdminRequest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.streamlift.client.core.ScriptedCluster.STREAM;
 import static io.streamlift.client.core.ScriptedCluster.TIMEOUT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -35,6 +39,22 @@ class SlowLinkTest {
 
         assertThat(answers).hasSize(50).allMatch(Response.Appended.class::isInstance);
         assertThat(cluster.requests(Request.Append.class)).hasSize(50);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFarClientIsAnswered(boolean wasNear) {
+        ScriptedCluster far = new ScriptedCluster(3);
+        for (int id = 1; id <= 3; id++) {
+            far.node(id).answers(request -> new Response.Administered(request.id(), new RegistryReply.Done("")));
+        }
+        for (int oneWayMillis : wasNear ? List.of(1, 550) : List.of(550)) {
+            far.oneWayMillis = oneWayMillis;
+            List<Response> answers = new ArrayList<>();
+            far.client.administer(new AdminRequest.ListWaves(), 20_000, answers::add);
+            assertThat(far.await(answers)).isInstanceOf(Response.Administered.class);
+            far.run(3_000);
+        }
     }
 
     @Test
