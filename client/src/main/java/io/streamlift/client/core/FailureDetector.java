@@ -1,6 +1,7 @@
 package io.streamlift.client.core;
 
 import java.util.Arrays;
+
 /**
  * When to ping a node, and what its silence means. Silence is counted in ticks, not read from the clock: a client that was
  * itself paused sees one tick, and does not blame every node at once.

@@ -1,15 +1,15 @@
 package io.streamlift.client.core;
 
-import java.util.stream.IntStream;
-import java.util.Comparator;
-import java.util.BitSet;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.wire.Hello;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,13 +152,17 @@ final class PathFinder {
 
     /** Peers that have just been heard come first. The order is scattered, since nodes with adjacent ids are often cut off together. */
     private int nextRelay(IntPredicate eligible) {
-        List<Integer> peers = IntStream.rangeClosed(1, links.nodeCount()).filter(eligible).boxed().toList();
+        List<Integer> peers = IntStream.rangeClosed(1, links.nodeCount())
+                .filter(eligible)
+                .boxed()
+                .toList();
         if (peers.stream().allMatch(tried::get)) {
             tried.clear();
         }
         return peers.stream()
                 .filter(peer -> !tried.get(peer))
-                .min(Comparator.comparingInt(links::doubtOfReaching).thenComparingInt(peer -> (peer + firstTurn) * GOLDEN_RATIO))
+                .min(Comparator.comparingInt(links::doubtOfReaching)
+                        .thenComparingInt(peer -> (peer + firstTurn) * GOLDEN_RATIO))
                 .orElse(NodeList.NOBODY);
     }
 

@@ -151,7 +151,9 @@ final class ResponseHandler {
                     node,
                     (link, id) -> new Request.FetchView(
                             id,
-                            link.sendsViewChanges() ? requireNonNull(links.view()).version() : 0),
+                            link.sendsViewChanges()
+                                    ? requireNonNull(links.view()).version()
+                                    : 0),
                     now + VIEW_TIMEOUT_MILLIS,
                     answer -> nextViewMillis = dispatcher.nowMillis() + MILLIS_BETWEEN_VIEWS));
         }

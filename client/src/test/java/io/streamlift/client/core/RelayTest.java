@@ -1,8 +1,5 @@
 package io.streamlift.client.core;
 
-import io.streamlift.protocol.registry.RegistryReply;
-import io.streamlift.protocol.registry.AdminRequest;
-import java.util.stream.IntStream;
 import static io.streamlift.client.core.ScriptedCluster.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,8 +7,11 @@ import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The client is cut off from node 1, which has the only copy of the stream. */
@@ -41,8 +41,12 @@ class RelayTest {
         fresh.node(1).appends();
         List.of(2, 3).forEach(id -> fresh.node(id).redirects(1, 1, 1));
         fresh.append();
-        List.of(2, 3).forEach(id -> fresh.node(id).answers(request -> new Response.Administered(request.id(), new RegistryReply.Unavailable("cut off"))));
-        fresh.node(1).answers(request -> new Response.Administered(request.id(), new RegistryReply.Done("its own answer")));
+        List.of(2, 3)
+                .forEach(id -> fresh.node(id)
+                        .answers(request ->
+                                new Response.Administered(request.id(), new RegistryReply.Unavailable("cut off"))));
+        fresh.node(1)
+                .answers(request -> new Response.Administered(request.id(), new RegistryReply.Done("its own answer")));
 
         List<Response> answers = new ArrayList<>();
         fresh.client.administer(new AdminRequest.GetBackupFacts(List.of(STREAM)), 10_000, answers::add);
@@ -62,7 +66,9 @@ class RelayTest {
 
             long beganMillis = large.nowMillis();
             assertThat(large.append()).isInstanceOf(Response.Appended.class);
-            assertThat(large.nowMillis() - beganMillis).as("the zone from %d", first).isLessThan(3_000);
+            assertThat(large.nowMillis() - beganMillis)
+                    .as("the zone from %d", first)
+                    .isLessThan(3_000);
         }
     }
 

@@ -1,19 +1,19 @@
 package io.streamlift.client.core;
 
-import io.streamlift.protocol.registry.RegistryReply;
-import io.streamlift.protocol.registry.AdminRequest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.streamlift.client.core.ScriptedCluster.STREAM;
 import static io.streamlift.client.core.ScriptedCluster.TIMEOUT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 1 is sound, and the link to it is slow. */
 class SlowLinkTest {
