@@ -2,7 +2,7 @@
 
 **Found by** a review of the known issues.
 
-**How it showed.** A wave of one stream with three small events was said to copy megabytes.
+**How it showed.** A wave of one stream with three small events was said to copy 52 MiB.
 
 **Cause.** The registry knows only the size of each node's directory, with its journal and reserve, and divided that among the node's replicas.
 

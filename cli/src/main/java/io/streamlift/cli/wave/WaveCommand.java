@@ -115,7 +115,9 @@ public final class WaveCommand {
             return watch.show(target, new AdminRequest.StartWave(UUID.randomUUID(), spec), output);
         }
         try (Session session = target.connect()) {
-            showDryRun(BlockingClient.await(session.client().admin().dryRun(spec)), spec, output);
+            WaveEstimate estimate =
+                    BlockingClient.await(session.client().admin().dryRun(spec));
+            showDryRun(MeasuredCopies.correct(estimate, spec, session.client()), spec, output);
         }
         return 0;
     }
