@@ -15,6 +15,7 @@ import io.streamlift.node.recovery.RecoveryPlan;
 import io.streamlift.node.recovery.Salvage;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.GoneIds;
 import io.streamlift.protocol.stream.StreamName;
@@ -80,7 +81,11 @@ final class OfflineBackup {
                 .flatMap(StoppedNode::statements)
                 .sorted(Comparator.comparingLong(WitnessStatement::serial))
                 .toList();
+        List<DiskWatermark> heard = nodes.stream().flatMap(StoppedNode::heard).toList();
         for (StoppedNode node : nodes) {
+            if (heard.stream().anyMatch(node::isBehind)) {
+                old.add(node);
+            }
             for (WitnessStatement statement : statements) {
                 if (node.isBehind(statement.reached())) {
                     old.add(node);

@@ -1,6 +1,7 @@
 package io.streamlift.registry.table;
 
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.List;
@@ -48,13 +49,27 @@ public final class DiskEvidence {
     /** Whether it was retired under the third version, and no stream that waits for this disk has been recovered since. */
     public boolean vouchCanStandIn;
 
+    /** Whether it was retired under the third version. Witnesses of earlier releases dropped its events then. */
+    public boolean witnessesKeepEvents;
+
+    /** What the disk held at the first start after its peers last proved it. It is null until a start under the third version. */
+    public @Nullable DiskWatermark unproven;
+
+    /** What {@link #unproven} was when a vouch last stood in for the peers. */
+    public @Nullable DiskWatermark vouchedFor;
+
     public boolean isOwedTestimonyBy(int witness) {
         return owed.stream().anyMatch(each -> each.witnesses().contains(witness));
     }
 
     /** Whether any of the fields that only the third version sets has a value. Otherwise the row keeps its earlier bytes. */
     boolean hasThirdVersionFields() {
-        return bootedProcess != null || restartPosition != 0 || !owed.isEmpty() || vouchCanStandIn;
+        return bootedProcess != null
+                || restartPosition != 0
+                || !owed.isEmpty()
+                || vouchCanStandIn
+                || witnessesKeepEvents
+                || unproven != null;
     }
 
     void readThirdVersionFields(WireReader in) {
@@ -62,6 +77,9 @@ public final class DiskEvidence {
         restartPosition = in.varlong();
         owed = in.list(OwedTestimony::read);
         vouchCanStandIn = in.bool();
+        witnessesKeepEvents = in.bool();
+        unproven = in.bool() ? DiskWatermark.read(in) : null;
+        vouchedFor = in.bool() ? DiskWatermark.read(in) : null;
     }
 
     void writeThirdVersionFields(WireWriter out) {
@@ -72,6 +90,16 @@ public final class DiskEvidence {
         out.varint(restartPosition);
         out.list(owed, OwedTestimony::write);
         out.bool(vouchCanStandIn);
+        out.bool(witnessesKeepEvents);
+        writeOptional(unproven, out);
+        writeOptional(vouchedFor, out);
+    }
+
+    private static void writeOptional(@Nullable DiskWatermark disk, WireWriter out) {
+        out.bool(disk != null);
+        if (disk != null) {
+            disk.write(out);
+        }
     }
 
     void read(WireReader in) {

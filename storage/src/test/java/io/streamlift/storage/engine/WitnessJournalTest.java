@@ -67,8 +67,9 @@ class WitnessJournalTest {
         byte[] durable = file();
         witnessAndWait(1, 5);
         disk.crash(random);
-        WitnessFile saved = new WitnessFile(disk.folder());
-        WitnessTable table = saved.read();
+        MirroredFile saved = new MirroredFile(disk.folder(), "witnessed");
+        WitnessTable table = new WitnessTable();
+        saved.read(table::merge);
         assertThat(table.raise(WitnessStatement.of(new DiskWatermark(1, 1, 5), 0, 0)))
                 .isTrue();
         saved.save(table.encode());
