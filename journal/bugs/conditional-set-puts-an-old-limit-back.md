@@ -12,8 +12,12 @@ Giving such streams a real revision was rejected: a default's rollout would add 
 
 An outside test found two faults in the first version. A subscriber was shown today's limits in old revisions, so each now stores its own. And metadata in the first release's `name$$` kept its revision. The registry cannot read that, so it now leaps to one billion.
 
-**Not covered.** Before `cluster finalize` the revision stays as it is. A set that expects "no stream" lifts limits that its caller has not seen, which deletes nothing.
+Before `cluster finalize` the registry may make no such revision, and at first that case stayed open. Now metadata whose stored limits are not those in force is shown at a hashed revision too, and a set that expects the stored one meets a conflict unless it keeps them.
+Comparing only the stored limits with those in force would not do. A program could then never change a limit by a get and a set, and a limit that was changed and changed back would pass.
 
-**Tests.** `StreamMetadataTest.limitsThatAreChangedInAnotherWayMakeARevision` and `MetadataTest.aFirstSetDoesNotPutBackALimitThatHasChangedSinceItsGet`.
+**Not covered.** A set that expects "no stream" lifts limits that its caller has not seen, which deletes nothing. It has the same bytes as a first set that is meant to replace a default, which 70ac8b2b accepts.
+The Java client's own get shows no limits, so its set is not checked against them before `cluster finalize`.
+
+**Tests.** `StreamMetadataTest.limitsThatAreChangedInAnotherWayMakeARevision` and `MetadataTest.aFirstSetDoesNotPutBackALimitThatHasChangedSinceItsGet`, with the four cases after it.
 
 **Cost.** The registry looks for metadata at each change of limits. The new revisions begin with the third cluster version, and a program that remembers its last revision then meets a conflict after such a change.

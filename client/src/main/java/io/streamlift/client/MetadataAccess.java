@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,20 +30,26 @@ public final class MetadataAccess {
     /** How many of the last sets in {@code name$$} are searched for a retry's id. */
     private static final int OLD_SETS_SEARCHED = 1_000;
 
-    private static final long FIRST_UNSET_REVISION = 1L << 52;
+    private static final long FIRST_INTERIM_REVISION = 1L << 52;
+
+    /** The bits that an interim revision takes from the stored one after it. They tell apart far more than the registry keeps. */
+    private static final long STORED_BITS = 0xffff;
 
     private final StreamliftClient client;
     private final String stream;
     private final Duration sinceUpgrade;
+    private final BiPredicate<Event, Retention> showsLimits;
 
     MetadataAccess(StreamliftClient client, String stream) {
-        this(client, stream, Duration.ZERO);
+        this(client, stream, Duration.ZERO, (revision, limits) -> true);
     }
 
-    private MetadataAccess(StreamliftClient client, String stream, Duration sinceUpgrade) {
+    private MetadataAccess(
+            StreamliftClient client, String stream, Duration sinceUpgrade, BiPredicate<Event, Retention> showsLimits) {
         this.client = client;
         this.stream = stream;
         this.sinceUpgrade = sinceUpgrade;
+        this.showsLimits = showsLimits;
     }
 
     /**
@@ -50,21 +57,36 @@ public final class MetadataAccess {
      * that release's sets is owed an answer, so a set goes on without {@code name$$} if that cannot be read.
      */
     public MetadataAccess sinceUpgrade(Duration atLeast) {
-        return new MetadataAccess(client, stream, atLeast);
+        return new MetadataAccess(client, stream, atLeast, showsLimits);
     }
 
     /**
-     * The revision at which a stream with those limits, and no metadata, is shown. A set that expects to follow it is made only while both
-     * still hold. It is exact as a JavaScript number, and beyond any real revision.
+     * For a caller that shows the limits in force in the metadata. The test says whether a revision has those already. Where it has not,
+     * a set must expect the {@linkplain #interimRevision interim revision}, unless it keeps them.
      */
-    public static long unsetRevision(Retention limits) {
-        byte[] both = (limits.maxAgeMillis() + " " + limits.maxCount()).getBytes(StandardCharsets.UTF_8);
-        return FIRST_UNSET_REVISION
-                + Math.floorMod(UUID.nameUUIDFromBytes(both).getLeastSignificantBits(), FIRST_UNSET_REVISION);
+    public MetadataAccess showingLimits(BiPredicate<Event, Retention> test) {
+        return new MetadataAccess(client, stream, sinceUpgrade, test);
     }
 
-    public static boolean isUnsetRevision(long revision) {
-        return revision / FIRST_UNSET_REVISION == 1;
+    /**
+     * The revision at which metadata is shown with limits that no stored revision has: the stream has no metadata, or they were changed
+     * before the third cluster version. A set that expects to follow it is made only while both the limits and the next stored revision
+     * still hold. It is exact as a JavaScript number, and beyond any stored revision.
+     */
+    public static long interimRevision(long nextStored, Retention limits) {
+        byte[] all =
+                (nextStored + " " + limits.maxAgeMillis() + " " + limits.maxCount()).getBytes(StandardCharsets.UTF_8);
+        long hash = Math.floorMod(UUID.nameUUIDFromBytes(all).getLeastSignificantBits(), FIRST_INTERIM_REVISION);
+        return FIRST_INTERIM_REVISION | (hash & ~STORED_BITS) | (nextStored & STORED_BITS);
+    }
+
+    public static boolean isInterimRevision(long revision) {
+        return revision / FIRST_INTERIM_REVISION == 1;
+    }
+
+    /** The stored revision that follows an interim one, given the next that the stream would store now. */
+    public static long revisionAfterInterim(long interim, long nextStored) {
+        return Math.max(0, nextStored - ((nextStored - interim) & STORED_BITS));
     }
 
     /** Empty if none has been set, or the stream has been deleted for good. */
@@ -110,7 +132,8 @@ public final class MetadataAccess {
                         expected,
                         new StreamMetadata(0, System.currentTimeMillis(), event),
                         change,
-                        sinceUpgrade)
+                        sinceUpgrade,
+                        showsLimits)
                 .run();
     }
 
@@ -123,7 +146,8 @@ public final class MetadataAccess {
                         StreamliftClient.ANY_POSITION,
                         metadata,
                         new RetentionChange(0, null, false),
-                        sinceUpgrade)
+                        sinceUpgrade,
+                        showsLimits)
                 .run();
     }
 

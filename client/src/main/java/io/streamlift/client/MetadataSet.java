@@ -8,14 +8,18 @@ import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.MetadataReceipt;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamMetadata;
+import io.streamlift.protocol.stream.StreamName;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 
 /**
  * One set of metadata, as a loop of compare-and-sets on the stream's epoch. Each round takes the epoch from the leader, then
@@ -31,6 +35,7 @@ final class MetadataSet {
     private final StreamMetadata wanted;
     private final RetentionChange change;
     private final Duration sinceUpgrade;
+    private final BiPredicate<Event, Retention> showsLimits;
 
     /** Whether some proposal may have been made, or may yet be. */
     private volatile boolean inDoubt;
@@ -42,8 +47,10 @@ final class MetadataSet {
             long expected,
             StreamMetadata wanted,
             RetentionChange change,
-            Duration sinceUpgrade) {
+            Duration sinceUpgrade,
+            BiPredicate<Event, Retention> showsLimits) {
         this.sinceUpgrade = sinceUpgrade;
+        this.showsLimits = showsLimits;
         this.steps = new Steps(client);
         this.stream = stream;
         this.expected = expected;
@@ -88,7 +95,10 @@ final class MetadataSet {
                     return completedFuture(repeatOld(kept, old, old.position() < revision));
                 }
             }
-            return propose(kept, revision + 1);
+            Event last = latest != null
+                    ? latest.event()
+                    : oldSets.isEmpty() ? null : oldSets.get(0).event();
+            return proposeIfExpected(kept, revision + 1, last != null && !showsLimits.test(last, kept.retention()));
         });
     }
 
@@ -111,11 +121,30 @@ final class MetadataSet {
                 .exceptionally(unavailable -> List.of());
     }
 
-    private CompletableFuture<Long> propose(Kept standing, long nextRevision) {
-        boolean isStillUnset = nextRevision == 0 && expected == MetadataAccess.unsetRevision(standing.retention()) + 1;
-        if (!isStillUnset && !Request.isAsExpected(expected, Retention.EVERYTHING, nextRevision)) {
+    /** @param isOutdated whether the last revision shows other limits than those in force */
+    private CompletableFuture<Long> proposeIfExpected(Kept standing, long nextRevision, boolean isOutdated) {
+        long afterInterim = MetadataAccess.interimRevision(nextRevision, standing.retention()) + 1;
+        boolean mayPutOldLimitsBack = isOutdated
+                && expected == nextRevision
+                && !new RetentionChange(0, change.limits(), false).isMetBy(standing.retention());
+        if (expected == afterInterim
+                || (!mayPutOldLimitsBack && Request.isAsExpected(expected, Retention.EVERYTHING, nextRevision))) {
+            return propose(standing, nextRevision);
+        }
+        if (!isOutdated && !MetadataAccess.isInterimRevision(expected - 1)) {
             throw new StreamliftException.WrongPosition(nextRevision);
         }
+        // The limits are the leader's, which may be behind. A proposal for its epoch then fails, and makes it learn.
+        return steps.client()
+                .admin()
+                .send(new AdminRequest.Describe(StreamName.of(stream)), RegistryReply.Records.class)
+                .thenCompose(reply -> reply.records().get(0).epoch() > standing.epoch()
+                        ? propose(standing, nextRevision)
+                        : failedFuture(
+                                new StreamliftException.WrongPosition(isOutdated ? afterInterim : nextRevision)));
+    }
+
+    private CompletableFuture<Long> propose(Kept standing, long nextRevision) {
         var metadata =
                 new StreamMetadata(Math.max(nextRevision, wanted.revision()), wanted.timeMillis(), wanted.event());
         return steps.client()

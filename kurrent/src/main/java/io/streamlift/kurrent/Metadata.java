@@ -75,6 +75,7 @@ record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
         return streams.client()
                 .metadata(stream)
                 .sinceUpgrade(sinceUpgrade)
+                .showingLimits(MetadataRead::shows)
                 .set(expected.nextPosition(), event, wanted.truncateBefore, wanted.maxAgeMillis, wanted.maxCount)
                 .thenApply(revision -> new Streams.Outcome(true, revision + 1))
                 .exceptionally(failure -> {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * and a caller that adds a field and sets the rest back must not change them.
  */
 record MetadataRead(StreamliftClient client, String stream, long from, int limit, boolean backward) {
+    private static final long NO_REVISION = -1;
     private static final Event BLANK = new Event(new UUID(0, 0), "$metadata", new byte[0], new byte[] {'{', '}'}, true);
 
     CompletableFuture<List<StoredEvent>> run() {
@@ -49,14 +50,22 @@ record MetadataRead(StreamliftClient client, String stream, long from, int limit
                 new Event(event.id(), event.type(), new byte[0], data, event.json()));
     }
 
-    /** Null if it needs no change. */
+    /** Whether that revision, as it was made, shows those limits. */
+    static boolean shows(Event revision, Retention limits) {
+        StreamMetadata.NewLimits own = StreamMetadata.newLimitsIn(revision);
+        return own != null
+                ? own.equals(new StreamMetadata.NewLimits(limits.maxAgeMillis(), limits.maxCount()))
+                : Metadata.withLimits(revision.data(), limits.maxAgeMillis(), limits.maxCount()) == null;
+    }
+
+    /** The interim revision that shows those limits, or null if that one shows them. */
     private static @Nullable StoredEvent withLimits(StoredEvent revision, Retention limits) {
         Event event = revision.event();
         byte[] data = Metadata.withLimits(event.data(), limits.maxAgeMillis(), limits.maxCount());
         return data == null || limits.deleted()
                 ? null
                 : new StoredEvent(
-                        revision.position(),
+                        MetadataAccess.interimRevision(revision.position() + 1, limits),
                         revision.timeMillis(),
                         new Event(event.id(), event.type(), event.metadata(), data, event.json()));
     }
@@ -68,8 +77,8 @@ record MetadataRead(StreamliftClient client, String stream, long from, int limit
     }
 
     private CompletableFuture<List<StoredEvent>> show(Retention limits, List<StoredEvent> page) {
-        long unset = MetadataAccess.unsetRevision(limits);
-        List<StoredEvent> shown = new ArrayList<>(page.isEmpty() ? List.of(new StoredEvent(unset, 0, BLANK)) : page);
+        List<StoredEvent> shown =
+                new ArrayList<>(page.isEmpty() ? List.of(new StoredEvent(NO_REVISION, 0, BLANK)) : page);
         int index = backward ? 0 : shown.size() - 1;
         StoredEvent newest = shown.get(index);
         StoredEvent corrected = withLimits(newest, limits);
@@ -79,7 +88,7 @@ record MetadataRead(StreamliftClient client, String stream, long from, int limit
         shown.set(index, corrected);
         // The limits belong to that revision only if no other has been set since.
         return client.metadata(stream).get().thenCompose(latest -> {
-            long revision = latest.map(StoredEvent::position).orElse(unset);
+            long revision = latest.map(StoredEvent::position).orElse(NO_REVISION);
             if (revision == newest.position()) {
                 return completedFuture(shown);
             }

@@ -29,14 +29,13 @@ final class MetadataSubscription {
     }
 
     void start(ReadRequest.Start start) {
-        boolean sawNone = MetadataAccess.isUnsetRevision(start.getPosition());
-        long from = sawNone ? 0 : Source.subscribedFrom(start);
+        long from = Source.subscribedFrom(start);
         Problem.orElse(call, streams.kept(source.stream()), kept -> {
             // As for a read, the stream begins at its latest revision. Those before it are only for a subscriber that
             // resumes.
-            nextRevision = from == StreamliftClient.END
-                    ? kept.nextPosition()
-                    : from == 0 && !sawNone ? kept.firstPosition() : from;
+            nextRevision = MetadataAccess.isInterimRevision(start.getPosition())
+                    ? MetadataAccess.revisionAfterInterim(start.getPosition(), kept.nextPosition())
+                    : from == StreamliftClient.END ? kept.nextPosition() : from == 0 ? kept.firstPosition() : from;
             firstOwed = kept.firstPosition();
             beyondEnd = nextRevision > kept.nextPosition();
             call.send(Source.subscribed());

@@ -129,9 +129,9 @@ final class ReadCall {
         if (from == StreamliftClient.END) {
             lastPosition = events.getFirst().position();
         }
-        boolean isUnsetMetadata = Metadata.isKeptIn(source.stream())
-                && MetadataAccess.isUnsetRevision(events.getLast().position());
-        wanted = isUnsetMetadata ? 0 : wanted - events.size();
+        boolean isInterimMetadata = Metadata.isKeptIn(source.stream())
+                && MetadataAccess.isInterimRevision(events.getLast().position());
+        wanted = isInterimMetadata ? 0 : wanted - events.size();
         from = events.getLast().position() + (backward ? -1 : 1);
         if (isFirst && wanted > 0 && !backward && !Metadata.isKeptIn(source.stream())) {
             // A hot stream never gives an empty page, so the read stops where the stream ends now.

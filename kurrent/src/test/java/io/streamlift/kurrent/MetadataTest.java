@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.streamlift.client.Events;
+import io.streamlift.client.MetadataAccess;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.kurrent.Streams.Outcome;
@@ -81,7 +82,7 @@ class MetadataTest {
         assertThat(set(ANY, first)).isEqualTo(new Outcome(true, 1));
 
         assertThat(record.retention().maxCount()).isEqualTo(300);
-        assertThat(get().orElseThrow().position()).isEqualTo(1);
+        assertThat(stored).extracting(StreamMetadata::revision).isEqualTo(1L);
     }
 
     @Test
@@ -268,7 +269,7 @@ class MetadataTest {
     void aRestoreKeepsTheRevisionAndTheTimeAndAppliesNoLimit() {
         client.metadata("s").restore(new StoredEvent(9, 1_234, counting(1))).join();
 
-        assertThat(get().orElseThrow())
+        assertThat(client.metadata("s").get().join().orElseThrow())
                 .extracting(StoredEvent::position, StoredEvent::timeMillis)
                 .containsExactly(9L, 1_234L);
         assertThat(record.retention()).isEqualTo(Retention.EVERYTHING);
@@ -305,6 +306,55 @@ class MetadataTest {
 
         assertThat(record.retention().maxCount()).isEqualTo(100);
         assertThat(set(get().orElseThrow().position() + 1, counting(100))).isEqualTo(new Outcome(true, 1));
+    }
+
+    /** This registry raises no revision at a change of limits, as before the third cluster version. */
+    @Test
+    void norDoesALaterSetWhereTheChangeMadeNoRevision() {
+        set(0, counting(5));
+        long asSet = get().orElseThrow().position();
+        client.retention("s").limit(0, 1).join();
+        long tightened = get().orElseThrow().position();
+
+        client.retention("s").limit(0, 5).join();
+        assertThat(set(tightened + 1, counting(1))).isEqualTo(new Outcome(false, asSet + 1));
+
+        client.retention("s").limit(0, 100).join();
+        long raised = get().orElseThrow().position();
+        assertThat(set(asSet + 1, counting(5))).isEqualTo(new Outcome(false, raised + 1));
+        assertThat(set(tightened + 1, counting(1))).isEqualTo(new Outcome(false, raised + 1));
+        assertThat(record.retention().maxCount()).isEqualTo(100);
+
+        assertThat(set(raised + 1, counting(7))).isEqualTo(new Outcome(true, 2));
+        assertThat(MetadataAccess.revisionAfterInterim(raised, 2)).isEqualTo(1);
+        client.retention("s").limit(0, 100).join();
+        assertThat(set(raised + 1, counting(100)).accepted()).isFalse();
+    }
+
+    @Test
+    void norDoesOneThatFollowsASetOfTheFirstRelease() {
+        old = counting(5);
+        client.retention("s").limit(0, 100).join();
+
+        assertThat(set(OLD_REVISION + 1, counting(5)).accepted()).isFalse();
+        assertThat(set(get().orElseThrow().position() + 1, counting(5))).isEqualTo(new Outcome(true, OLD_REVISION + 2));
+    }
+
+    @Test
+    void aSetThatKeepsTheLimitsInForceMayExpectTheStoredRevision() {
+        set(0, counting(5));
+        client.retention("s").limit(0, 100).join();
+
+        assertThat(set(1, counting(100))).isEqualTo(new Outcome(true, 2));
+    }
+
+    @Test
+    void aLeaderThatHasNotHeardOfTheLastSetCausesNoConflict() {
+        StreamRecord before = record;
+        set(0, counting(5));
+        leadersRecord = before;
+
+        assertThat(set(1, counting(6))).isEqualTo(new Outcome(true, 2));
     }
 
     @Test
