@@ -3,8 +3,8 @@ package io.streamlift.cli.stream;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
-import io.streamlift.cli.stream.RecoveryPolicy.OnCount;
 import io.streamlift.cli.stream.RecoveryPolicy.OnDamage;
+import io.streamlift.cli.stream.RecoveryPolicy.OnHidden;
 import io.streamlift.cli.stream.StreamRecoverer.Attempt;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
@@ -99,7 +99,17 @@ final class RecoverCommand implements Callable<Integer> {
             description = "If the stream keeps only its last so many events, those that are lost may have hidden those"
                     + " that survive: SHOW shows these again; HIDE deletes them. Default: the stream stays lost.")
     @Nullable
-    OnCount onCount;
+    OnHidden onCount;
+
+    // It has no default, since only times of day say that the events had expired, and those may be wrong. Give HIDE if
+    // the clocks were right. See journal/bugs/expired-event-returns-after-a-recovery.md.
+    @Option(
+            names = "--on-age",
+            paramLabel = "CHOICE",
+            description = "If events are past the stream's age limit by their times, but their copy counts them as much"
+                    + " younger: SHOW shows these again; HIDE deletes them. Default: the stream stays lost.")
+    @Nullable
+    OnHidden onAge;
 
     @Mixin
     Target target;
@@ -111,6 +121,8 @@ final class RecoverCommand implements Callable<Integer> {
 
     /** The streams that it is too early to recover, and when the first of them is due. */
     private final List<StreamEntry> early = new ArrayList<>();
+
+    private final ExpiryCheck expiry = new ExpiryCheck();
 
     private long firstDueNanos;
     private boolean complete = true;
@@ -145,7 +157,8 @@ final class RecoverCommand implements Callable<Integer> {
                 session,
                 status,
                 new CopyFinder(session, status, directories, output::warn),
-                new RecoveryPolicy(allowEmpty || emptyOn != null, onDamage, onCount),
+                new RecoveryPolicy(allowEmpty || emptyOn != null, onDamage, onCount, onAge),
+                expiry,
                 emptyOn,
                 accepted);
     }
@@ -189,7 +202,8 @@ final class RecoverCommand implements Callable<Integer> {
         output.warn(
                 "Waiting " + wait.toSeconds() + " s to recover " + streams.size()
                         + " streams. The ids of their deleted events"
-                        + " are lost, so until four minutes after the loss a retry could store those anew. It is safe to interrupt this, and run it again.");
+                        + " are lost, so until four minutes after the loss a retry could store those anew;"
+                        + " or they would still show events that may have expired. It is safe to interrupt this, and run it again.");
         Thread.sleep(wait);
         StreamRecoverer recoverer = recoverer(session, session.status());
         for (int from = 0; from < streams.size(); from += PAGE_STREAMS) {

@@ -14,13 +14,15 @@ import org.jspecify.annotations.Nullable;
 record RecoveryPolicy(
         boolean allowsEmpty,
         @Nullable OnDamage onDamage,
-        @Nullable OnCount onCount,
+        @Nullable OnHidden onCount,
+        @Nullable OnHidden onAge,
         boolean isWhole) {
-    /** For a copy that is known to have the stream's end. A limit on the count then hides what it hid before. */
-    static final RecoveryPolicy WHOLE = new RecoveryPolicy(false, null, OnCount.SHOW, true);
+    /** For a copy that is known to have the stream's end. Its limits then hide what they hid before. */
+    static final RecoveryPolicy WHOLE = new RecoveryPolicy(false, null, OnHidden.SHOW, OnHidden.SHOW, true);
 
-    RecoveryPolicy(boolean allowsEmpty, @Nullable OnDamage onDamage, @Nullable OnCount onCount) {
-        this(allowsEmpty, onDamage, onCount, false);
+    RecoveryPolicy(
+            boolean allowsEmpty, @Nullable OnDamage onDamage, @Nullable OnHidden onCount, @Nullable OnHidden onAge) {
+        this(allowsEmpty, onDamage, onCount, onAge, false);
     }
 
     enum OnDamage {
@@ -29,14 +31,19 @@ record RecoveryPolicy(
         KEEP_LATEST
     }
 
-    enum OnCount {
+    enum OnHidden {
         SHOW,
         HIDE
     }
 
     sealed interface Decision {}
 
-    record Proceed(RecoveryPlan<Holder> plan) implements Decision {}
+    /** The plan would show expired events if it were carried out before that much time has passed. */
+    record Proceed(RecoveryPlan<Holder> plan, long expiryMillis) implements Decision {
+        Proceed(RecoveryPlan<Holder> plan) {
+            this(plan, 0);
+        }
+    }
 
     /** The reason names the option that would let the recovery go on. */
     record Refuse(String reason) implements Decision {}
@@ -69,7 +76,7 @@ record RecoveryPolicy(
         if (chosen.best() == null && !mayBeEmpty) {
             return new Refuse("no copy survives; see --from-dir and --empty-on, or --allow-empty");
         }
-        return new Proceed(chosen.mayShowHidden() && onCount == OnCount.HIDE ? chosen.hidingAll() : chosen);
+        return new Proceed(chosen.mayShowHidden() && onCount == OnHidden.HIDE ? chosen.hidingAll() : chosen);
     }
 
     /** Where the plan's events come from, and what it gives up. */

@@ -90,7 +90,7 @@ public final class ReturnedDisk {
             return recoverAll(
                     identity.node(),
                     status,
-                    new StreamRecoverer(session, status, finder, RecoveryPolicy.WHOLE, null, true));
+                    new StreamRecoverer(session, status, finder, RecoveryPolicy.WHOLE, new ExpiryCheck(), null, true));
         }
     }
 

@@ -43,6 +43,7 @@ final class StreamRecoverer {
     private final CopyFinder finder;
     private final EndedProcesses ended;
     private final RecoveryPolicy policy;
+    private final ExpiryCheck expiry;
     private final @Nullable String emptyOn;
     private final boolean accepted;
     private final long newsDueNanos = System.nanoTime() + NEWS_PATIENCE.toNanos();
@@ -53,12 +54,14 @@ final class StreamRecoverer {
             ClusterStatus status,
             CopyFinder finder,
             RecoveryPolicy policy,
+            ExpiryCheck expiry,
             @Nullable String emptyOn,
             boolean accepted) {
         this.session = session;
         this.status = status;
         this.finder = finder;
         this.policy = policy;
+        this.expiry = expiry;
         this.emptyOn = emptyOn;
         this.accepted = accepted;
         ended = new EndedProcesses(session);
@@ -108,10 +111,14 @@ final class StreamRecoverer {
             return staysLost(stream, String.valueOf(e.getMessage()), replicas);
         }
         Found found = finder.find(stream);
-        return switch (policy.decide(stream.record(), found)) {
+        RecoveryPolicy.Decision decision = policy.decide(stream.record(), found);
+        if (decision instanceof RecoveryPolicy.Proceed proceed) {
+            decision = expiry.decide(session, proceed.plan(), found.hasLatestCopy(), policy.onAge());
+        }
+        return switch (decision) {
             case RecoveryPolicy.Refuse(String reason) -> staysLost(stream, reason, replicas);
-            case RecoveryPolicy.Proceed(var plan) ->
-                carryOut(stream, plan, found, plan.losesIds() ? waitMillis : 0, replicas);
+            case RecoveryPolicy.Proceed(var plan, long expiryMillis) ->
+                carryOut(stream, plan, found, Math.max(plan.losesIds() ? waitMillis : 0, expiryMillis), replicas);
         };
     }
 
@@ -180,8 +187,8 @@ final class StreamRecoverer {
         List<String> notes = new ArrayList<>(RecoveryPolicy.describe(plan, found));
         boolean serves = false;
         if (waitMillis > 0) {
-            notes.add("the ids of deleted events are lost, so it must wait " + Math.ceilDiv(waitMillis, 1000)
-                    + " s more");
+            notes.add((plan.losesIds() ? "the ids of deleted events are lost" : "its oldest events may have expired")
+                    + ", so it must wait " + Math.ceilDiv(waitMillis, 1000) + " s more");
         } else if (accepted) {
             register(
                     heir == null

@@ -10,6 +10,7 @@ import io.streamlift.node.log.SliceNotes;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.ClockReport;
+import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.List;
@@ -61,8 +62,17 @@ public record CopyNotes(
 
     /** The events are as old as they would be on their own node, if that booted now with this report of its clock. */
     SliceNotes forPart(Run part, ClockReport.Aged clock, long wallMillis) {
-        ClockHistory history = ClockHistory.resume(clock, wallMillis, Integer.MAX_VALUE, Integer.MAX_VALUE, 0);
+        ClockHistory history = resumed(clock, wallMillis);
         return SliceNotes.of(Ages.of(List.of(part), births, history, history.resumedMillis()), creations);
+    }
+
+    /** Asks the registry for the clock that the births are readings of. */
+    public NodeRequest.GetClock clockQuestion() {
+        return new NodeRequest.GetClock(node, token);
+    }
+
+    static ClockHistory resumed(ClockReport.Aged clock, long wallMillis) {
+        return ClockHistory.resume(clock, wallMillis, Integer.MAX_VALUE, Integer.MAX_VALUE, 0);
     }
 
     long expiredBelow(Retention retention) {

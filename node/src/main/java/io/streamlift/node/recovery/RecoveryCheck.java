@@ -39,8 +39,11 @@ public final class RecoveryCheck {
         }
     }
 
-    /** What to send to the registry. Any request but a recovery is passed on as it is. */
+    /** What to send to the registry. Any request but those of a recovery is passed on as it is. */
     public RegistryRequest complete(AdminRequest request) {
+        if (request instanceof AdminRequest.GetAgeClock(var question)) {
+            return question;
+        }
         return request instanceof AdminRequest.Recover recovery
                 ? complete(recovery, agedVersion, shard.membership.hasThirdVersion())
                 : request;

@@ -35,6 +35,15 @@ public final class RecoveryPlan<T> {
          */
         Run read(long from);
 
+        /** The same, from a position that has been readable. */
+        default Run readAgain(long from) {
+            Run run = read(from);
+            if (run.events().count() == 0) {
+                throw new IllegalStateException("a copy changed while it was read; run the command again");
+            }
+            return run;
+        }
+
         default CopyNotes notes() {
             return CopyNotes.NONE;
         }
@@ -229,6 +238,28 @@ public final class RecoveryPlan<T> {
         return new RecoveryPlan<>(this, shares, end(), true);
     }
 
+    /** The plan that also deletes the events below that position. It keeps their ids. */
+    public RecoveryPlan<T> deletingBelow(long position) {
+        return new RecoveryPlan<>(this, shares, Math.max(firstPosition, position), hidesAll);
+    }
+
+    Retention retention() {
+        return record.retention();
+    }
+
+    /** The highest expiry position that any copy has. */
+    long expiredBelow() {
+        return copies.stream()
+                .mapToLong(copy -> copy.source.notes().expiredBelow(record.retention()))
+                .reduce(0, Math::max);
+    }
+
+    /** Whether damage hides no copy's expiry position. */
+    boolean knowsEveryState() {
+        return !endHidden
+                && copies.stream().noneMatch(copy -> copy.source.notes().equals(CopyNotes.NONE));
+    }
+
     /**
      * Whether all there is are empty copies, or those of nodes outside the quorum that had not been seen to catch up. They may lack any
      * part of the stream, or all. Not even half the members show that nothing was acknowledged, since their disks may be old.
@@ -368,10 +399,7 @@ public final class RecoveryPlan<T> {
         for (Share<T> share : shares) {
             long end = share.stretch.end.position();
             for (long position = share.stretch.from; position < end; ) {
-                Run run = share.copy.source.read(position);
-                if (run.events().count() == 0) {
-                    throw new IllegalStateException("a copy changed while it was read; run the command again");
-                }
+                Run run = share.copy.source.readAgain(position);
                 reader.take(position, run.between(position, end), share.copy.source.notes());
                 position = run.endPosition();
             }

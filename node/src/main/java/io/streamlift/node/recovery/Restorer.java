@@ -13,7 +13,6 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.StreamRecord;
-import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.MalformedException;
@@ -113,7 +112,7 @@ public final class Restorer {
     /** Asks the registry for the clock that timed the part, and then for the record, which is null if it does not answer. */
     private void lookUp(
             StreamName stream, CopyNotes notes, Run part, BiConsumer<@Nullable StreamRecord, SliceNotes> done) {
-        shard.host.ask(new NodeRequest.GetClock(notes.node(), notes.token()), reply -> {
+        shard.host.ask(notes.clockQuestion(), reply -> {
             if (!(reply instanceof RegistryReply.LastClock(var clock))) {
                 done.accept(null, SliceNotes.NONE);
                 return;

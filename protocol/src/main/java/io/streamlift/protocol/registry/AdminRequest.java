@@ -268,6 +268,9 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** How far the journal of the node with this id is known to have come. Answered {@code WitnessedPosition}. */
     record GetWitnessedPosition(int node) implements AdminRequest {}
 
+    /** Lets a recovery ask what a node may. The node passes on the question itself, which a registry of any version knows. */
+    record GetAgeClock(NodeRequest.GetClock question) implements AdminRequest {}
+
     /**
      * Answered {@code Done} if a directory that ends there has all that its node ever wrote, and that node was retired only because
      * another directory stood in for it for a while. Otherwise it is rejected.

@@ -72,6 +72,14 @@ final class RecoveryCodec {
                 in -> new GetWitnessedPosition(in.fixed32()),
                 (get, out) -> out.fixed32(get.node()));
         codec.add(
+                168,
+                AdminRequest.GetAgeClock.class,
+                in -> new AdminRequest.GetAgeClock(new NodeRequest.GetClock(in.varint(), in.uuid())),
+                (get, out) -> {
+                    out.varint(get.question().node());
+                    out.uuid(get.question().token());
+                });
+        codec.add(
                 165,
                 AdminRequest.CheckReturnedDisk.class,
                 in -> new AdminRequest.CheckReturnedDisk(DiskWatermark.read(in)),

@@ -32,6 +32,9 @@ public final class SecondVersion {
         if (request instanceof AdminRequest.CountPastMoves) {
             return new RegistryReply.PastMoves(Map.of());
         }
+        if (request instanceof AdminRequest.GetAgeClock) {
+            return new RegistryReply.LastClock(null);
+        }
         if (request instanceof AdminRequest.CheckReturnedDisk) {
             return refusalOf("a recovery with no command");
         }

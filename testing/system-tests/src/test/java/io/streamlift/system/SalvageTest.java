@@ -109,6 +109,41 @@ class SalvageTest {
     }
 
     @Test
+    void anEventThatMayHaveExpiredIsRecoveredFromACopyWithoutAgesOnlyAsTheOperatorSays() throws Exception {
+        try (TestCluster cluster = new TestCluster("salvage-age", 1)) {
+            LocalProcess node = cluster.local.process("node-1");
+            List<String> streams = List.of("shown", "hidden");
+            Path file = cluster.local.dir().resolve("old.jsonl");
+            Files.write(
+                    file,
+                    streams.stream()
+                            .map(stream ->
+                                    "{\"stream\": \"" + stream + "\", \"time\": \"2020-01-01T00:00:00Z\", \"data\": 1}")
+                            .toList());
+            cluster.cli("import " + file + " --unpaced").succeeded();
+            cluster.appendToEach(streams);
+            node.kill();
+            Path old = cluster.local.dir().resolve("old");
+            node.copyDataTo(old);
+            Files.writeString(old.resolve("node/identity"), "rot");
+            node.start();
+            for (String stream : streams) {
+                cluster.client.retention(stream).limit(3_600_000, 0).join();
+                assertThat(cluster.blocking.read(stream, 0, 10)).hasSize(1);
+            }
+            setAside(cluster, node, 2);
+            String options = " --accept-data-loss --from-dir " + old.resolve("node");
+
+            cluster.cli("stream recover hidden" + options).failedSaying("events 0 to 0 may have expired");
+            cluster.cli("stream recover hidden --on-age hide" + options).succeeded();
+            cluster.cli("stream recover shown --on-age show" + options).succeeded();
+
+            assertThat(cluster.blocking.read("hidden", 0, 10)).hasSize(1);
+            assertThat(cluster.readAll("shown")).hasSize(2);
+        }
+    }
+
+    @Test
     void streamsThatKeptNoEventCanBeRecoveredAgainFromTheirHeirsDisk() throws Exception {
         try (TestCluster cluster = new TestCluster("salvage-empty", 1)) {
             LocalProcess node = cluster.local.process("node-1");

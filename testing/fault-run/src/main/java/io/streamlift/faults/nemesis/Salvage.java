@@ -160,7 +160,7 @@ final class Salvage {
         Set<Integer> living = stage.operator.nodes().stream().map(NodeInfo::id).collect(Collectors.toSet());
         List<String> command = new ArrayList<>(List.of("stream", "recover", "--all", "--accept-data-loss"));
         // Of a damaged disk, the operator takes what can be read. That excuses no loss where a sound copy is on offer.
-        command.addAll(List.of("--on-damage", "keep_events", "--on-count", "show"));
+        command.addAll(List.of("--on-damage", "keep_events", "--on-count", "show", "--on-age", "show"));
         if (allowEmpty) {
             command.add("--allow-empty");
         }
