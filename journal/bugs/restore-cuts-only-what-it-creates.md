@@ -17,4 +17,6 @@ A high epoch, as restored streams have, would have told old SSE ids from new one
 
 **Found in the fix.** An outside test showed that cutting the empty streams first ended a tail that waited within the saved events. It also showed that a stream which an import created got no cut.
 
-**What remains.** A tail that comes while the restore runs can be told "lost" needlessly. A stream that the backup lacks, that was created before the restore and has events by its end, looks like one of the new cluster's own and gets no cut.
+At first all empty streams were cut last, so one that an application filled during the restore got no cut. Those that the backup lacks are now cut first (`AfterRestoreTest.aStreamThatTheBackupLacksGetsACutThoughItIsFilledWhileTheRestoreRuns`), which takes a second listing.
+
+**What remains.** A tail that comes while the restore runs can be told "lost" needlessly. A stream that the backup lacks, and that has events before the restore begins, looks like one of the new cluster's own and gets no cut. Cutting all would tell the subscribers of unrelated streams "lost", and come too late for a tail that has already resumed.

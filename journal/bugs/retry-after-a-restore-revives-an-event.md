@@ -22,4 +22,7 @@
 
 **Salvages and new names.** At first these were left out, since the filter lives in a recovery and they record none. A salvage now gathers the ids by the events' times, and both record a restore with no cut if there are any. The test is `AfterRestoreTest.aRetryBringsNothingBackAfterASalvageOrUnderANewName`.
 
-**What remains.** A leader of 70ac8b2b gathers no such ids. The four minutes go by the time of day, so a clock that is wrong by minutes ends the protection early.
+**Backups without the ids.** Neither a leader nor a command of 70ac8b2b gathers any, and nor does a backup that cannot read the stream. Such an entry now counts as holding every id, unless the stream has lost no event or its first kept event is over four minutes old.
+No manifest says when its run ended, so the wait counts from that file's own time, and a fresh copy of it starts the wait again. The test is `ReleasedBackupTest.aRetryBringsNothingBackFromABackupOfThatReleasesNodes`.
+
+**What remains.** The four minutes go by the time of day, so a clock that is wrong by minutes ends the protection early.

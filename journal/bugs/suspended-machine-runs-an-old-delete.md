@@ -18,7 +18,7 @@ A fourth found that over HTTP that wait was then paid twice, which outlasted the
 
 **Cost.** Such a change takes a round trip and some milliseconds more, or up to 7 s at a node that cannot reach most of those that are up. It is refused within about two seconds of a step forward of most clocks, which looks the same. So does, for a few seconds after a restart of the registry, a clock that is over a second fast. It is also refused while a peer that is cut off from the registry has run over a second ahead with both its clocks.
 
-**Not covered.** An append is not checked in this way, since its ids guard it for four minutes. After a longer suspension it is like [one that the network has held up](held-up-request-looks-new.md).
+**Not covered.** An append is checked in this way [only after a leap of the time of day](suspended-machine-stores-an-old-append.md), since its ids guard it for four minutes.
 
 **A later fault.** A change that lost a race with another was fitted anew, and so checked again. At a node that could not reach most of its peers, two checks outlasted the 10 s of an HTTP request, and it was refused.
 The second check kept a machine that stood still after the first from undoing a later change. HTTP changes [now have conditions](../conditions-over-http.md), which see to that, so they are checked once

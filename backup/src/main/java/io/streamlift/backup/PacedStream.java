@@ -10,7 +10,6 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.MetadataReceipt;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.EventBlock;
-import io.streamlift.protocol.stream.GoneIds;
 import io.streamlift.protocol.stream.ImportedBirths;
 import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
@@ -56,7 +55,7 @@ final class PacedStream implements StreamSource {
                         state.nextPosition(),
                         events * pacer.likelyEventBytes(),
                         state.ages(),
-                        GoneIds.NONE);
+                        state.goneIds());
     }
 
     @Override

@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -81,10 +82,15 @@ public final class Restore {
         boolean isFinal = generation
                 .soundManifest()
                 .filter(manifest -> manifest.salvaged() && manifest.gaps().isEmpty())
+                .filter(_ ->
+                        isRenaming() || generation.claimFor(await(client.view()).cluster()))
                 .isPresent();
         if (!isFinal && !isRenaming()) {
             markPrefix(generation.soundManifest().map(Manifest::source));
         }
+        // First, since an application may fill such a stream while the others are restored.
+        cutEmptyStreams(generation.part(), generation.listsInTurn().negate());
+
         try (Workers workers = new Workers(STREAMS_AT_ONCE)) {
             generation.forEachSegment(
                     progress::failed,
@@ -96,9 +102,8 @@ public final class Restore {
                             .gather(Gatherers.windowFixed(AdminRequest.CreateStreams.MAX_STREAMS))
                             .forEach(batch -> start(events, batch, workers)));
         }
-        if (markedPrefix != null) {
-            cutEmptyStreams(markedPrefix, generation.part());
-        }
+        // Last, or a tail that waits within the saved events of its stream would be told "lost".
+        cutEmptyStreams(generation.part(), generation.listsInTurn());
     }
 
     /** Whether a subscriber of some stream may have been given events that are not restored. */
@@ -129,11 +134,14 @@ public final class Restore {
         }
     }
 
-    /** It comes last, or a tail that waits within the saved events of its stream would be told "lost". */
-    private void cutEmptyStreams(String prefix, Part part) {
+    private void cutEmptyStreams(Part part, Predicate<StreamName> wanted) {
+        if (markedPrefix == null) {
+            return;
+        }
         try (Workers workers = new Workers(STREAMS_AT_ONCE)) {
-            Listing.under(client, prefix)
+            Listing.under(client, markedPrefix)
                     .filter(listed -> part.holds(listed.stream())
+                            && wanted.test(listed.stream())
                             && !listed.record().retention().deleted())
                     .filter(listed -> listed.record().recovery().epoch() == 0
                             || listed.record().recovery().equals(ForcedRecovery.UNSAVED))
@@ -157,14 +165,14 @@ public final class Restore {
     }
 
     /**
-     * A generation is final if it is a complete salvage, which no event came after. A stream with a new name has had no subscribers.
-     * Neither needs a cut, but both must know the retries of events that are gone.
+     * A generation is final if it is a complete salvage, which no event came after, and no other cluster has gone on from it. A stream with
+     * a new name has had no subscribers. Neither needs a cut, but both must know the retries of events that are gone.
      */
     private ForcedRecovery recoveryOf(SavedStream saved, SavedEvents events, boolean isFinal) {
         if (saved.retention().deleted()) {
             return ForcedRecovery.NONE;
         }
-        GoneIds gone = saved.goneIds().isCurrentAt(System.currentTimeMillis()) ? saved.goneIds() : GoneIds.NONE;
+        GoneIds gone = events.goneIds(saved, System.currentTimeMillis());
         ForcedRecovery last = isRenaming() ? ForcedRecovery.NONE : saved.recovery();
         ForcedRecovery uncut = gone.isEmpty() ? last : last.thenRestored(last.epoch() + 1, ForcedRecovery.NO_CUT, gone);
         if (isRenaming()) {

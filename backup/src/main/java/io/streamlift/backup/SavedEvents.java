@@ -6,6 +6,7 @@ import io.streamlift.backup.format.Generation;
 import io.streamlift.backup.format.SavedStream;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.GoneIds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -26,9 +27,11 @@ final class SavedEvents {
 
     private final Semaphore room = new Semaphore(MAX_BYTES_HELD, true);
     private final Generation generation;
+    private final long readByMillis;
 
     SavedEvents(Generation generation) {
         this.generation = generation;
+        readByMillis = generation.readByMillis();
     }
 
     /**
@@ -58,6 +61,34 @@ final class SavedEvents {
             // The stream is named when its restore comes to the damage.
         }
         return end.get();
+    }
+
+    /** The second release gathered no ids. Any may then be that of an event that has gone, unless a later event is too old to be retried. */
+    GoneIds goneIds(SavedStream saved, long wallMillis) {
+        GoneIds gone = saved.goneIds();
+        if (gone.equals(GoneIds.UNKNOWN)) {
+            gone = saved.firstPosition() == 0 ? GoneIds.NONE : GoneIds.ANY.seenAt(readByMillis);
+            if (gone.isCurrentAt(wallMillis)) {
+                gone = gone.seenAt(Math.min(readByMillis, firstTimeMillis(saved)));
+            }
+        }
+        return gone.isCurrentAt(wallMillis) ? gone : GoneIds.NONE;
+    }
+
+    /** {@link Long#MAX_VALUE} if there is no first event that can be read. */
+    private long firstTimeMillis(SavedStream saved) {
+        AtomicLong time = new AtomicLong(Long.MAX_VALUE);
+        try {
+            if (!saved.extents().isEmpty()) {
+                read(
+                        saved.extents().subList(0, 1),
+                        saved.firstPosition(),
+                        (_, events) -> time.compareAndSet(Long.MAX_VALUE, events.timeMillis(0)));
+            }
+        } catch (BackupException damaged) {
+            // The stream is named when its restore comes to the damage.
+        }
+        return time.get();
     }
 
     private long read(List<Extent> span, long from, Taker taker) {

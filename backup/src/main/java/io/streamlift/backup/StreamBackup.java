@@ -14,6 +14,7 @@ import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.StreamEntry;
+import io.streamlift.protocol.stream.GoneIds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -96,8 +97,9 @@ final class StreamBackup {
 
     /** Goes back to the best earlier entry, since what was read since may not continue it. Deletions that the listing shows still count. */
     void fail(String reason, SegmentWriter segment) {
-        SavedStream unread =
-                SavedStream.of(listed.stream(), factor, listed.record()).withProblem(reason);
+        SavedStream unread = SavedStream.of(listed.stream(), factor, listed.record())
+                .withProblem(reason)
+                .withGoneIds(GoneIds.UNKNOWN);
         set(earlier == null ? unread : unread.withHistoryOf(earlier.best()));
         if (full) {
             // An extent that is damaged stays where it is, and a check names it.

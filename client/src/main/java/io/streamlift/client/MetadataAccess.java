@@ -30,7 +30,7 @@ public final class MetadataAccess {
     /** How many of the last sets in {@code name$$} are searched for a retry's id. */
     private static final int OLD_SETS_SEARCHED = 1_000;
 
-    private static final long FIRST_INTERIM_REVISION = 1L << 52;
+    private static final long FIRST_INTERIM_REVISION = StreamMetadata.MAX_REVISION + 1;
 
     /** The bits that an interim revision takes from the stored one after it. They tell apart far more than the registry keeps. */
     private static final long STORED_BITS = 0xffff;

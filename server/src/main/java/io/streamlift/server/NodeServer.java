@@ -171,7 +171,7 @@ public final class NodeServer {
                 this::ownClient,
                 this::isServing,
                 this::stats,
-                this::hasStoodStillSince,
+                new StandstillCheck(this::hasStoodStillSince, System::nanoTime, System::currentTimeMillis),
                 tailMemory,
                 heap,
                 kurrent::adopt);

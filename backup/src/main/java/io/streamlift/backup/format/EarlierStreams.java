@@ -86,7 +86,7 @@ public final class EarlierStreams {
         return extent.offset() + extent.storedBytes() <= size;
     }
 
-    private static final class Cursor {
+    static final class Cursor {
         private final Generation generation;
         private final boolean finished;
         private final Queue<SavedStream> segment = new ArrayDeque<>();

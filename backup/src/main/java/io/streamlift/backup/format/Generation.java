@@ -2,6 +2,7 @@ package io.streamlift.backup.format;
 
 import com.github.luben.zstd.Zstd;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamName;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -11,7 +12,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -20,6 +23,8 @@ import java.util.stream.IntStream;
  * generation has.
  */
 public record Generation(Part part, Path partDirectory, int number) {
+    private static final String RESTORED_INTO = "restored-into-";
+
     public boolean isFinished() {
         return !Files.notExists(manifestFile());
     }
@@ -30,6 +35,31 @@ public record Generation(Part part, Path partDirectory, int number) {
 
     public void finish(Manifest manifest) {
         CheckedFile.write(manifestFile(), manifest::write);
+    }
+
+    /** Notes that it is being restored into that cluster, and says whether no other is noted. Says no if the note cannot be written. */
+    public boolean claimFor(UUID cluster) {
+        String note = RESTORED_INTO + cluster;
+        try {
+            if (Files.notExists(directory().resolve(note))) {
+                DurableFiles.write(directory().resolve(note), _ -> {});
+            }
+        } catch (IOException readOnly) {
+            return false;
+        }
+        return BackupDirectory.namesIn(directory()).stream()
+                .noneMatch(name -> name.startsWith(RESTORED_INTO) && !name.startsWith(note));
+    }
+
+    /** A time of day by which its streams had been read. No manifest says that, so it goes by the file's own time. */
+    public long readByMillis() {
+        try {
+            long begunMillis = soundManifest().map(Manifest::begunMillis).orElse(0L);
+            return Math.max(
+                    begunMillis, Files.getLastModifiedTime(manifestFile()).toMillis());
+        } catch (IOException unfinished) {
+            return System.currentTimeMillis();
+        }
     }
 
     /** Empty if the generation is unfinished, or the file is damaged. */
@@ -67,6 +97,12 @@ public record Generation(Part part, Path partDirectory, int number) {
                         .map(saved ->
                                 saved.problem().isEmpty() || !saved.extents().isEmpty() ? saved : earlier.fillIn(saved))
                         .toList()));
+    }
+
+    /** Tests whether it has an entry for a stream. Names must be asked for in rising order. */
+    public Predicate<StreamName> listsInTurn() {
+        var cursor = new EarlierStreams.Cursor(this);
+        return name -> cursor.advanceTo(name) != null;
     }
 
     /** Reads and checks an extent that one of its indexes names. */

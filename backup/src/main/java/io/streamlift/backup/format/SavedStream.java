@@ -164,7 +164,7 @@ public record SavedStream(
                 List.of(),
                 in.bool() ? StreamMetadata.read(in) : null,
                 in.string(),
-                GoneIds.NONE);
+                GoneIds.UNKNOWN);
     }
 
     private void write(WireWriter out) {

@@ -36,7 +36,7 @@ final class SurveyCall extends StreamCall {
         } else if (response instanceof Response.Surveyed) {
             finish(response);
         } else if (response instanceof Response.Retained old) {
-            // A node of the second release tells neither sizes nor ages.
+            // A node of the second release tells no sizes, ages or ids.
             finish(new Response.Surveyed(
                     old.id(),
                     old.record(),
@@ -44,7 +44,7 @@ final class SurveyCall extends StreamCall {
                     old.nextPosition(),
                     Long.MAX_VALUE,
                     List.of(),
-                    GoneIds.NONE));
+                    GoneIds.UNKNOWN));
         } else {
             failOn(response);
         }

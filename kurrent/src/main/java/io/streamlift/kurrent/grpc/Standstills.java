@@ -16,7 +16,15 @@ public interface Standstills {
     /** Whether there has been one between that value of {@link System#nanoTime} and now. */
     CompletableFuture<Boolean> since(long nanos);
 
-    /** The same consent, but each renewal suspends it until the request, which began then, is known not to be from before a standstill. */
+    /** Whether this machine's own clocks suggest a long one since then. It asks nobody, so every append can afford it. */
+    default boolean isSuspectedSince(long nanos) {
+        return false;
+    }
+
+    /**
+     * The same consent, but each renewal suspends it until the request, which began then, is known not to be from before a standstill.
+     * So does the first suspicion of one.
+     */
     static Consent guard(Channel connection, long begunNanos, Consent given) {
         Standstills standstills = connection.attr(KEY).get();
         return standstills == null ? given : standstills.guard(begunNanos, given);
@@ -25,6 +33,7 @@ public interface Standstills {
     default Consent guard(long begunNanos, Consent given) {
         return new Consent() {
             private volatile CompletableFuture<Boolean> stoodStill = CompletableFuture.completedFuture(false);
+            private volatile boolean wasSuspected;
 
             @Override
             public void renew() {
@@ -33,6 +42,10 @@ public interface Standstills {
 
             @Override
             public Answer ask() {
+                if (!wasSuspected && isSuspectedSince(begunNanos)) {
+                    renew();
+                    wasSuspected = true;
+                }
                 Answer answer = given.ask();
                 CompletableFuture<Boolean> latest = stoodStill;
                 if (!latest.isDone()) {

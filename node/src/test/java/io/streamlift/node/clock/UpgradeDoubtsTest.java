@@ -19,7 +19,8 @@ class UpgradeDoubtsTest {
 
     @Test
     void onlyEventsThatWereDueBeforeTheOldNodesStoppedAreInDoubt() {
-        UpgradeDoubts doubts = new UpgradeDoubts(clock, new FirstReleaseEnd(ORIGIN + HOUR, 0), () -> ORIGIN + HOUR);
+        UpgradeDoubts doubts =
+                new UpgradeDoubts(clock, new FirstReleaseEnd(ORIGIN + HOUR, 0), true, () -> ORIGIN + HOUR);
 
         assertThat(doubts.mayHaveHidden(DAY, ORIGIN - 23 * HOUR - 1)).isTrue();
         assertThat(doubts.mayHaveHidden(DAY, ORIGIN - 23 * HOUR + 1)).isFalse();
@@ -29,16 +30,43 @@ class UpgradeDoubtsTest {
     @Test
     void aRegistryWhoseClockWasFarAheadPutsNoYoungEventInDoubt() {
         UpgradeDoubts doubts =
-                new UpgradeDoubts(clock, new FirstReleaseEnd(ORIGIN + 900 * HOUR, 0), () -> ORIGIN + HOUR);
+                new UpgradeDoubts(clock, new FirstReleaseEnd(ORIGIN + 900 * HOUR, 0), true, () -> ORIGIN + HOUR);
+
+        doubts.comparedWithRegistry(0);
 
         assertThat(doubts.mayHaveHidden(DAY, ORIGIN - 22 * HOUR)).isFalse();
+    }
+
+    @Test
+    void aClockThatIsSlowByLessThanTheOutageEndsNoDoubt() {
+        for (long skew : List.of(-HOUR / 2, HOUR / 2)) {
+            long registry = ORIGIN + HOUR - Math.max(0, skew);
+            UpgradeDoubts doubts =
+                    new UpgradeDoubts(clock, new FirstReleaseEnd(registry, 0), true, () -> registry + skew);
+            assertThat(doubts.mayHaveHidden(DAY, ORIGIN - 23 * HOUR - 1)).isTrue();
+
+            doubts.comparedWithRegistry(skew);
+
+            assertThat(doubts.mayHaveHidden(DAY, ORIGIN - 23 * HOUR - 1)).isTrue();
+            assertThat(doubts.mayHaveHidden(DAY, ORIGIN - 23 * HOUR + 1)).isFalse();
+        }
+    }
+
+    @Test
+    void aFastNodeHasNoMoreDoubtsAfterAStopInTheRightOrder() {
+        UpgradeDoubts doubts =
+                new UpgradeDoubts(clock, new FirstReleaseEnd(ORIGIN + 2_000, 0), true, () -> ORIGIN + 900 * HOUR);
+        doubts.comparedWithRegistry(899 * HOUR);
+
+        assertThat(doubts.mayHaveHidden(DAY, ORIGIN - 23 * HOUR)).isFalse();
     }
 
     @Test
     void aSlowClockEndsNoDoubt() {
         for (long registry : List.of(ORIGIN + HOUR, ORIGIN - HOUR)) {
             for (long own : List.of(ORIGIN + HOUR, ORIGIN - HOUR)) {
-                UpgradeDoubts doubts = new UpgradeDoubts(clock, new FirstReleaseEnd(registry, 0), () -> own);
+                UpgradeDoubts doubts = new UpgradeDoubts(clock, new FirstReleaseEnd(registry, 0), true, () -> own);
+                doubts.comparedWithRegistry(own - registry);
 
                 assertThat(doubts.mayHaveHidden(DAY, ORIGIN - 23 * HOUR - 1)).isTrue();
             }
@@ -47,7 +75,7 @@ class UpgradeDoubtsTest {
 
     @Test
     void aHoldIsContinuedForTheFirstReleasesRecoveriesAndThenEnds() {
-        UpgradeDoubts doubts = new UpgradeDoubts(clock, new FirstReleaseEnd(0, 500), () -> ORIGIN);
+        UpgradeDoubts doubts = new UpgradeDoubts(clock, new FirstReleaseEnd(0, 500), true, () -> ORIGIN);
         ForcedRecovery old = new ForcedRecovery(2, 7);
 
         assertThat(doubts.mayHoldAppends(old)).isTrue();

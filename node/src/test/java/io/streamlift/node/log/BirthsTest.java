@@ -1,5 +1,6 @@
 package io.streamlift.node.log;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -26,6 +27,17 @@ class BirthsTest {
 
         assertThat(births.marks()).hasSize(1);
         requireLateByAtMost(150);
+    }
+
+    @Test
+    void eventsThatComeLateNowAndThenLeaveTheEarlierOnesStoredLongAgo() {
+        for (int i = 0; i < 100; i++) {
+            long now = 60_000L * (i + 1);
+            births = births.with(requireNonNull(births.markForCopy(i, DAY + now, 200, 1, now)), 0, 0);
+        }
+
+        assertThat(births.marks()).hasSize(2);
+        assertThat(births.markAt(98).copiedByMillis()).isBetween(99 * 60_000L, 99 * 60_000L + 1_000);
     }
 
     @Test

@@ -27,6 +27,9 @@ public record GoneIds(long seenMillis, BigInteger bits) {
     public static final GoneIds ANY =
             new GoneIds(0, BigInteger.ONE.shiftLeft(BITS).subtract(BigInteger.ONE));
 
+    /** What the second release tells, which gathered none. A restore works out for how long any id may be among them. */
+    public static final GoneIds UNKNOWN = new GoneIds(-1, ANY.bits);
+
     public GoneIds with(EventBlock events, int offset) {
         return new GoneIds(seenMillis, bits.or(bitsOf(events, offset)));
     }
@@ -44,7 +47,7 @@ public record GoneIds(long seenMillis, BigInteger bits) {
     }
 
     public GoneIds seenAt(long wallMillis) {
-        return isEmpty() ? NONE : new GoneIds(wallMillis, bits);
+        return isEmpty() ? NONE : equals(UNKNOWN) ? this : new GoneIds(wallMillis, bits);
     }
 
     public boolean isEmpty() {

@@ -20,6 +20,9 @@ public record StreamMetadata(long revision, long timeMillis, Event event) {
     /** Of the event's type, metadata and data together. */
     public static final int MAX_BYTES = 16 << 10;
 
+    /** Those above it are only shown, and never stored. */
+    public static final long MAX_REVISION = (1L << 52) - 1;
+
     public static final String TOO_LARGE = "a stream's metadata takes " + MAX_BYTES + " bytes at most";
 
     /** The first half of the id of a revision that only a change of limits has made. The second is the revision. */

@@ -3,6 +3,7 @@ package io.streamlift.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.core.Consent;
 import io.streamlift.kurrent.grpc.Standstills;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
@@ -10,6 +11,7 @@ import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Ticket;
+import io.streamlift.server.StandstillCheck;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
@@ -17,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -41,6 +44,23 @@ class WithdrawnChangeTest {
     @Test
     void theMachineStandsStill() throws Exception {
         assertThat(isProposed(this::onAMachineThatStoodStillIf)).isFalse();
+    }
+
+    @Test
+    void anAppendIsCheckedOnlyAfterALeapOfTheTimeOfDay() {
+        assertThat(consentToAppend(0, true)).isEqualTo(Consent.Answer.GIVEN);
+        assertThat(consentToAppend(300_000, false)).isEqualTo(Consent.Answer.GIVEN);
+        assertThat(consentToAppend(300_000, true)).isEqualTo(Consent.Answer.WITHDRAWN);
+    }
+
+    /** An append never renews its consent. */
+    private static Consent.Answer consentToAppend(long leapMillis, boolean stoodStill) {
+        AtomicLong wallMillis = new AtomicLong();
+        Consent consent = new StandstillCheck(
+                        _ -> CompletableFuture.completedFuture(stoodStill), () -> 0, wallMillis::get)
+                .guard(0, Consent.ALWAYS);
+        wallMillis.set(leapMillis);
+        return consent.ask();
     }
 
     @Test

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -148,6 +149,45 @@ class AfterRestoreTest {
             assertThat(resume(third, "1"))
                     .as("the nodes had heard of the reset")
                     .isEqualTo("id: 2");
+        }
+    }
+
+    @Test
+    void aSalvageGetsCutsInASecondClusterSinceTheFirstMayHaveGoneOn() throws Exception {
+        try (TestCluster old = new TestCluster("before-two-restores", 1)) {
+            fill(old, "s", 1, 10);
+            LocalProcess node = old.local.process("node-1");
+            node.stop();
+            Cli.run("backup salvage " + salvaged + " " + node.dataDir()).succeeded();
+        }
+        for (String answer : List.of("id: 2", "410")) {
+            try (TestCluster fresh = new TestCluster("one-of-two-restores", 1)) {
+                fresh.cli("backup restore " + salvaged).succeeded();
+                fresh.cli("backup restore " + salvaged).succeeded();
+                fill(fresh, "s", 2, 10);
+
+                assertThat(resume(fresh, "1")).isEqualTo(answer);
+            }
+        }
+        Cli.run("backup verify " + salvaged).succeeded();
+    }
+
+    @Test
+    void aStreamThatTheBackupLacksGetsACutThoughItIsFilledWhileTheRestoreRuns() throws Exception {
+        try (TestCluster old = new TestCluster("before-early-writer", 1)) {
+            fill(old, "saved", 40, 100_000);
+            old.cli("backup create " + dir).succeeded();
+        }
+        try (TestCluster fresh = new TestCluster("after-early-writer", 1)) {
+            fresh.blocking.subscribe("s", 0).close();
+            var restore = CompletableFuture.supplyAsync(() -> fresh.cli("backup restore " + dir + " --cap 0.5"));
+            TestCluster.eventually(
+                    "the restore is under way",
+                    () -> fresh.client.retention("saved").get().join().nextPosition() > 0);
+            fill(fresh, "s", 3, 10);
+            restore.join().succeeded();
+
+            assertThat(resume(fresh, "1")).isEqualTo("410");
         }
     }
 

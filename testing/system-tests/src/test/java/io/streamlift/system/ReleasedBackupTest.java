@@ -5,11 +5,15 @@ import static io.streamlift.system.StreamContents.under;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.AppendResult;
+import io.streamlift.local.ClusterOptions;
+import io.streamlift.local.LocalCluster;
+import io.streamlift.protocol.stream.Event;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +24,38 @@ import org.junit.jupiter.api.io.TempDir;
 class ReleasedBackupTest {
     @TempDir
     Path dir;
+
+    /** Its nodes tell a backup no ids of deleted events. */
+    @Test
+    void aRetryBringsNothingBackFromABackupOfThatReleasesNodes() throws Exception {
+        List<Event> deleted = TestCluster.oneEvent();
+        Path backup = dir.resolve("backup");
+        Path history = Files.writeString(
+                dir.resolve("history"),
+                "{\"stream\": \"old\", \"position\": 5, \"time\": \"2020-01-01T00:00:00Z\", \"data\": 1}\n");
+        var options = ClusterOptions.of(1).withLoops(2).withHeapMib(512);
+        try (TestCluster old = new TestCluster(
+                "released-before-retry",
+                LocalCluster.start(dir.resolve("cluster"), options, Release.SECOND.build(dir)))) {
+            old.cli("import " + history).succeeded();
+            old.blocking.append("s", deleted);
+            old.client.retention("s").delete().join();
+            old.cli("backup create " + backup).succeeded();
+        }
+
+        try (TestCluster fresh = new TestCluster("released-after-retry", 1)) {
+            fresh.cli("backup restore " + backup).succeeded();
+
+            assertThat(fresh.client
+                            .withDeadline(Duration.ofSeconds(3))
+                            .append("s", deleted)
+                            .join())
+                    .isNotInstanceOf(AppendResult.Appended.class);
+            assertThat(fresh.blocking.append("s", 1, TestCluster.oneEvent()))
+                    .isEqualTo(new AppendResult.Appended(1, 2));
+            assertThat(fresh.blocking.append("old", TestCluster.oneEvent())).isEqualTo(new AppendResult.Appended(6, 7));
+        }
+    }
 
     @Test
     void everyGenerationIsVerifiedAndRestoredAndTheLastIsExtended() throws Exception {

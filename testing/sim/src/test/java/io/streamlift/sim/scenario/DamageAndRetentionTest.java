@@ -60,9 +60,20 @@ class DamageAndRetentionTest {
     }
 
     @Test
-    void anAgeIsNotLiftedWhileDamageHidesWhatItTook() {
+    void damageBeforeAnExpiredEventHidesNothing() {
         writeAndDamage();
         stream.appendAndAwaitAck("expired");
+        stream.retainAndAwait(maxAge(ofSeconds(40).toMillis()));
+        cluster.runFor(ofSeconds(90));
+        stream.appendAndAwaitAck("fresh");
+
+        assertThat(stream.readAll()).containsExactly("fresh");
+        assertThat(stream.retainAndAwait(KEEP_ALL).firstPosition()).isEqualTo(2);
+    }
+
+    @Test
+    void anAgeIsNotLiftedWhileDamageHidesWhatItTook() {
+        writeAndDamage();
         stream.retainAndAwait(maxAge(ofSeconds(40).toMillis()));
         cluster.runFor(ofSeconds(90));
         stream.appendAndAwaitAck("fresh");
@@ -70,7 +81,7 @@ class DamageAndRetentionTest {
         assertThat(cluster.await(stream.retain(Request.ANY_POSITION, KEEP_ALL))).isInstanceOf(Response.Failure.class);
 
         stream.retainAndAwait(new RetentionChange(1, null, false));
-        assertThat(stream.retainAndAwait(KEEP_ALL).firstPosition()).isEqualTo(2);
+        assertThat(stream.retainAndAwait(KEEP_ALL).firstPosition()).isEqualTo(1);
     }
 
     @Test

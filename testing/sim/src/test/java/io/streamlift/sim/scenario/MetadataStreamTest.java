@@ -7,6 +7,7 @@ import io.streamlift.protocol.client.ClientCodec;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.Event;
@@ -32,6 +33,29 @@ class MetadataStreamTest {
     @Test
     void aPlainAppendIsRefused() {
         assertThat(append())
+                .isInstanceOfSatisfying(
+                        Response.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.INVALID));
+    }
+
+    @Test
+    void soIsARevisionThatNoOtherCouldFollow() {
+        SimStream stream = cluster.createStreamOn("a");
+        var metadata =
+                new StreamMetadata(Long.MAX_VALUE, 0, new Event(new UUID(1, 1), "", new byte[0], new byte[9], false));
+        var set = new Request.Retain(
+                1,
+                stream.name(),
+                0,
+                true,
+                stream.record().epoch(),
+                Request.ANY_POSITION,
+                Retention.EVERYTHING,
+                true,
+                metadata,
+                Request.Retain.Intent.UNSAID);
+
+        assertThat(answerTo(set))
                 .isInstanceOfSatisfying(
                         Response.Failure.class,
                         failure -> assertThat(failure.code()).isEqualTo(ErrorCode.INVALID));
