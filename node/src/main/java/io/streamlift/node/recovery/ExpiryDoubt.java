@@ -30,6 +30,8 @@ public record ExpiryDoubt(long endExclusive, long lastsMillis) {
     }
 
     /**
+     * Reads the plan's events from the first on, for as long as they are in doubt.
+     *
      * @param hasLatestCopy whether some copy is known to have all that a majority stored
      * @param stoppedMillis a time of day after which the lost nodes served nothing
      */

@@ -41,7 +41,7 @@ final class Validation {
             case Request.Read read when read.from() < Request.END -> "positions count from 0";
             case Request.Subscribe subscribe when subscribe.from() < Request.END -> "positions count from 0";
             case Request.Retain retain
-            when retain.metadata() instanceof StreamMetadata set && set.revision() > StreamMetadata.MAX_REVISION ->
+            when retain.metadata() != null && retain.metadata().revision() > StreamMetadata.MAX_REVISION ->
                 "no revision of metadata can be that high";
             case Request.Retain retain when retain.expected() < Request.ANY_POSITION -> "positions count from 0";
             default -> null;
