@@ -93,7 +93,7 @@ final class PacedStream implements StreamSource {
                 || pacer.ask(() -> stream.survey(after.getFirst().epoch()))
                         .record()
                         .recovery()
-                        .equals(restore);
+                        .equals(record.recovery().taking(restore));
     }
 
     void restoreMetadata(StreamMetadata saved) {

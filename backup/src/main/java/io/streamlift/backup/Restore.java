@@ -89,7 +89,8 @@ public final class Restore {
             markPrefix(generation.soundManifest().map(Manifest::source));
         }
         // First, since an application may fill such a stream while the others are restored.
-        cutEmptyStreams(generation.part(), generation.listsInTurn().negate());
+        Predicate<StreamName> isUnsaved = generation.listsInTurn().negate();
+        cutEmptyStreams(generation.part(), listed -> isUnsaved.test(listed.stream()));
 
         try (Workers workers = new Workers(STREAMS_AT_ONCE)) {
             generation.forEachSegment(
@@ -103,7 +104,9 @@ public final class Restore {
                             .forEach(batch -> start(events, batch, workers)));
         }
         // Last, or a tail that waits within the saved events of its stream would be told "lost".
-        cutEmptyStreams(generation.part(), generation.listsInTurn());
+        Predicate<StreamName> isSaved = generation.listsInTurn();
+        cutEmptyStreams(
+                generation.part(), listed -> listed.record().recovery().epoch() == 0 && isSaved.test(listed.stream()));
     }
 
     /** Whether a subscriber of some stream may have been given events that are not restored. */
@@ -134,17 +137,15 @@ public final class Restore {
         }
     }
 
-    private void cutEmptyStreams(Part part, Predicate<StreamName> wanted) {
+    private void cutEmptyStreams(Part part, Predicate<StreamEntry> wanted) {
         if (markedPrefix == null) {
             return;
         }
         try (Workers workers = new Workers(STREAMS_AT_ONCE)) {
             Listing.under(client, markedPrefix)
                     .filter(listed -> part.holds(listed.stream())
-                            && wanted.test(listed.stream())
+                            && wanted.test(listed)
                             && !listed.record().retention().deleted())
-                    .filter(listed -> listed.record().recovery().epoch() == 0
-                            || listed.record().recovery().equals(ForcedRecovery.UNSAVED))
                     .forEach(listed -> workers.start(() -> cutIfEmpty(listed)));
         }
     }
@@ -155,7 +156,7 @@ public final class Restore {
         try {
             Response.Surveyed seen = stream.survey();
             while (seen.nextPosition() == 0
-                    && seen.record().recovery().epoch() == 0
+                    && seen.record().recovery().unconfirmedCut() > 0
                     && !stream.recordRestore(seen.record(), ForcedRecovery.UNSAVED)) {
                 seen = stream.survey();
             }

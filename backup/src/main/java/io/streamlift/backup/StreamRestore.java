@@ -46,9 +46,11 @@ final class StreamRestore {
     }
 
     void run(SavedEvents events, boolean isFromAnotherCluster) {
+        ForcedRecovery last = state.record().recovery();
+        boolean isCutFirst = state.nextPosition() == 0 && saved.nextPosition() > 0 && last.epoch() <= 1;
         if (existed) {
             requireSameRecord();
-            if (state.nextPosition() == 0 && saved.nextPosition() > 0) {
+            if (isCutFirst) {
                 recordRestore();
             }
         }
@@ -70,18 +72,17 @@ final class StreamRestore {
         }
         if (existed
                 && isFromAnotherCluster
-                && state.record().recovery().epoch() == 0
-                && state.nextPosition() > 0
+                && !isCutFirst
+                && last.unconfirmedCut() > wanted.recovery().unconfirmedCut()
                 && state.nextPosition() <= saved.nextPosition()) {
             recordRestore();
         }
     }
 
-    /** For a stream that an early tail has created, or a restore that gave no cuts. */
+    /** For a stream that an early tail has created, or an earlier restore that gave no cuts or whose reset has been confirmed. */
     private void recordRestore() {
         Response.Surveyed seen = state;
         while (wanted.recovery().epoch() != 0
-                && seen.record().recovery().epoch() <= 1
                 && !stream.recordRestore(seen.record(), wanted.recovery().restoredInPlace())) {
             seen = stream.survey();
         }

@@ -82,6 +82,11 @@ public record ForcedRecovery(
         return NONE.thenRestored(1, unconfirmedCut, goneIds());
     }
 
+    /** What a record remembers once it has taken such a restore. A later recovery stays, since copies go by it, and only awaits a reset again. */
+    public ForcedRecovery taking(ForcedRecovery restore) {
+        return epoch <= 1 ? restore : withCuts(cut, Math.min(unconfirmedCut, restore.unconfirmedCut));
+    }
+
     public boolean isRestore() {
         return end.equals(RESTORED) || end.sizeBytes() == GoneIds.BYTES;
     }

@@ -296,7 +296,7 @@ public sealed interface AdminRequest extends RegistryRequest {
     record UnmarkRestored() implements AdminRequest {}
 
     /**
-     * Gives a stream that was created before its restore a {@linkplain ForcedRecovery#restoredInPlace restore of the first epoch}, if its
+     * Has a stream that was created before its restore {@linkplain ForcedRecovery#taking take} a restore of the first epoch, if its
      * record is still in that epoch. Answered {@code Records} with the record as it then stands, or with none before the third version.
      */
     record RecordRestore(StreamName stream, int epoch, ForcedRecovery restore) implements AdminRequest {}

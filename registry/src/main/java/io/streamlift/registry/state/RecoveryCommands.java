@@ -259,12 +259,11 @@ final class RecoveryCommands {
                 "a stream that exists takes only a restore of its first epoch");
         Row row = tables.records.current(request.stream());
         StreamRecord record = row.record();
-        require(
-                record.exists() && record.recovery().epoch() <= 1,
-                "stream '" + request.stream() + "' does not exist, or has been recovered");
-        return record.epoch() != request.epoch() || record.recovery().equals(restore)
+        require(record.exists(), "stream '" + request.stream() + "' does not exist");
+        ForcedRecovery next = record.recovery().taking(restore);
+        return record.epoch() != request.epoch() || record.recovery().equals(next)
                 ? new Records(List.of(record))
-                : remember(request.stream(), row, restore);
+                : remember(request.stream(), row, next);
     }
 
     private void requireThirdVersion() {

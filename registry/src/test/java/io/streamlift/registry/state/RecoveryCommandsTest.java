@@ -247,8 +247,9 @@ class RecoveryCommandsTest {
 
         scene.retireStopped(1);
         scene.ask(new CheckedRecovery(new Recover(STREAM, 3, "n2", 7, 0), 0, 3, 4));
-        assertThat(scene.rejection(new AdminRequest.RecordRestore(STREAM, 4, ForcedRecovery.UNSAVED)))
-                .contains("has been recovered");
+        ForcedRecovery forced = scene.record(STREAM).recovery();
+        scene.ask(new AdminRequest.RecordRestore(STREAM, 4, ForcedRecovery.UNSAVED));
+        assertThat(scene.record(STREAM).recovery()).isEqualTo(forced.withCuts(forced.cut(), 0));
     }
 
     @Test

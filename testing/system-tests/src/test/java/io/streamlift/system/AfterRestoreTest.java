@@ -153,6 +153,32 @@ class AfterRestoreTest {
     }
 
     @Test
+    void aLaterGenerationGivesCutsAgainAfterAReset() throws Exception {
+        try (TestCluster old = new TestCluster("before-standby", 1)) {
+            fill(old, "unchanged", 1, 10);
+            for (int generation = 1; generation <= 2; generation++) {
+                fill(old, "s", 2, 10);
+                old.cli("backup create " + dir).succeeded();
+            }
+        }
+        try (TestCluster standby = new TestCluster("standby", 1)) {
+            standby.cli("backup restore " + dir + " --generation 1").succeeded();
+            standby.blocking.subscribe("unsaved", 0).close();
+            standby.cli("stream confirm-reset --all").succeeded();
+
+            standby.cli("backup restore " + dir).succeeded();
+            fill(standby, "s", 3, 10);
+
+            assertThat(resume(standby, "3")).startsWith("id: 4");
+            assertThat(resume(standby, "5")).isEqualTo("410");
+            assertThat(List.of("unchanged", "unsaved"))
+                    .map(name ->
+                            standby.blocking.describe(name).record().recovery().unconfirmedCut())
+                    .containsExactly(1L, 0L);
+        }
+    }
+
+    @Test
     void aSalvageGetsCutsInASecondClusterSinceTheFirstMayHaveGoneOn() throws Exception {
         try (TestCluster old = new TestCluster("before-two-restores", 1)) {
             fill(old, "s", 1, 10);
