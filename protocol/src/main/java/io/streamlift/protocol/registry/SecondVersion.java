@@ -35,6 +35,9 @@ public final class SecondVersion {
         if (request instanceof AdminRequest.GetAgeClock) {
             return new RegistryReply.LastClock(null);
         }
+        if (request instanceof AdminRequest.GetLastWord) {
+            return new RegistryReply.Done("the cluster is not finalized");
+        }
         if (request instanceof AdminRequest.CheckReturnedDisk) {
             return refusalOf("a recovery with no command");
         }

@@ -150,6 +150,41 @@ class LostRegistryTest {
     }
 
     @Test
+    void soIsAnOldCopyOfANodeThatHadNoWitnesses() throws Exception {
+        try (TestCluster old = new TestCluster("lost-registry-unwitnessed", 3)) {
+            old.cli("settings --default-factor 3").succeeded();
+            old.appendToEach(List.of("s"));
+            LocalProcess home = old.homeOf("s");
+            home.pause();
+            home.copyDataTo(dir.resolve("copy"));
+            home.resume();
+            old.appendToEach(List.of("s"));
+            old.appendToEach(List.of("s"));
+            home.stop();
+            old.local.nodes().forEach(LocalProcess::stop);
+
+            home.restoreDataFrom(dir.resolve("copy"));
+
+            salvage(old.local.nodes()).failedSaying("it is an old copy");
+        }
+    }
+
+    @Test
+    void theNewestNodeIsAskedForThoughNoOtherSharesAStreamWithIt() throws Exception {
+        try (TestCluster old = new TestCluster("lost-registry-newest", 1)) {
+            old.appendToEach(List.of("s"));
+            old.local.addNodes(1);
+            old.wave("s", 1, "node-2");
+            eventually(
+                    "the old copy is dropped",
+                    () -> old.status().nodes().stream().allMatch(node -> node.toDrop() == 0));
+            old.local.nodes().forEach(LocalProcess::stop);
+
+            salvage(List.of(old.local.process("node-1"))).failedSaying("the node with id 2");
+        }
+    }
+
+    @Test
     void aDiskThatWasReplacedIsNotMissed() throws Exception {
         try (TestCluster old = new TestCluster("lost-registry-replaced", 3)) {
             old.cli("settings --default-factor 3").succeeded();
