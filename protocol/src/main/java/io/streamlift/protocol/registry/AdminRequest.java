@@ -268,6 +268,9 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** How far the journal of the node with this id is known to have come. Answered {@code WitnessedPosition}. */
     record GetWitnessedPosition(int node) implements AdminRequest {}
 
+    /** Lets a recovery ask what a node may. The node passes on the question itself, which a registry of any version knows. */
+    record GetAgeClock(NodeRequest.GetClock question) implements AdminRequest {}
+
     /** Answered {@code LastWord} if anything shows where the journal of this retired node ended, and otherwise {@code Done} with the reason. */
     record GetLastWord(int node) implements AdminRequest {}
 
@@ -296,7 +299,7 @@ public sealed interface AdminRequest extends RegistryRequest {
     record UnmarkRestored() implements AdminRequest {}
 
     /**
-     * Gives a stream that was created before its restore a {@linkplain ForcedRecovery#restoredInPlace restore of the first epoch}, if its
+     * Has a stream that was created before its restore {@linkplain ForcedRecovery#taking take} a restore of the first epoch, if its
      * record is still in that epoch. Answered {@code Records} with the record as it then stands, or with none before the third version.
      */
     record RecordRestore(StreamName stream, int epoch, ForcedRecovery restore) implements AdminRequest {}
