@@ -161,6 +161,9 @@ public sealed interface Response {
             byte[] notes)
             implements Response {}
 
+    /** The last events at factor 1 that a node gave this witness, which only nodes and recoveries decode. */
+    record HeldEvents(long id, byte[] runs) implements Response {}
+
     /**
      * Flow control, which answers no request: how many requests the connection may have unanswered from now on.
      *
@@ -174,6 +177,14 @@ public sealed interface Response {
         public static final int MOST = 8_192;
         public static final int LEAST_SUBSCRIPTIONS = 8;
         public static final Window FIRST = new Window(LEAST, LEAST_SUBSCRIPTIONS, false);
+
+        /** About as many bytes cost a node as much as a request does. */
+        private static final int BYTES_PER_WEIGHT = 8 << 10;
+
+        /** The room that an append of these events takes. */
+        public static int weightOf(EventBlock events) {
+            return 1 + events.sizeBytes() / BYTES_PER_WEIGHT;
+        }
 
         @Override
         public long id() {

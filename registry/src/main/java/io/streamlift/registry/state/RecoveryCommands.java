@@ -12,7 +12,6 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.ConfirmReset;
 import io.streamlift.protocol.registry.AdminRequest.ListAwaitingReset;
 import io.streamlift.protocol.registry.AdminRequest.Recover;
-import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.NodeRequest.CheckedRecovery;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Records;
@@ -20,7 +19,6 @@ import io.streamlift.protocol.registry.RegistryReply.RecoveryWait;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.command.Rejection;
-import io.streamlift.registry.nodes.Testimonies;
 import io.streamlift.registry.nodes.UnfencedQuorum;
 import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.NodeEntry;
@@ -34,9 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Forced recoveries of lost streams, and the operator's word that their subscribers were reset. */
 final class RecoveryCommands {
-    /** Witnesses that run testify within a second or two. */
-    private static final long LAST_WORD_MILLIS = 3_000;
-
     private final Tables tables;
     private final NodeTable nodes;
     private final RecordChanges changes;
@@ -171,38 +166,6 @@ final class RecoveryCommands {
         return Math.min(Math.max(certainEnd, checked.recovery().firstPosition()), Limits.MAX_POSITION);
     }
 
-    RegistryReply witnessedPosition(int node) {
-        require(nodes.exists(node), "no node has that id");
-        long now = tables.globals.nowMillis;
-        if (now - nodes.get(node).downMillis < LAST_WORD_MILLIS
-                && Testimonies.owingLastWord(nodes, nodes.get(node))
-                                .count(id -> nodes.get(id).mayBeRunning(now))
-                        > 0) {
-            return new RegistryReply.Unavailable("the node's witnesses are about to say how far it came");
-        }
-        return new RegistryReply.WitnessedPosition(nodes.get(node).witnessedPosition);
-    }
-
-    /** Only a farewell shows where a journal ended, and only that of a disk which was in no doubt shows that it had forgotten nothing. */
-    RegistryReply checkReturned(DiskWatermark disk) {
-        require(nodes.exists(disk.node()), "no node has that id");
-        NodeEntry node = nodes.get(disk.node());
-        require(
-                node.isRetired()
-                        && nodes.all().stream()
-                                .anyMatch(standIn -> standIn.seat == node.seat
-                                        && standIn.id() > node.id()
-                                        && standIn.joinedViewVersion < node.retiredViewVersion
-                                        && standIn.isRetired()),
-                "no other directory has stood in for it");
-        require(node.farewell, "its node did not stop cleanly, so nothing shows that it has the last events");
-        require(disk.boot() == node.boot && disk.position() >= node.witnessedPosition, "it is an old copy");
-        require(
-                !node.awaitsTestimony() && node.disk.owed.isEmpty() && node.compared && node.health.isProven(),
-                "its node had crashed before, and was not verified when it stopped");
-        return new RegistryReply.Done("it has all that its node wrote");
-    }
-
     RegistryReply waitOf(StreamName stream) {
         NodeList quorum = tables.records.stored(stream).record().quorum();
         RegistryReply obstacle = nodes.needsRecovery(quorum) ? obstacleFromOldNodes(stream) : null;
@@ -259,12 +222,11 @@ final class RecoveryCommands {
                 "a stream that exists takes only a restore of its first epoch");
         Row row = tables.records.current(request.stream());
         StreamRecord record = row.record();
-        require(
-                record.exists() && record.recovery().epoch() <= 1,
-                "stream '" + request.stream() + "' does not exist, or has been recovered");
-        return record.epoch() != request.epoch() || record.recovery().equals(restore)
+        require(record.exists(), "stream '" + request.stream() + "' does not exist");
+        ForcedRecovery next = record.recovery().taking(restore);
+        return record.epoch() != request.epoch() || record.recovery().equals(next)
                 ? new Records(List.of(record))
-                : remember(request.stream(), row, restore);
+                : remember(request.stream(), row, next);
     }
 
     private void requireThirdVersion() {
