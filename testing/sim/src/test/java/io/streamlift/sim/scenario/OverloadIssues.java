@@ -1,6 +1,7 @@
 package io.streamlift.sim.scenario;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.registry.Selection;
@@ -34,7 +35,7 @@ class OverloadIssues {
     @Test
     void aWrittenStreamMovesThoughEveryRoundTripTakesTwoSeconds() {
         for (SimNode from : cluster.nodes()) {
-            cluster.nodes().forEach(to -> from.endpoint().to(to.endpoint()).lagBy(ofMillis(1_000)));
+            cluster.nodes().forEach(to -> from.endpoint().to(to.endpoint()).lagBy(ofSeconds(1)));
         }
         cluster.startWave(WaveSpec.of(Selection.ofPrefix(""), 3));
 
