@@ -46,8 +46,7 @@ export class Channels {
   async #requireResumable(stream, lastId, closed) {
     const trial = new Tails(this.#cluster);
     const opened = new Promise((onOpen, reject) => {
-      const onFailure = (error) => reject(Object.assign(error, { status: 410 }));
-      trial.follow(stream, { onOpen, onEvent: onOpen, onFailure }, lastId);
+      trial.follow(stream, { onOpen, onEvent: onOpen, onFailure: (error) => reject(asFinal(error)) }, lastId);
     });
     await Promise.race([opened, closed]).finally(() => trial.close());
   }
@@ -55,7 +54,7 @@ export class Channels {
   #follow(stream) {
     const channel = { next: undefined, epoch: undefined, watchers: new Set() };
     this.#open.set(stream, channel);
-    channel.opened = new Promise((resolve) =>
+    channel.opened = new Promise((resolve, reject) =>
       this.#tails.follow(stream, {
         onOpen: (id) => resolve(advance(channel, id)),
         onEvent: (event, id) => {
@@ -68,7 +67,9 @@ export class Channels {
         onFailure: (error) => {
           console.error(`${stream}: ${error.message}`);
           this.#open.delete(stream);
-          channel.watchers.forEach((watcher) => watcher.response.destroy());
+          // Watchers of a channel that had opened are cut off, and learn why when they come back.
+          if (channel.next === undefined) reject(asFinal(error));
+          else channel.watchers.forEach((watcher) => watcher.response.destroy());
         },
       }),
     );
@@ -85,6 +86,9 @@ export class Channels {
 }
 
 export const messageOf = (event) => ({ position: event.position, id: event.id, time: event.time, ...event.data });
+
+/** An EventSource does not come back after these statuses. */
+const asFinal = (error) => Object.assign(error, { status: error.code === "forbidden" ? 403 : 410 });
 
 /** An id is a position, followed by "@" and an epoch once the stream has been recovered or restored. */
 const placeAfter = (id) => ({ next: Number.parseInt(id) + 1, epoch: id.replace(/^[^@]*/, "") });

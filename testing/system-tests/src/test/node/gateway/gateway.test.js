@@ -60,6 +60,15 @@ async function watch(channel, lastId) {
   return watcher;
 }
 
+test("a watcher of a channel that is deleted for good is told so", async () => {
+  await post("gone");
+  const deletion = await fetch(`${nodes[0].http}/v1/streams/channel%2Fgone?for_good=true&expected_position=1`, { method: "DELETE" });
+  assert.equal(deletion.status, 200);
+
+  const answer = await fetch(`${gateway.http}/channels/gone/live`);
+  assert.deepEqual([answer.status, (await answer.json()).error], [410, "deleted"]);
+});
+
 test("every attempt of a post has the same id, even if the sender wrote null", async () => {
   const { ids } = await postAgainst([[0], [200]], { id: null });
   assert.equal(typeof ids[0], "string");

@@ -6,6 +6,7 @@ import io.streamlift.client.nio.IoLoop;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
@@ -28,7 +29,7 @@ final class Lane {
     private final int capacityBytes;
     private final Semaphore room;
 
-    Lane(ClientOptions options, int index) {
+    Lane(ClientOptions options, Map<String, String> localAddresses, int index) {
         capacityBytes = options.maxBytesInFlight() / options.connectionsPerNode();
         room = new Semaphore(capacityBytes);
         loop = new IoLoop(
@@ -36,6 +37,7 @@ final class Lane {
                 2L * capacityBytes + Limits.MAX_FRAME_BYTES,
                 options.credentials().tls(),
                 options.credentials().token(),
+                localAddresses,
                 transport -> new ClientCore(
                         transport,
                         options.seeds(),

@@ -86,8 +86,17 @@ public final class StreamliftClient implements AutoCloseable {
 
     /** Returns at once. Requests wait, up to their deadline, until a seed has answered. */
     public static StreamliftClient connect(ClientOptions options) {
+        return start(options, Map.of());
+    }
+
+    /** For a node's own use. It reaches that node at the first seed, since its advertised address may work only from outside. */
+    public static StreamliftClient connectInside(String advertised, ClientOptions options) {
+        return start(options, Map.of(advertised, options.seeds().get(0)));
+    }
+
+    private static StreamliftClient start(ClientOptions options, Map<String, String> localAddresses) {
         List<Lane> lanes = IntStream.range(0, options.connectionsPerNode())
-                .mapToObj(index -> new Lane(options, index))
+                .mapToObj(index -> new Lane(options, localAddresses, index))
                 .toList();
         lanes.forEach(lane -> lane.loop.start());
         return new StreamliftClient(lanes, new UnfinishedSearches(), options, false, Consent.ALWAYS, 0);

@@ -37,6 +37,8 @@ final class FakeNode implements AutoCloseable {
     /** From this time on, its view has a second node. */
     volatile long hearsOfAnotherNanos = System.nanoTime() + Long.MAX_VALUE;
 
+    volatile String advertised = "";
+
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
     private final Supplier<Function<Request, List<Response>>> scripts;
@@ -106,7 +108,8 @@ final class FakeNode implements AutoCloseable {
             return List.of(new Response.Pong(request.id(), 1));
         }
         if (request instanceof Request.FetchView) {
-            NodeInfo self = new NodeInfo(1, "only", "z", address(), "", NodeInfo.State.UP);
+            NodeInfo self =
+                    new NodeInfo(1, "only", "z", advertised.isEmpty() ? address() : advertised, "", NodeInfo.State.UP);
             List<NodeList> slots = Collections.nCopies(StreamName.SLOTS, NodeList.of(1));
             List<NodeInfo> nodes = System.nanoTime() - hearsOfAnotherNanos < 0
                     ? List.of(self)

@@ -13,6 +13,8 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StoredEvent;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -53,6 +55,18 @@ class SocketsTest {
             }
 
             assertThat(wrong.get()).isEmpty();
+        }
+    }
+
+    @Test
+    void aNodesOwnClientDoesNotNeedItsAdvertisedAddress() throws Exception {
+        try (FakeNode node = new FakeNode(() -> SocketsTest::echoExpectedPosition);
+                ServerSocket silent = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+            node.advertised = "127.0.0.1:" + silent.getLocalPort();
+            try (StreamliftClient client =
+                    StreamliftClient.connectInside(node.advertised, ClientOptions.of(node.address()))) {
+                assertThat(client.append("s", 0, ONE_EVENT).join()).isEqualTo(new AppendResult.Appended(0, 1));
+            }
         }
     }
 

@@ -133,7 +133,7 @@ public final class NodeServer {
                 new Relays.Destinations(this::isNodeAt, peerTls),
                 new Relays.Destinations(registry::isMemberAt, Optional.ofNullable(RegistryTls.calling(options.tls()))));
         port.relayWith(relays);
-        registry.relayThrough(this::addressesOfPeers, peerTls.orElse(null));
+        registry.relayThrough(this::peersThatAreUp, peerTls.orElse(null));
         port.readHistoryOn(historyLoop);
         HistoryLinks history = new HistoryLinks(historyLoop, serving, peerTls, heap.historyLinkBytes());
         List<Host> hosts = new ArrayList<>();
@@ -283,14 +283,13 @@ public final class NodeServer {
                         peer.state() != NodeInfo.State.RETIRED && peer.address().equals(address));
     }
 
-    private List<String> addressesOfPeers() {
+    private List<NodeInfo> peersThatAreUp() {
         if (!serving.isDone()) {
             return List.of();
         }
         int self = serving.join().id();
         return node.view().nodes().stream()
                 .filter(peer -> peer.id() != self && peer.state() == NodeInfo.State.UP)
-                .map(NodeInfo::address)
                 .toList();
     }
 
@@ -304,11 +303,13 @@ public final class NodeServer {
             InetSocketAddress bound = port.address();
             InetAddress host =
                     bound.getAddress().isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : bound.getAddress();
-            ownClient = StreamliftClient.connect(ClientOptions.of(host.getHostAddress() + ":" + bound.getPort())
-                    // As much as the budgets of HTTP and gRPC together, which tell callers apart.
-                    .withMaxBytesInFlight((int) heap.ownClientBytes())
-                    .withSubscriptionWindowBytes(TAIL_WINDOW_BYTES)
-                    .withCredentials(options.tls() == null ? Credentials.NONE : Credentials.of(options.tls())));
+            ownClient = StreamliftClient.connectInside(
+                    options.advertised(),
+                    ClientOptions.of(host.getHostAddress() + ":" + bound.getPort())
+                            // As much as the budgets of HTTP and gRPC together, which tell callers apart.
+                            .withMaxBytesInFlight((int) heap.ownClientBytes())
+                            .withSubscriptionWindowBytes(TAIL_WINDOW_BYTES)
+                            .withCredentials(options.tls() == null ? Credentials.NONE : Credentials.of(options.tls())));
         }
         return ownClient;
     }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -46,19 +47,22 @@ public final class IoLoop {
      * @param maxBacklogBytes a connection with more than this waiting to be written is broken off
      * @param tls null to speak in the clear
      * @param token sent in each greeting, or empty
+     * @param localAddresses what to dial in place of some addresses
      */
     public IoLoop(
             String name,
             long maxBacklogBytes,
             @Nullable SSLContext tls,
             String token,
+            Map<String, String> localAddresses,
             Function<Transport, ClientCore> newCore) {
         try {
             selector = Selector.open();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        sockets = new Sockets(selector, task -> execute(ignored -> task.run()), maxBacklogBytes, tls, token);
+        sockets = new Sockets(
+                selector, task -> execute(ignored -> task.run()), maxBacklogBytes, tls, token, localAddresses);
         core = newCore.apply(sockets);
         thread = new LoopThread(this::run, name);
     }

@@ -13,6 +13,7 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -28,13 +29,21 @@ final class Sockets implements Transport {
     final ByteBuffer input = ByteBuffer.allocateDirect(BUFFER_BYTES);
 
     private final String token;
+    private final Map<String, String> localAddresses;
     private final long originNanos = System.nanoTime();
     private long keptAliveMillis;
     private WireWriter output = new WireWriter(BUFFER_BYTES);
 
-    Sockets(Selector selector, Executor loop, long maxBacklogBytes, @Nullable SSLContext tls, String token) {
+    Sockets(
+            Selector selector,
+            Executor loop,
+            long maxBacklogBytes,
+            @Nullable SSLContext tls,
+            String token,
+            Map<String, String> localAddresses) {
         this.tls = tls == null ? null : new TlsLayer.Shared(tls);
         this.token = token;
+        this.localAddresses = localAddresses;
         Addresses.shortenJvmCache();
         this.selector = selector;
         this.loop = loop;
@@ -49,7 +58,7 @@ final class Sockets implements Transport {
     @Override
     public Channel open(String address, Hello hello, Inbound inbound) {
         Socket socket = new Socket(this, hello.withToken(token), inbound);
-        socket.dial(address);
+        socket.dial(localAddresses.getOrDefault(address, address));
         return socket;
     }
 

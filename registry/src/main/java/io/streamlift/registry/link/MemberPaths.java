@@ -2,8 +2,8 @@ package io.streamlift.registry.link;
 
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
+import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.registry.wire.Connection;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,16 +27,17 @@ final class MemberPaths {
     private static final long MAX_GAP_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long GREETING_MILLIS = 3_000;
     private static final int REMEMBERED_PEERS = 8;
+    private static final int PEERS_AT_ONCE = 3;
 
     private final EventLoop loop;
     private final @Nullable SslContext memberTls;
     private final BiConsumer<String, Connection> onReady;
     private final Set<Connection> pending = new HashSet<>();
     private final @Nullable MembersFile remembered;
-    private final int salt = ThreadLocalRandom.current().nextInt() | 1;
-    private Supplier<List<String>> peers = List::of;
+    private final RelayOrder order = new RelayOrder(ThreadLocalRandom.current().nextInt());
+    private Supplier<List<NodeInfo>> peers = List::of;
     private @Nullable SslContext peerTls;
-    private int turn = ThreadLocalRandom.current().nextInt();
+    private long turn;
     private long gapNanos = FIRST_GAP_NANOS;
     private long triedNanos = System.nanoTime();
 
@@ -52,8 +53,8 @@ final class MemberPaths {
         this.onReady = onReady;
     }
 
-    void relayThrough(Supplier<List<String>> addresses, @Nullable SslContext tls) {
-        peers = addresses;
+    void relayThrough(Supplier<List<NodeInfo>> nodes, @Nullable SslContext tls) {
+        peers = nodes;
         peerTls = tls;
     }
 
@@ -63,27 +64,20 @@ final class MemberPaths {
 
     /** Saves a few peers, since a node that is starting knows of none until the registry has answered. */
     void rememberPeers(UUID cluster) {
-        List<String> some = peers.get().stream()
-                .sorted(Comparator.comparingInt(peer -> peer.hashCode() * salt))
-                .limit(REMEMBERED_PEERS)
-                .toList();
+        List<String> some = order.take(peers.get(), 0, REMEMBERED_PEERS);
         if (remembered != null && !some.isEmpty()) {
             remembered.save(new MembersFile.Contents(cluster, some));
         }
     }
 
-    /** Tries to reach these members through the next peer, if it is time to. */
+    /** Tries to reach these members through the next few peers, if it is time to. */
     void tryRelayed(List<String> members) {
         if (members.isEmpty() || System.nanoTime() - triedNanos < gapNanos) {
             return;
         }
         triedNanos = System.nanoTime();
         gapNanos = Math.min(gapNanos + gapNanos / 4, MAX_GAP_NANOS);
-        List<String> known = peers.get();
-        List<String> relays =
-                known.isEmpty() && remembered != null ? remembered.contents().addresses() : known;
-        if (!relays.isEmpty()) {
-            String relay = relays.get(Math.floorMod(turn++, relays.size()));
+        for (String relay : nextRelays()) {
             members.forEach(member -> attempt(member, ready -> Connection.open(loop, peerTls, relay, member, ready)));
         }
     }
@@ -94,6 +88,15 @@ final class MemberPaths {
 
     void close() {
         List.copyOf(pending).forEach(Connection::close);
+    }
+
+    private List<String> nextRelays() {
+        turn += PEERS_AT_ONCE;
+        List<NodeInfo> known = peers.get();
+        return known.isEmpty() && remembered != null
+                ? RelayOrder.inTurn(
+                        remembered.contents().addresses().stream().map(List::of).toList(), turn, PEERS_AT_ONCE)
+                : order.take(known, turn, PEERS_AT_ONCE);
     }
 
     private void attempt(String member, Function<Runnable, Connection> opener) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
+import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -94,7 +95,7 @@ final class Members {
         return addresses;
     }
 
-    void relayThrough(Supplier<List<String>> peers, @Nullable SslContext peerTls) {
+    void relayThrough(Supplier<List<NodeInfo>> peers, @Nullable SslContext peerTls) {
         paths.relayThrough(peers, peerTls);
     }
 

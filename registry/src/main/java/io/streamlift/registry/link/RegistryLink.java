@@ -3,6 +3,7 @@ package io.streamlift.registry.link;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.streamlift.protocol.cluster.ClusterVersion;
+import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.net.Addresses;
 import io.streamlift.protocol.registry.AdminRequest;
@@ -135,8 +136,8 @@ public final class RegistryLink implements AutoCloseable {
         return question.reply;
     }
 
-    /** From now on, a member that does not answer is also tried through the nodes at these addresses, with that TLS. */
-    public void relayThrough(Supplier<List<String>> peers, @Nullable SslContext peerTls) {
+    /** From now on, a member that does not answer is also tried through these nodes, with that TLS. */
+    public void relayThrough(Supplier<List<NodeInfo>> peers, @Nullable SslContext peerTls) {
         loop.execute(() -> members.relayThrough(peers, peerTls));
     }
 
