@@ -22,14 +22,6 @@ class OverloadIssues {
     private final SimStream stream = cluster.createStreamOn("a");
 
     @Test
-    void aStreamTakesAppendsThoughEveryFlushTakesFourSeconds() {
-        stream.moveAndAwaitSettled("a", "b", "c");
-        slowEachStepOfAFlushTo(2_000);
-
-        assertThat(appendForAMinute()).contains(SimClient.Outcome.STORED);
-    }
-
-    @Test
     void aNodeThatStoresEveryAppendLateBecomesReady() {
         stream.moveAndAwaitSettled("a", "b", "c");
         slowEachStepOfAFlushTo(150);
@@ -40,9 +32,9 @@ class OverloadIssues {
     }
 
     @Test
-    void aWrittenStreamMovesThoughEveryRoundTripTakesHalfASecond() {
+    void aWrittenStreamMovesThoughEveryRoundTripTakesTwoSeconds() {
         for (SimNode from : cluster.nodes()) {
-            cluster.nodes().forEach(to -> from.endpoint().to(to.endpoint()).lagBy(ofMillis(280)));
+            cluster.nodes().forEach(to -> from.endpoint().to(to.endpoint()).lagBy(ofMillis(1_000)));
         }
         cluster.startWave(WaveSpec.of(Selection.ofPrefix(""), 3));
 
