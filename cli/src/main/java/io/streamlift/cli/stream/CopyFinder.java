@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /** Finds and reads the surviving copies of lost streams, on running nodes and in old directories. Any thread may use it. */
 final class CopyFinder {
@@ -78,9 +79,18 @@ final class CopyFinder {
 
     /** Whether half of the quorum, and so one of any majority, runs or has a directory here that is shown to have forgotten nothing. */
     boolean hasAllAcknowledged(NodeList quorum) {
-        int whole = quorum.count(id -> ReplicaReport.infoOf(status, id).state() == NodeInfo.State.RETIRED
-                ? lastDisks.hasAllOf(id, quorum)
-                : !mayHaveForgotten(id, quorum));
+        return hasAllAcknowledged(quorum, id -> !mayHaveForgotten(id, quorum));
+    }
+
+    /** The same, once the members that are not retired have compared their disks. */
+    boolean mayComeToHaveAll(NodeList quorum) {
+        return hasAllAcknowledged(quorum, _ -> true);
+    }
+
+    private boolean hasAllAcknowledged(NodeList quorum, IntPredicate isProven) {
+        NodeList retired = quorum.filter(id -> ReplicaReport.infoOf(status, id).state() == NodeInfo.State.RETIRED);
+        int whole = quorum.count(id -> !lastDisks.wasLeftUnproven(id, retired)
+                && (retired.contains(id) ? lastDisks.hasAllOf(id, quorum) : isProven.test(id)));
         return 2 * whole >= quorum.size();
     }
 

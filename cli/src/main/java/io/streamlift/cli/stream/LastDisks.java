@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /**
@@ -26,14 +27,17 @@ final class LastDisks {
     private final Session session;
     private final Consumer<String> warnings;
     private final Map<Integer, LastWord> reached = new HashMap<>();
+    private final Map<Integer, LastWord> words = new ConcurrentHashMap<>();
 
     /** Gives each directory the events that its node's witnesses hold, as a start on it would. Nothing may be reading them yet. */
     LastDisks(Session session, ClusterStatus status, List<OldDirectory> directories, Consumer<String> warnings) {
         this.session = session;
         this.warnings = warnings;
         for (OldDirectory directory : directories) {
+            int shownId = directory.identity().isEmpty() ? directory.idShownByReplicas() : NodeList.NOBODY;
             status.nodes().stream()
-                    .filter(node -> node.info().state() == NodeInfo.State.RETIRED && directory.isOf(node))
+                    .filter(node -> node.info().state() == NodeInfo.State.RETIRED)
+                    .filter(node -> directory.isOf(node) || node.info().id() == shownId)
                     .forEach(node -> examine(directory, node.info().id()));
         }
     }
@@ -44,10 +48,22 @@ final class LastDisks {
         return word != null && (quorum.size() == 1 || word.coversReplicated());
     }
 
+    /** Whether a member's disk was yet to be proven by another, which has been retired instead. */
+    boolean wasLeftUnproven(int member, NodeList retired) {
+        return retired.count(id -> lastWordOf(id).unprovenPeers().contains(member)) > 0;
+    }
+
+    private LastWord lastWordOf(int node) {
+        return words.computeIfAbsent(
+                node,
+                _ -> session.ask(new AdminRequest.GetLastWord(node), RegistryReply.class) instanceof LastWord word
+                        ? word
+                        : LastWord.unknown(node, NodeList.EMPTY));
+    }
+
     private void examine(OldDirectory directory, int node) {
-        if (session.ask(new AdminRequest.GetLastWord(node), RegistryReply.class) instanceof LastWord word
-                && takeBackEvents(directory, word)
-                && reaches(directory, word.end())) {
+        LastWord word = lastWordOf(node);
+        if (takeBackEvents(directory, word) && reaches(directory, word.end())) {
             reached.put(node, word);
         }
     }
@@ -74,6 +90,6 @@ final class LastDisks {
 
     private static boolean reaches(OldDirectory directory, DiskWatermark end) {
         return directory.journalEnd() >= end.position()
-                && directory.identity().orElseThrow().boot() == end.boot();
+                && directory.identity().stream().allMatch(identity -> identity.boot() == end.boot());
     }
 }

@@ -1,5 +1,6 @@
 package io.streamlift.cli.stream;
 
+import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.recovery.RecoveryPlan;
 import io.streamlift.node.recovery.Salvage;
 import io.streamlift.protocol.cluster.NodeList;
@@ -8,15 +9,19 @@ import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.Identity;
 import io.streamlift.storage.disk.SetAsideDirectory;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The copies in a directory that no node runs on any more. Changes no file. Any thread may read. */
 public final class OldDirectory implements AutoCloseable {
+    private static final int REPLICAS_SEARCHED = 1_000;
+
     private final Path path;
     private final SetAsideDirectory files;
     private final Salvage salvage;
@@ -70,6 +75,20 @@ public final class OldDirectory implements AutoCloseable {
     /** Whether it is known to be that node's. It is not if its identity is damaged. */
     boolean isOf(NodeStatus node) {
         return identity != null && node.directory().equals(NodeStatus.fingerprintOf(identity.token()));
+    }
+
+    /** Its node's id, if that was the last to lead one of the first replicas. Otherwise {@link NodeList#NOBODY}. */
+    int idShownByReplicas() {
+        try {
+            return Stream.concat(salvage.journalled().stream(), files.states().names(null, REPLICAS_SEARCHED).stream())
+                    .flatMap(stream -> Stream.ofNullable(salvage.stateOf(stream)))
+                    .mapToInt(ReplicaState::ownNode)
+                    .filter(node -> node != NodeList.NOBODY)
+                    .findFirst()
+                    .orElse(NodeList.NOBODY);
+        } catch (DamagedException | UncheckedIOException e) {
+            return NodeList.NOBODY;
+        }
     }
 
     /** Whether it ended in the midst of a move, whatever became of that, and is not known to be a member's. */

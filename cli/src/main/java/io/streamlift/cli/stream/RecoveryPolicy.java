@@ -95,15 +95,12 @@ record RecoveryPolicy(
         if (plan.isUnfinished()) {
             notes.add("from a copy that a move had not finished, which may lack many events");
         }
-        if (best != null && !plan.isUnfinished() && !found.hasLatestCopy()) {
+        if (best != null && !plan.isUnfinished() && !(found.hasLatestCopy() && found.hasAllAcknowledged())) {
             notes.add("the copy " + best.holder().where()
                     + (found.oldHolders().contains(best.holder())
                             ? " is older than the disks that were lost"
                             : " may have lagged")
                     + ", so any acknowledged events from position " + plan.end() + " on are given up");
-        } else if (best != null && !plan.isUnfinished() && !found.hasAllAcknowledged()) {
-            notes.add("it is unknown whether the stream went further on the disks that were lost, and any acknowledged"
-                    + " events from position " + plan.end() + " on are given up");
         }
         if (plan.firstPosition() > 0) {
             notes.add("those before position " + plan.firstPosition() + " are gone");

@@ -4,7 +4,6 @@ import io.streamlift.cli.session.Session;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.client.ErrorCode;
-import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
@@ -118,7 +117,8 @@ public final class ReturnedDisk {
                                 && status.needsRecovery(stream.record().quorum()))
                         .toList();
                 List<CompletableFuture<RecoveryResult>> begun = lost.stream()
-                        .filter(stream -> mayBeShownWhole(stream.record().quorum(), status, finder))
+                        .filter(stream ->
+                                finder.mayComeToHaveAll(stream.record().quorum()))
                         .map(stream -> CompletableFuture.supplyAsync(() -> recover(stream, recoverer), threads)
                                 .exceptionally(failure -> RecoveryResult.brokeOff(stream, failure)))
                         .toList();
@@ -139,12 +139,6 @@ public final class ReturnedDisk {
             throw new IllegalStateException("nothing shows that it has the last events of " + doubtful + " streams");
         }
         return left == 0;
-    }
-
-    /** A member that is not retired may yet be proven. */
-    private static boolean mayBeShownWhole(NodeList quorum, ClusterStatus status, CopyFinder finder) {
-        return finder.hasAllAcknowledged(quorum)
-                || !quorum.all(id -> status.nodes().get(id - 1).info().state() == NodeInfo.State.RETIRED);
     }
 
     private static RecoveryResult recover(StreamEntry stream, StreamRecoverer recoverer) {

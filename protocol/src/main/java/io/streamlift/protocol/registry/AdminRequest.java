@@ -271,7 +271,7 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Lets a recovery ask what a node may. The node passes on the question itself, which a registry of any version knows. */
     record GetAgeClock(NodeRequest.GetClock question) implements AdminRequest {}
 
-    /** Answered {@code LastWord} if anything shows where the journal of this retired node ended, and otherwise {@code Done} with the reason. */
+    /** Asks about a retired node. Answered {@code LastWord}, or {@code Done} before the third cluster version. */
     record GetLastWord(int node) implements AdminRequest {}
 
     /**

@@ -166,7 +166,10 @@ public final class NodeLifecycle {
         nodes.setState(id, NodeInfo.State.RETIRED);
         nodes.edit(id).lossViewVersion = tables.globals.viewVersion;
         nodes.edit(id).retiredViewVersion = tables.globals.isFirstRelease() ? 0 : tables.globals.viewVersion;
-        nodes.edit(id).disk.witnessesKeepEvents = nodes.hasThirdVersion();
+        if (nodes.hasThirdVersion()) {
+            nodes.edit(id).disk.witnessesKeepEvents = true;
+            nodes.edit(id).disk.unprovenPeers = SoleCopies.peersThatNeed(nodes, id);
+        }
         if (nodes.hasThirdVersion() && !nodes.get(id).isPanelClosed()) {
             nodes.edit(id).testified = NodeList.EMPTY;
         }

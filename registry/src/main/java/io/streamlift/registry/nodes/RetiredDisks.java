@@ -8,6 +8,7 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Tables;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a recovery what is known of where a retired node's journal ended. Heartbeats show only that a directory is old. That it is the last
@@ -37,26 +38,18 @@ public final class RetiredDisks {
 
     public RegistryReply lastWord(int id) {
         NodeEntry node = nodeWith(id);
-        if (!node.isRetired()) {
-            return new RegistryReply.Done("its node is not retired");
-        }
-        if (node.awaitsTestimony() || !node.disk.owed.isEmpty()) {
-            return new RegistryReply.Done("its node had crashed before, and was not verified when it stopped");
-        }
-        var end = new DiskWatermark(id, node.boot, node.witnessedPosition);
-        if (node.farewell) {
-            return new RegistryReply.LastWord(end, node.compared && node.health.isProven(), NodeList.EMPTY);
-        }
+        require(node.isRetired(), "that node is not retired");
         if (isTestimonyDue(node)) {
             return TESTIMONY_IS_DUE;
         }
-        NodeList witnesses = testimonies
-                .credibleAmong(node, testimonies.heard(node))
-                .filter(member -> nodes.isUp(member) && Testimonies.canTestify(nodes.get(member), node));
-        return node.disk.witnessesKeepEvents && testimonies.suffice(node, witnesses)
-                ? new RegistryReply.LastWord(end, false, witnesses)
-                : new RegistryReply.Done(
-                        "its node did not stop cleanly, and too few witnesses can show that it has the last events");
+        if (whyEndIsUnknown(node) != null) {
+            return RegistryReply.LastWord.unknown(id, node.disk.unprovenPeers);
+        }
+        return new RegistryReply.LastWord(
+                new DiskWatermark(id, node.boot, node.witnessedPosition),
+                node.farewell && node.compared && node.health.isProven(),
+                node.farewell ? NodeList.EMPTY : witnessesToAsk(node),
+                node.disk.unprovenPeers);
     }
 
     public RegistryReply checkReturned(DiskWatermark disk) {
@@ -70,13 +63,26 @@ public final class RetiredDisks {
                                         && standIn.isRetired()),
                 "no other directory has stood in for it");
         require(disk.boot() == node.boot && disk.position() >= node.witnessedPosition, "it is an old copy");
-        RegistryReply word = lastWord(node.id());
-        return switch (word) {
-            case RegistryReply.LastWord _ -> new RegistryReply.Done("it is its node's last");
-            case RegistryReply.Done(String doubt) ->
-                awaitsWitness(node) ? TESTIMONY_IS_DUE : new RegistryReply.Rejected(doubt);
-            default -> word;
-        };
+        String doubt = whyEndIsUnknown(node);
+        if (doubt == null) {
+            return new RegistryReply.Done("it is its node's last");
+        }
+        return awaitsWitness(node) ? TESTIMONY_IS_DUE : new RegistryReply.Rejected(doubt);
+    }
+
+    private @Nullable String whyEndIsUnknown(NodeEntry node) {
+        if (node.awaitsTestimony() || !node.disk.owed.isEmpty()) {
+            return "its node had crashed before, and was not verified when it stopped";
+        }
+        return node.farewell || (node.disk.witnessesKeepEvents && testimonies.suffice(node, witnessesToAsk(node)))
+                ? null
+                : "its node did not stop cleanly, and too few witnesses can show that it has the last events";
+    }
+
+    private NodeList witnessesToAsk(NodeEntry node) {
+        return testimonies
+                .credibleAmong(node, testimonies.heard(node))
+                .filter(member -> nodes.isUp(member) && Testimonies.canTestify(nodes.get(member), node));
     }
 
     private boolean isTestimonyDue(NodeEntry node) {

@@ -233,9 +233,22 @@ public final class SoleCopies {
     }
 
     /** The last report of a peer that has just been vouched for may be from before that. */
-    private boolean isNeededBy(NodeEntry peer) {
+    private static boolean isNeededBy(NodeTable nodes, int node, NodeEntry peer) {
         boolean isVouchedFor = nodes.hasThirdVersion() && peer.isUp() && peer.disk.vouchedBoot == peer.boot;
-        return !isVouchedFor && needsWordOf(node.id(), peer);
+        return !isVouchedFor && needsWordOf(node, peer);
+    }
+
+    private boolean isNeededBy(NodeEntry peer) {
+        return isNeededBy(nodes, node.id(), peer);
+    }
+
+    /** One that has just started after a crash has yet to say whom it needs. */
+    static NodeList peersThatNeed(NodeTable nodes, int node) {
+        return NodeList.of(nodes.all().stream()
+                .filter(peer ->
+                        !peer.isRetired() && (isNeededBy(nodes, node, peer) || (!peer.compared && peer.sequence == 0)))
+                .mapToInt(NodeEntry::id)
+                .toArray());
     }
 
     /** A peer that went down without a farewell may have crashed, and would then need it as soon as it is back. */

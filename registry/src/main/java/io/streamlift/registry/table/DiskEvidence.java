@@ -52,6 +52,9 @@ public final class DiskEvidence {
     /** Whether it was retired under the third version. Witnesses of earlier releases dropped its events then. */
     public boolean witnessesKeepEvents;
 
+    /** The peers that needed its word for their own disks when it was retired. */
+    public NodeList unprovenPeers = NodeList.EMPTY;
+
     /** What the disk held at the first start after its peers last proved it. It is null until a start under the third version. */
     public @Nullable DiskWatermark unproven;
 
@@ -78,6 +81,7 @@ public final class DiskEvidence {
         owed = in.list(OwedTestimony::read);
         vouchCanStandIn = in.bool();
         witnessesKeepEvents = in.bool();
+        unprovenPeers = NodeList.read(in);
         unproven = in.bool() ? DiskWatermark.read(in) : null;
         vouchedFor = in.bool() ? DiskWatermark.read(in) : null;
     }
@@ -91,6 +95,7 @@ public final class DiskEvidence {
         out.list(owed, OwedTestimony::write);
         out.bool(vouchCanStandIn);
         out.bool(witnessesKeepEvents);
+        unprovenPeers.write(out);
         writeOptional(unproven, out);
         writeOptional(vouchedFor, out);
     }

@@ -50,7 +50,19 @@ class ReturnedDiskCheckTest {
         scene.kill(3);
 
         assertThat(scene.ask(TRUE_DISK)).isInstanceOf(RegistryReply.Unavailable.class);
-        assertThat(scene.ask(new GetLastWord(1))).isInstanceOf(RegistryReply.Done.class);
+        assertThat(lastWord().end().position()).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
+    void aPeerThatHadCrashedTooIsNotProvenByTheRetirement() {
+        scene.node(1).running = false;
+        scene.node(2).running = false;
+        scene.pass(10_000);
+        scene.retire(1);
+        scene.start(scene.node(2));
+        scene.pass(5_000);
+
+        assertThat(lastWord().unprovenPeers()).isEqualTo(NodeList.of(2));
     }
 
     @Test
