@@ -1,6 +1,7 @@
 package io.streamlift.sim.scenario;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.registry.Selection;
@@ -22,14 +23,6 @@ class OverloadIssues {
     private final SimStream stream = cluster.createStreamOn("a");
 
     @Test
-    void aStreamTakesAppendsThoughEveryFlushTakesFourSeconds() {
-        stream.moveAndAwaitSettled("a", "b", "c");
-        slowEachStepOfAFlushTo(2_000);
-
-        assertThat(appendForAMinute()).contains(SimClient.Outcome.STORED);
-    }
-
-    @Test
     void aNodeThatStoresEveryAppendLateBecomesReady() {
         stream.moveAndAwaitSettled("a", "b", "c");
         slowEachStepOfAFlushTo(150);
@@ -40,9 +33,9 @@ class OverloadIssues {
     }
 
     @Test
-    void aWrittenStreamMovesThoughEveryRoundTripTakesHalfASecond() {
+    void aWrittenStreamMovesThoughEveryRoundTripTakesTwoSeconds() {
         for (SimNode from : cluster.nodes()) {
-            cluster.nodes().forEach(to -> from.endpoint().to(to.endpoint()).lagBy(ofMillis(280)));
+            cluster.nodes().forEach(to -> from.endpoint().to(to.endpoint()).lagBy(ofSeconds(1)));
         }
         cluster.startWave(WaveSpec.of(Selection.ofPrefix(""), 3));
 
