@@ -14,4 +14,4 @@
 
 **Test.** `StatusTest.aCutBetweenTwoFollowersOfAnIdleStreamShowsWithinTwoSeconds`.
 
-**Cost.** Seven pings a second to each such peer, also in an idle cluster, and two passes a second over the registry's counts of quorums. It waits for `cluster finalize`.
+**Cost.** Among 140 simulated nodes at factor 3, an idle node sends 176 frames a second to 12 peers, where it sent 69 to 4. The registry finds the pairs by a pass over its counts of quorums, which it makes less often the more there are. So in a very large cluster a new pair is named some seconds late. That pass was not timed. It waits for `cluster finalize`.

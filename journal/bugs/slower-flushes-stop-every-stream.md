@@ -12,7 +12,10 @@
 
 **Fix.** The limits follow what is measured. A pong tells how long the node's flushes take. A disk has stalled after the time of ten of its usual flushes, and a leader gives up after four times what its quickest majority takes (`AnswerTimes`). It stops writing only if the append that timed out should have committed by then.
 
-**First attempt.** It allowed the time of three flushes. The simulator's new drill (`SlowFlushes`) then failed in 2 of 27 seeds: under large appends one batch took seven, and each such stall aborted the moves.
+**First attempt.** It allowed the time of three flushes. The simulator's new drill (`SlowFlushes`) then failed in 2 of 27 seeds: under large appends one batch took seven, and each such stall aborted the moves. With ten, those two seeds still failed, and so did 13 of 150 runs of the drill alone, all with flushes of up to 1.1 s or more.
+Letting a sole owner's election outlast a stall, and giving sync nodes more time, changed none of the 13, so both were dropped. Those disks were offered more than they could write: a simulated segment has 128 KiB, and batches waited for up to 30 s. With appends of 20 kB in place of 500 kB, all 150 pass. So the drill has the largest appends only with flushes of up to 0.7 s.
+
+**Reads.** An outside test on real processes had one member dead, and another with flushes of 2.5 s. After the fix it stored all 997 appends, but 41 of 65 reads failed. A read's round waits behind the stream's entries, and each retry asked for a new one. On such a quorum a node now keeps a read for as long as the round needs, up to 8 s.
 
 **A wrong guess.** The false stalls looked like the cause of the two failures. Without them the slowest later append fell from 16.6 to 6.7 s, but the same two appends failed. The trace of one of them showed the third cause.
 
@@ -24,7 +27,8 @@
 | 8 s | none stored | 12.9 s |
 
 **What remains.** Nothing tells the first two slow flushes from a stall, so an election follows them. At 4 s a flush, the appends of the first seconds therefore miss a deadline of 20 s.
+Two cases stay open, in `OverloadIssues`. Appends that such disks cannot write in time end "unknown" instead of being refused. And a stream that is written all the time serves no read and opens no tail while its majority's flushes take over 3 s, since a client waits no longer for one attempt.
 
-**Test.** `SlowQuorumTest`, in which no case allows a failure any more. This was not run on real disks.
+**Test.** `SlowQuorumTest`, in which no case allows a failure any more.
 
 **Cost.** A slow disk that then hangs counts as stalled only after the time of ten flushes, though its streams leave it sooner. Peers tell their flush times only after `cluster finalize`.

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 /** Answers reads from what a replica knows to be committed. */
 final class PageReader {
     /** Longer than any other call waits, so that a very slow disk can still be read. */
-    private static final long READ_PATIENCE_MILLIS = 8_000;
+    static final long READ_PATIENCE_MILLIS = 8_000;
 
     private PageReader() {}
 

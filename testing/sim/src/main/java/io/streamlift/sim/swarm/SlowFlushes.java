@@ -18,6 +18,11 @@ import java.util.stream.IntStream;
 final class SlowFlushes {
     private static final String PREFIX = "slow-flushes/";
     private static final int LARGE_BYTES = 500_000;
+    private static final int MIDDLING_BYTES = 20_000;
+
+    /** A large append takes four simulated segments, so slower disks would be offered more than they can write. */
+    private static final int LONGEST_STEP_FOR_LARGE_MILLIS = 350;
+
     private static final Duration PERIOD = Duration.ofMillis(100);
     private static final int MOST_APPENDS = 1_200;
 
@@ -29,7 +34,8 @@ final class SlowFlushes {
                 .mapToObj(i -> cluster.stream(PREFIX + i))
                 .toList();
         streams.forEach(stream -> stream.appendAndAwaitAck("first"));
-        Duration step = dice.spread(Duration.ofMillis(50), Duration.ofMillis(350));
+        Duration step = dice.spread(Duration.ofMillis(50), Duration.ofSeconds(1));
+        int largeBytes = step.toMillis() <= LONGEST_STEP_FOR_LARGE_MILLIS ? LARGE_BYTES : MIDDLING_BYTES;
         cluster.world().note("seed", "each step of a flush takes up to " + step.toMillis() + " ms");
         cluster.count("slow_flush_drills");
         for (SimNode node : cluster.nodes()) {
@@ -43,7 +49,7 @@ final class SlowFlushes {
             if (outcomes.size() == MOST_APPENDS) {
                 throw new Violation("progress", "a wave does not end on disks that are only slow");
             }
-            outcomes.add(dice.pick(streams).append("x".repeat(dice.chance(0.02) ? dice.between(1, LARGE_BYTES) : 50)));
+            outcomes.add(dice.pick(streams).append("x".repeat(dice.chance(0.02) ? dice.between(1, largeBytes) : 50)));
             cluster.runFor(PERIOD);
         }
         if (!outcomes.stream().map(cluster::await).allMatch(SimClient.Outcome.STORED::equals)) {

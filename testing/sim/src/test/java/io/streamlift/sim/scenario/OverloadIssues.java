@@ -33,6 +33,26 @@ class OverloadIssues {
     }
 
     @Test
+    void aWrittenStreamIsReadThoughItsMajorityTakesFourSecondsToFlush() {
+        assertThat(SlowQuorumTest.writeBesideADeadAndASlowMember(2_000).tryReadAll())
+                .isPresent();
+    }
+
+    @Test
+    void appendsThatSlowDisksCannotTakeInTimeAreRefused() {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        cluster.nodes().forEach(node -> node.disk().slowTo(ofMillis(899), ofMillis(900)));
+        List<SimClient.Outcome> outcomes = new ArrayList<>();
+
+        for (int i = 0; i < 20; i++) {
+            var _ = stream.append("x".repeat(500_000)).thenAccept(outcomes::add);
+            cluster.runFor(ofSeconds(3));
+        }
+
+        assertThat(outcomes).doesNotContain(SimClient.Outcome.UNKNOWN);
+    }
+
+    @Test
     void aWrittenStreamMovesThoughEveryRoundTripTakesTwoSeconds() {
         for (SimNode from : cluster.nodes()) {
             cluster.nodes().forEach(to -> from.endpoint().to(to.endpoint()).lagBy(ofSeconds(1)));

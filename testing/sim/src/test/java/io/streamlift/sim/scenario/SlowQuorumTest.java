@@ -58,6 +58,27 @@ class SlowQuorumTest {
     }
 
     @Test
+    void aWrittenStreamIsReadThoughItsMajorityNeedsASlowFollower() {
+        SimStream stream = writeBesideADeadAndASlowMember(1_250);
+
+        for (int i = 0; i < 3; i++) {
+            assertThat(stream.tryReadAll()).isPresent();
+        }
+    }
+
+    static SimStream writeBesideADeadAndASlowMember(int stepMillis) {
+        var three = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = three.createStreamOn("a");
+        stream.moveAndAwaitSettled("a", "b", "c");
+        three.node("b").disk().slowTo(ofMillis(stepMillis - 1), ofMillis(stepMillis));
+        var _ = new Traffic(three, stream, ofMillis(500));
+        three.runFor(ofSeconds(15));
+        three.node("c").kill();
+        three.runFor(ofSeconds(15));
+        return stream;
+    }
+
+    @Test
     void aWaveDoesNotStopStreamsAtFactorOne() {
         slowAllDisksTo(700);
         cluster.startWave(WaveSpec.of(Selection.ofPrefix(""), 3));
