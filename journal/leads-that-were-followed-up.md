@@ -7,6 +7,11 @@ Each outside test of 70ac8b2b and of the later fixes ended with suspicions that 
 
 | lead | file |
 |---|---|
+| A node counts as stopped once another has its IP address, though a floating address can move. | [recovery-trusts-an-address-that-has-moved](bugs/recovery-trusts-an-address-that-has-moved.md) |
+| A complete salvage counts as final when it is restored for a second time. | [salvage-restored-twice](bugs/salvage-restored-twice.md) |
+| A copy renews its last mark of birth in place. | [late-event-makes-earlier-ones-younger](bugs/late-event-makes-earlier-ones-younger.md) |
+| A native client may store the highest revision of metadata. | [metadata-revision-overflows](bugs/metadata-revision-overflows.md) |
+| A recovery chooses an heir that awaits testimony, or a drained node. | [recovery-onto-a-drained-node](bugs/recovery-onto-a-drained-node.md) |
 | A witness trusts its file after a failed flush, and loses a statement. | [witness-trusts-a-half-saved-file](bugs/witness-trusts-a-half-saved-file.md) |
 | 1,024 findings of damage at factor 1 hide all others. | [lasting-damage-hides-other-damage](bugs/lasting-damage-hides-other-damage.md) |
 | A removal beside a suspended member leaves one voter. | [removal-leaves-one-voter](bugs/removal-leaves-one-voter.md) |
@@ -65,11 +70,7 @@ Each outside test of 70ac8b2b and of the later fixes ended with suspicions that 
 
 | lead | what it would cost |
 |---|---|
-| A node counts as stopped once another has its IP address, though a floating address can move. | A forced recovery could fork a stream. |
-| A complete salvage counts as final when it is restored for a second time. | A tail could miss events with no error. |
-| A copy renews its last mark of birth in place. | Events could expire late by a node's downtime. |
-| A native client may store the highest revision of metadata. | The next revision would overflow. |
 | A stream whose live majority needs a member that is far behind counts as degraded. | The status would not call it waiting. |
-| A recovery of one stream ends a vouch's effect on the others, or chooses an heir that awaits testimony. Late testimony does not end a wait for a dead target, and a full witness cannot flush a retirement's probe. | A stream or a command would wait. |
+| A recovery of one stream ends a vouch's effect on the others. Late testimony does not end a wait for a dead target, and a full witness cannot flush a retirement's probe. | A stream or a command would wait. |
 | The size of a history never falls, and queued repairs are not withdrawn. | Moves would be slow, or needless. |
 | Age clocks start from the last time that fc342921 had confirmed. | Reads would be refused for longer after that upgrade. |

@@ -6,10 +6,12 @@
 
 **Cause.** A subscription is as silent without a leader as without events, so the node closed every connection to be sure.
 
-**Fix.** It asks each subscription's stream for its end. A connection stays if all answer within 2 s, or if it has none and is storing appends, and until any call on it goes unserved. An idle connection is still closed, so that its client moves before it has a change in doubt.
+**Fix.** It asks each subscription's stream for its end. A connection stays if each answers within 2 s, or if it has none and is storing appends, and until any call on it goes unserved. An idle connection is still closed, so that its client moves before it has a change in doubt.
 
 **What cannot be fixed.** A stock client moves only with its whole connection. If some of its calls are served and others are not, either the first are broken off or the second stay unserved.
 
+**Found in the fix.** It asked only once. An outside test then widened the cut, and subscribers were silent for a minute. It now goes on asking for as long as it is cut off (`itClosesAConnectionWhoseSubscriptionItCanNoLongerServe`).
+
 **Test.** `CutOffTest.itKeepsAnEarlierConnectionOnlyIfItServesItsSubscriptions`.
 
-**Cost.** A client that only subscribes is sent elsewhere 2 s later.
+**Cost.** A client that only subscribes is sent elsewhere 2 to 4 s later.

@@ -8,6 +8,8 @@
 
 **Fix.** The limit is one and a half times the shortest of the connection's last three round trips, if that is more, up to 5 s. Taking late answers to reads was not built, since tails and tickets would each have needed their own form of it.
 
+**Found in the fix.** An outside test slowed one link by degrees. Its node was then never suspect, so no relay was sought. A link of over 700 ms now tries relays while it serves, and takes one that is much faster (`RelayTest.aLinkThatSlowsByDegreesIsLeftForAFasterRelay`).
+
 **Test.** `SlowLinkTest.aFarClientIsAnswered`.
 
 **Cost.** A node whose last three pongs each took over half a second is given up later. The first call on a far connection is still sent twice.

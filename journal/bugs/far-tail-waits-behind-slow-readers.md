@@ -11,6 +11,8 @@ Two designs were dropped before they were built. Promoting a reader for one quic
 
 **What cannot be fixed.** Nothing tells a slow reader from a fast one until it has been sent a batch. So a tail that arrives with a crowd of slow ones waits while those ahead of it are tried, once each.
 
+**Found in the fix.** At first that bound always held. An outside test showed a live reader that never caught up after 12 slow seconds, while most of the memory was free. It now holds only for 30 s after another reader has waited, so a fast newcomer may wait for one slow batch (`noReaderWaitsForHavingBeenSlowWhileThereIsRoomForAll`).
+
 **Test.** `TailMemoryTest.aFastReaderThatIsFarBehindPassesReadersThatHaveShownThemselvesSlow`.
 
-**Cost.** About a quarter fewer slow readers are served at once.
+**Cost.** While others need the room, about a quarter fewer slow readers are served at once.

@@ -29,11 +29,13 @@ class CutOffTest {
     private static final byte[] GOSSIP =
             GrpcFuzzTest.callPath("/event_store.client.gossip.Gossip/Read", GrpcFuzzTest.body(Wire.NOTHING));
 
+    private volatile boolean cutHasWidened;
     private final CutOff cutOff = new CutOff();
     private final ScriptedNode node = new ScriptedNode(request -> switch (request) {
         case Request.Append append when append.stream().equals(SOUND) -> new Response.Appended(request.id(), 0, 1);
         case Request.Retain question
-        when question.stream().equals(SOUND) -> ScriptedNode.retained(request, RECORD.retention(), 0);
+        when question.stream().equals(SOUND) && !this.cutHasWidened ->
+            ScriptedNode.retained(request, RECORD.retention(), 0);
         case Request.Subscribe _ -> new Response.Subscribed(request.id(), 0, RECORD);
         default -> new Response.Failure(request.id(), ErrorCode.REFUSED, "it has no quorum");
     });
@@ -54,6 +56,19 @@ class CutOffTest {
             settleOn(Reach.NOBODY);
 
             assertThat(caller.isClosedWithin(30_000)).isTrue();
+        }
+    }
+
+    @Test
+    void itClosesAConnectionWhoseSubscriptionItCanNoLongerServe() throws IOException {
+        try (RawCaller caller = new RawCaller(node, cutOff)) {
+            caller.send(subscriptionTo("sound"));
+            assertThat(caller.isClosedWithin(2_500)).isFalse();
+            settleOn(Reach.ISOLATED);
+            assertThat(caller.isClosedWithin(3_000)).isFalse();
+            cutHasWidened = true;
+
+            assertThat(caller.isClosedWithin(20_000)).isTrue();
         }
     }
 

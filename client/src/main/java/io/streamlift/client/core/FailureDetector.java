@@ -25,7 +25,7 @@ final class FailureDetector {
     private final int[] roundTripTicks = new int[ROUND_TRIPS_KEPT];
 
     private long pongs;
-    private long suspectMillis = SUSPECT_MILLIS;
+    private int leastRoundTripTicks;
     private int silentTicks;
     private int ticksSincePing;
     private int reconnectGapTicks;
@@ -40,7 +40,7 @@ final class FailureDetector {
     /** A connection has been begun or closed. */
     void restart() {
         pongs = 0;
-        suspectMillis = SUSPECT_MILLIS;
+        leastRoundTripTicks = 0;
         pinged = false;
         silentTicks = 0;
     }
@@ -52,15 +52,20 @@ final class FailureDetector {
     void ponged() {
         if (pinged) {
             roundTripTicks[(int) (pongs++ % ROUND_TRIPS_KEPT)] = ticksSincePing;
-            long leastMillis = Arrays.stream(roundTripTicks).limit(pongs).min().orElseThrow() * Dispatcher.TICK_MILLIS;
-            suspectMillis = Math.min(CLOSE_MILLIS / 2, Math.max(SUSPECT_MILLIS, leastMillis * 3 / 2));
+            leastRoundTripTicks =
+                    Arrays.stream(roundTripTicks).limit(pongs).min().orElseThrow();
         }
         pinged = false;
     }
 
     /** How long a pong may be owed before the node is suspect. */
     long suspectMillis() {
-        return suspectMillis;
+        return Math.min(CLOSE_MILLIS / 2, Math.max(SUSPECT_MILLIS, roundTripMillis() * 3 / 2));
+    }
+
+    /** The shortest of the last few, or 0 before the first. */
+    long roundTripMillis() {
+        return leastRoundTripTicks * Dispatcher.TICK_MILLIS;
     }
 
     void callSent() {

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for a better connection for a {@link Link}. While the link's node is down and calls need it, it tries to reach the node
- * through one peer after another. While the link is relayed, it tries the direct path again now and then.
+ * through one peer after another. While the link is relayed, it tries the direct path again now and then. While it is slow, it
+ * looks for a relay that greets and answers within one of its round trips.
  *
  * <p>A connection is offered to the link only once the node has answered a ping on it. A node that is merely slow answers the
  * earlier ping on the link's own connection first, and so keeps that connection.
@@ -25,7 +26,7 @@ final class PathFinder {
 
     private static final int FIRST_GAP_TICKS = Dispatcher.ticks(200);
     private static final int MAX_GAP_TICKS = Dispatcher.ticks(2_000);
-    /** For a node that the registry does not hear either, and that is therefore most likely dead. */
+    /** For a node that the registry does not hear either, and that is therefore most likely dead; and for a slow link. */
     private static final int MAX_GAP_TICKS_IF_DOWN = Dispatcher.ticks(10_000);
 
     private static final int TICKS_TO_ANSWER = Dispatcher.ticks(5_000);
@@ -104,7 +105,7 @@ final class PathFinder {
     void tick(@Nullable Connection open) {
         tick++;
         boolean relayed = open != null && open.isRelayed();
-        if (!link.isDown() && !relayed) {
+        if (!link.isDown() && !relayed && !isSlow() && probes.isEmpty()) {
             return;
         }
         lastRelayedTick = relayed ? tick : lastRelayedTick;
@@ -112,11 +113,11 @@ final class PathFinder {
         if (!links.mayConnect(link.node) || (link.isDown() && tick > wantedUntilTick)) {
             return;
         }
-        if (open != null && tick >= nextDirectTick) {
+        if (open != null && (link.isDown() || relayed) && tick >= nextDirectTick) {
             nextDirectTick = tick + TICKS_TO_ANSWER;
             probes.add(new Probe(NodeList.NOBODY));
         }
-        if (link.isDown() && tick >= nextRelayTick) {
+        if ((link.isDown() || (isSlow() && link.wasJustHeard())) && tick >= nextRelayTick) {
             probeNextRelay(open == null ? NodeList.NOBODY : open.relay);
         }
     }
@@ -133,10 +134,15 @@ final class PathFinder {
         return probes.remove(0);
     }
 
+    private boolean isSlow() {
+        return !link.isDown() && link.roundTripMillis() >= FailureDetector.SUSPECT_MILLIS;
+    }
+
     private void probeNextRelay(int failedRelay) {
         nextRelayTick = tick + gapTicks;
-        gapTicks =
-                Math.min(gapTicks + gapTicks / 2, links.isListedUp(link.node) ? MAX_GAP_TICKS : MAX_GAP_TICKS_IF_DOWN);
+        gapTicks = Math.min(
+                gapTicks + gapTicks / 2,
+                link.isDown() && links.isListedUp(link.node) ? MAX_GAP_TICKS : MAX_GAP_TICKS_IF_DOWN);
         IntPredicate eligible = peer -> peer != failedRelay
                 && links.mayRelay(peer)
                 && probes.stream().noneMatch(probe -> probe.connection.relay == peer);
@@ -173,10 +179,14 @@ final class PathFinder {
         final List<Response> heard = new ArrayList<>();
 
         private final long startedTick = tick;
+        private final long patienceTicks;
         private boolean proven;
 
         private Probe(int relay) {
             connection = links.open(link.node, relay, this);
+            patienceTicks = connection.isRelayed() && isSlow()
+                    ? link.roundTripMillis() / Dispatcher.TICK_MILLIS
+                    : TICKS_TO_ANSWER;
         }
 
         @Override
@@ -210,7 +220,7 @@ final class PathFinder {
         }
 
         private void expire() {
-            if (tick - startedTick >= TICKS_TO_ANSWER) {
+            if (tick - startedTick >= patienceTicks) {
                 broke("no answer");
             }
         }

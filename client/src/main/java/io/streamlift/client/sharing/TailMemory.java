@@ -48,6 +48,9 @@ public final class TailMemory {
     /** A slow reader is no longer slow once it has quickly taken this much, which is more than its socket's buffers can absorb. */
     private static final long PROOF_OF_SPEED_BYTES = 32 << 20;
 
+    /** For so long after another reader has waited, slow ones keep to their part. */
+    private static final long YIELD_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     private static final long CHECK_MILLIS = 250;
 
     /** The bytes of one batch. */
@@ -73,6 +76,9 @@ public final class TailMemory {
     private long used;
     private long usedBySlow;
 
+    /** When a reader that is not known to be slow last waited for room. */
+    private long otherWaitedNanos;
+
     /** All that has ever been admitted for readers that did not keep up. */
     private long admittedBytes;
 
@@ -91,6 +97,7 @@ public final class TailMemory {
         this.capacity = capacity;
         this.clock = clock;
         this.later = later;
+        otherWaitedNanos = clock.getAsLong() - YIELD_NANOS;
     }
 
     /** A timer that fires late shows that this process stood still. No reader could read then, so the task waits until they have had time. */
@@ -127,12 +134,13 @@ public final class TailMemory {
                         || used + Math.max(roomNeeded(holder, bytes), bytes + roomOwed(holder, bytes)) <= capacity);
     }
 
-    /** Readers that are known to be slow leave room for those that may be fast, even if these are as far behind. */
+    /** Readers that are known to be slow make room once one that may be fast has had to wait, even if that is as far behind. */
     private boolean exceedsPartOfSlow(Holder holder, long bytes) {
         return holder.isSlow()
                 && bytes > LIVE_BYTES
                 && usedBySlow > capacity / 8
-                && usedBySlow + bytes > capacity / 5 * 2;
+                && usedBySlow + bytes > capacity / 5 * 2
+                && clock.getAsLong() - otherWaitedNanos < YIELD_NANOS;
     }
 
     /** Large batches leave room for small ones, each caller for the others, and readers that may be slow for those that keep up. */
@@ -202,6 +210,9 @@ public final class TailMemory {
         for (Holder holder : holders) {
             if (holder.reservedBytes > 0 && now - holder.reservedNanos >= STALL_NANOS) {
                 holder.reserve(0); // Its stream's node may be down.
+            }
+            if (holder.queue != null && !holder.isSlow()) {
+                otherWaitedNanos = now;
             }
             if (holder.reservedBytes > 0 || holder.queue != null) {
                 checkSoon();
@@ -473,6 +484,7 @@ public final class TailMemory {
             if (queue == null) {
                 queue = new QueueKey(caller, hasRead, keepsUp, isSlow());
                 queuedNanos = clock.getAsLong();
+                otherWaitedNanos = isSlow() ? otherWaitedNanos : queuedNanos;
                 admittedBeforeItsTurn = admittedBytes;
                 queues.computeIfAbsent(queue, key -> new LinkedHashSet<>()).add(this);
                 checkSoon();

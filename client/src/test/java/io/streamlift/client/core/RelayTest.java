@@ -35,6 +35,16 @@ class RelayTest {
     }
 
     @Test
+    void aLinkThatSlowsByDegreesIsLeftForAFasterRelay() {
+        for (int lagMillis : List.of(600, 800, 1_100)) {
+            owner.directLagMillis = lagMillis;
+            appendFor(8_000);
+        }
+
+        assertThat(cluster.relayedCalls).isGreaterThan(100);
+    }
+
+    @Test
     void aNodeThatWasNeverReachedDirectlyIsKnownByItsRelease() {
         ScriptedCluster fresh = new ScriptedCluster(3);
         fresh.node(1).cutFromClient = true;

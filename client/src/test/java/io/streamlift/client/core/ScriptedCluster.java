@@ -66,6 +66,7 @@ final class ScriptedCluster implements Transport {
         boolean paused;
         boolean cutFromClient;
         boolean cutFromPeers;
+        long directLagMillis;
 
         /** If positive, the link to it takes this long for each append, and keeps what is sent after it waiting. */
         long millisPerAppend;
@@ -199,7 +200,8 @@ final class ScriptedCluster implements Transport {
 
         void deliver(List<Response> responses) {
             if (!responses.isEmpty()) {
-                later(() -> inbound.received(responses));
+                long lagMillis = oneWayMillis + (dialled.equals(node) ? node.directLagMillis : 0);
+                tasks.add(new Task(now + lagMillis, sequence++, () -> inbound.received(responses)));
             }
         }
     }

@@ -35,17 +35,20 @@ class TailMemoryTest {
     }
 
     @Test
+    void noReaderWaitsForHavingBeenSlowWhileThereIsRoomForAll() {
+        List<Reader> readers = crowd("app", 8);
+        readSlowly(readers, 3);
+
+        assertThat(readers).allMatch(reader -> reader.holds);
+    }
+
+    @Test
     void aFastReaderThatIsFarBehindPassesReadersThatHaveShownThemselvesSlow() {
         List<Reader> slow = crowd("app", 60);
-        for (int turn = 0; turn < 20; turn++) {
-            nowNanos += 10 * TailMemory.STALL_NANOS;
-            slow.stream().filter(reader -> reader.holds).toList().forEach(reader -> {
-                reader.take();
-                reader.offer();
-            });
-        }
+        readSlowly(slow, 20);
 
         Reader fast = new Reader("app", new Charge(MIB));
+        readSlowly(slow, 1);
         for (int batch = 0; batch < 100; batch++) {
             assertThat(fast.holds).as("batch %d", batch).isTrue();
             fast.take();
@@ -232,6 +235,16 @@ class TailMemoryTest {
         assertThat(crowd("app", 100)).anyMatch(reader -> !reader.holds);
 
         assertThat(new Reader("app", new Charge(200 << 10)).holds).isTrue();
+    }
+
+    private void readSlowly(List<Reader> readers, int turns) {
+        for (int turn = 0; turn < turns; turn++) {
+            nowNanos += 5 * TailMemory.STALL_NANOS;
+            readers.stream().filter(reader -> reader.holds).toList().forEach(reader -> {
+                reader.take();
+                reader.offer();
+            });
+        }
     }
 
     private List<Reader> crowd(String caller, int count) {

@@ -31,6 +31,7 @@ final class CutOffWatch extends ChannelHandlerAdapter {
     private boolean wasCutOff;
     private boolean openedWhileCutOff;
     private boolean servedSinceCheck;
+    private boolean probing;
 
     /** The check after which a call was first served while the node was cut off. */
     private long servedSince = Long.MAX_VALUE;
@@ -103,8 +104,8 @@ final class CutOffWatch extends ChannelHandlerAdapter {
         boolean idle = !servedSinceCheck && probes.isEmpty();
         if (cutOff && ((!wasCutOff && idle) || (!spared && (failed || oldWaits > 0)))) {
             GrpcServer.disconnect(connection);
-        } else if (cutOff && !wasCutOff) {
-            probeInTurn(connection, List.copyOf(probes).iterator(), beginWait());
+        } else if (cutOff && !spared && !probing) {
+            probeInTurn(connection, List.copyOf(probes).iterator());
         }
         openedWhileCutOff &= cutOff;
         servedSinceCheck = false;
@@ -115,15 +116,21 @@ final class CutOffWatch extends ChannelHandlerAdapter {
         checks++;
     }
 
-    /** The wait ends only if every probe succeeds. */
-    private static void probeInTurn(
-            Channel connection, Iterator<Supplier<CompletableFuture<?>>> left, Runnable endWait) {
-        if (left.hasNext() && connection.isActive()) {
-            var _ = left.next()
-                    .get()
-                    .thenRunAsync(() -> probeInTurn(connection, left, endWait), connection.eventLoop());
-        } else {
-            endWait.run();
+    /** One at a time, so that many subscriptions cause no burst. */
+    private void probeInTurn(Channel connection, Iterator<Supplier<CompletableFuture<?>>> left) {
+        probing =
+                left.hasNext() && connection.isActive() && CutOff.of(connection).holds();
+        if (probing) {
+            Runnable endWait = beginWait();
+            var probe = left.next();
+            var _ = probe.get()
+                    .whenCompleteAsync(
+                            (_, failure) -> {
+                                endWait.run();
+                                failed |= failure != null && probes.contains(probe);
+                                probeInTurn(connection, left);
+                            },
+                            connection.eventLoop());
         }
     }
 }
