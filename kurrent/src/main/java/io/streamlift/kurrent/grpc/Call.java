@@ -29,6 +29,7 @@ public final class Call {
     private Budget.@Nullable Share pinned;
     private long pinnedBytes;
     private boolean opened;
+    private boolean hasSentData;
     private volatile boolean ended;
 
     /** Changes that have been begun, and whose outcome the caller has not been sent. */
@@ -176,6 +177,7 @@ public final class Call {
     }
 
     private void progressed() {
+        hasSentData = true;
         shares.connection().touch();
         shares.slot().touch();
         shares.memory().touch();
@@ -255,10 +257,21 @@ public final class Call {
         if (!ended) {
             ended = true;
             outbox.writeAll();
-            CallException failure = unknown("the node was at its limit, and evicted the call");
-            var _ = stream.writeAndFlush(new DefaultHttp2HeadersFrame(Headers.closing(opened, failure), true));
+            var _ = stream.writeAndFlush(
+                    new DefaultHttp2HeadersFrame(Headers.closing(opened, evictionFailure()), true));
         }
         return Http2Error.CANCEL;
+    }
+
+    /** Whether the caller may have the answer's headers, and nothing after them. */
+    boolean hasSentOnlyHeaders() {
+        return opened && !hasSentData;
+    }
+
+    /** What the reset that evicts the call stands for. */
+    CallException evictionFailure() {
+        String reason = "the node was at its limit, and evicted the call";
+        return beganAChange ? unknown(reason) : new CallException(Status.RESOURCE_EXHAUSTED, reason);
     }
 
     private static CallException unknown(String reason) {

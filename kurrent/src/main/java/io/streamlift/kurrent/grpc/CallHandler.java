@@ -75,6 +75,12 @@ final class CallHandler extends SimpleChannelInboundHandler<Http2StreamFrame> {
         return call == null ? Http2Error.ENHANCE_YOUR_CALM : call.evicted();
     }
 
+    /** The stock Node.js client takes headers that arrive together with a reset for an empty answer, unless these come between. */
+    @Nullable
+    Http2Headers trailersBeforeReset() {
+        return call != null && call.hasSentOnlyHeaders() ? Headers.closing(true, call.evictionFailure()) : null;
+    }
+
     private void begin(Http2Headers headers) {
         begun = true;
         if (headers.get("content-type", "").toString().startsWith(Headers.CONTENT_TYPE)) {

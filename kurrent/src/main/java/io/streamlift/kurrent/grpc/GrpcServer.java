@@ -15,6 +15,7 @@ import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2FrameCodec;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
+import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
@@ -150,6 +151,14 @@ public final class GrpcServer {
             evictions.increment();
             CallHandler handler = stream.pipeline().get(CallHandler.class);
             Http2Error error = handler == null ? Http2Error.ENHANCE_YOUR_CALM : handler.evicted();
+            Http2Headers trailers = handler == null || state.isTrailersSent() ? null : handler.trailersBeforeReset();
+            if (trailers != null) {
+                // Past flow control, which would keep them behind the unsent messages.
+                ChannelHandlerContext context = stream.parent().pipeline().context(codec);
+                var _ = codec.encoder()
+                        .frameWriter()
+                        .writeHeaders(context, state.id(), trailers, 0, true, context.newPromise());
+            }
             var _ = stream.writeAndFlush(new DefaultHttp2ResetFrame(error));
             // Netty would keep the stream and its queued data until the reset is written, which the caller can prevent.
             state.close();

@@ -8,7 +8,10 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.streamlift.protocol.budget.Budget;
@@ -18,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GrpcServerTest {
     /** POST, http and the path /, by their numbers in HPACK's static table. */
@@ -103,13 +108,7 @@ class GrpcServerTest {
                 new Budget(100),
                 new Budget(1 << 20));
         EmbeddedChannel connection = connect(holding, new EmbeddedChannel());
-        byte[] grpc = "\0\014content-type\020application/grpc".getBytes(StandardCharsets.ISO_8859_1);
-        byte[] headers = ByteBuffer.allocate(HEADERS.length + grpc.length)
-                .put(HEADERS)
-                .put(grpc)
-                .array();
-        connection.writeInbound(frame(Http2FrameTypes.HEADERS, Http2Flags.END_HEADERS, 3, headers));
-        connection.releaseOutbound();
+        openGrpcCall(connection);
 
         List<ByteBuf> frames = new ArrayList<>();
         for (int i = 0; i < 4; i++) {
@@ -166,6 +165,59 @@ class GrpcServerTest {
 
         assertThat(connection.isOpen()).isTrue();
         var _ = connection.pipeline().firstContext().close();
+    }
+
+    /** The first message waits for the caller's window, or is itself too much for the budget. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 2 << 20})
+    void aCallThatIsEvictedBeforeItsFirstMessageGetsAStatusAheadOfTheReset(int messageBytes) throws Http2Exception {
+        List<Call> calls = new ArrayList<>();
+        GrpcServer small = new GrpcServer(
+                call -> {
+                    calls.add(call);
+                    return new OneMessage<>(Empty.parser(), _ -> {});
+                },
+                new Budget(100),
+                new Budget(1 << 20));
+        EmbeddedChannel connection = connect(small, new EmbeddedChannel());
+        byte[] noWindow = {0, Http2CodecUtil.SETTINGS_INITIAL_WINDOW_SIZE, 0, 0, 0, 0};
+        connection.writeInbound(frame(Http2FrameTypes.SETTINGS, 0, 0, noWindow));
+        openGrpcCall(connection);
+
+        calls.getFirst().sendFramed(new byte[messageBytes], () -> {});
+        calls.getFirst().evict();
+        connection.runPendingTasks();
+
+        ByteBuf sent = Unpooled.wrappedBuffer(
+                connection.outboundMessages().stream().map(ByteBuf.class::cast).toArray(ByteBuf[]::new));
+        var decoder = new DefaultHttp2HeadersDecoder();
+        assertThat(decoder.decodeHeaders(3, payloadOfNext(sent, Http2FrameTypes.HEADERS))
+                        .status())
+                .hasToString("200");
+        assertThat(decoder.decodeHeaders(3, payloadOfNext(sent, Http2FrameTypes.HEADERS))
+                        .getInt("grpc-status"))
+                .isEqualTo(Status.RESOURCE_EXHAUSTED.code());
+        assertThat(payloadOfNext(sent, Http2FrameTypes.RST_STREAM).readUnsignedInt())
+                .isEqualTo(Http2Error.ENHANCE_YOUR_CALM.code());
+        assertThat(sent.isReadable()).isFalse();
+        assertThat(connection.isOpen()).isTrue();
+        connection.finishAndReleaseAll();
+    }
+
+    private static ByteBuf payloadOfNext(ByteBuf frames, byte expectedType) {
+        int length = frames.readUnsignedMedium();
+        assertThat(frames.readByte()).as("the frame's type").isEqualTo(expectedType);
+        return frames.skipBytes(Byte.BYTES + Integer.BYTES).readSlice(length);
+    }
+
+    private static void openGrpcCall(EmbeddedChannel connection) {
+        byte[] grpc = "\0\014content-type\020application/grpc".getBytes(StandardCharsets.ISO_8859_1);
+        byte[] headers = ByteBuffer.allocate(HEADERS.length + grpc.length)
+                .put(HEADERS)
+                .put(grpc)
+                .array();
+        connection.writeInbound(frame(Http2FrameTypes.HEADERS, Http2Flags.END_HEADERS, 3, headers));
+        connection.releaseOutbound();
     }
 
     private static EmbeddedChannel connectWithoutReading(GrpcServer server) {
