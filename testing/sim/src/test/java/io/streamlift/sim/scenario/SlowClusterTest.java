@@ -1,5 +1,9 @@
 package io.streamlift.sim.scenario;
 
+import io.streamlift.protocol.registry.Readiness;
+import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.client.Request;
+import java.util.stream.Stream;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -54,6 +58,24 @@ class SlowClusterTest {
         appendFor(90);
 
         assertThat(cluster.registry().isReady(a)).isFalse();
+    }
+
+    @Test
+    void theElectionsThatFollowTruncationsMakeNoNodeSeemToBeCatchingUp() {
+        List<SimStream> streams = Stream.generate(() -> cluster.createStreamOn("a")).limit(20).toList();
+        streams.forEach(each -> each.moveAndAwaitSettled("a", "b", "c"));
+        streams.forEach(each -> each.appendAndAwaitAck("1", "2", "3", "4", "5", "6", "7", "8", "9", "10"));
+        cluster.runUntil(() -> cluster.registry().status().isHealthy());
+        slowEachStepOfAFlush(cluster.nodes(), 60);
+
+        for (int step = 0; step < 150; step++) {
+            SimStream next = streams.get(step % streams.size());
+            var _ = next.retain(Request.ANY_POSITION, new RetentionChange(1 + step / streams.size(), null, false));
+            var _ = next.append("x");
+            cluster.runFor(ofMillis(250));
+
+            assertThat(cluster.registry().status().nodes()).noneMatch(node -> node.readiness() == Readiness.CATCHING_UP);
+        }
     }
 
     private static void slowEachStepOfAFlush(Iterable<SimNode> nodes, int millis) {
