@@ -103,7 +103,8 @@ public final class ReturnedDisk {
 
     /** Says whether none is left. */
     private boolean recoverAll(int oldId, ClusterStatus status, CopyFinder finder) {
-        var recoverer = new StreamRecoverer(session, status, finder, RecoveryPolicy.WHOLE, null, true);
+        var recoverer =
+                new StreamRecoverer(session, status, finder, RecoveryPolicy.WHOLE, new ExpiryCheck(), null, true);
         long recovered = 0;
         long left = 0;
         long doubtful = 0;

@@ -14,13 +14,16 @@ import io.streamlift.node.stats.Stats;
  */
 final class FailureDetector {
     static final long PING_MILLIS = 150;
-    private static final long DOWN_AFTER_MILLIS = 600;
+    static final long DOWN_AFTER_MILLIS = 600;
 
     /** A peer whose link has just come back is not trusted with streams, however fit it says that it is. */
     static final long STEADY_MILLIS = 2_000;
 
     /** A link that passes only small packets is of no use, so a ping is large this often, and a peer comes back only by a large one. */
     private static final long PADDED_PING_MILLIS = 900;
+
+    /** A pong that is older was held up by a pause or a cut, and says nothing of the next. */
+    private static final long LONGEST_ROUND_TRIP_MILLIS = 1_000;
 
     /** What each pong keeps of the slowest answer before it. Half is forgotten in a second. */
     private static final double ANSWER_DECAY = 0.9;
@@ -95,9 +98,10 @@ final class FailureDetector {
         peer.echoedMillis = pong.pingedMillis();
         // Twice, since what is about as old as that may or may not have been flushed.
         peer.answeredBeforeMillis = pong.pingedMillis() - 2L * pong.diskMillis();
-        long roundTripMillis = Math.clamp(turn.nowMillis() - pong.pingedMillis(), 0, DOWN_AFTER_MILLIS);
-        peer.answerMillis =
-                Math.max(roundTripMillis + pong.diskMillis(), (long) (ANSWER_DECAY * (double) peer.answerMillis));
+        long roundTripMillis = Math.clamp(turn.nowMillis() - pong.pingedMillis(), 0, LONGEST_ROUND_TRIP_MILLIS);
+        // A write waits for the flush under way, and then for its own.
+        long diskMillis = Math.max(pong.diskMillis(), 2L * pong.flushMillis());
+        peer.answerMillis = Math.max(roundTripMillis + diskMillis, (long) (ANSWER_DECAY * (double) peer.answerMillis));
         peer.heardAt = table.awakeMillis;
         peer.everAnswered = true;
         peer.stalls.answered();

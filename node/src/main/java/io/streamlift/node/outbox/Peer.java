@@ -1,7 +1,9 @@
 package io.streamlift.node.outbox;
 
 import io.streamlift.node.peer.Connectivity;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.Fitness;
+import org.jspecify.annotations.Nullable;
 
 /** What one shard knows of another node. Times are on the clock of {@link PeerTable#awakeMillis}, unless a ping carried them. */
 final class Peer implements PacketLossDetector.Link {
@@ -42,9 +44,16 @@ final class Peer implements PacketLossDetector.Link {
     /** The value of {@link Peers#returns} when it last came back. */
     long lastReturn;
 
+    /** The node through which it was last heard from, and when. See {@link PeerRelays}. */
+    int relay = NodeList.NOBODY;
+
+    long relayHeardAt = -WATCH_MILLIS;
+    boolean needsRelay;
+    PeerOutbox.@Nullable Pending relayed;
+
     Peer(int id) {
         this.id = id;
-        pending = new PeerOutbox.Pending(id);
+        pending = new PeerOutbox.Pending(id, NodeList.NOBODY);
     }
 
     @Override

@@ -39,8 +39,11 @@ public final class RecoveryCheck {
         }
     }
 
-    /** What to send to the registry. Any request but a recovery is passed on as it is. */
+    /** What to send to the registry. Any request but those of a recovery is passed on as it is. */
     public RegistryRequest complete(AdminRequest request) {
+        if (request instanceof AdminRequest.GetAgeClock(var question)) {
+            return question;
+        }
         return request instanceof AdminRequest.Recover recovery
                 ? complete(recovery, agedVersion, shard.membership.hasThirdVersion())
                 : request;
@@ -50,7 +53,10 @@ public final class RecoveryCheck {
     public static NodeRequest.CheckedRecovery complete(
             AdminRequest.Recover recovery, long agedViewVersion, boolean hasThirdVersion) {
         Point end = Lineage.endIn(recovery.end());
-        long committedEnd = Lineage.committedIn(recovery.end()).position();
+        // A copy that is shown to be whole has every event that anyone has seen, however far its commit point lags.
+        long committedEnd = recovery.isWhole()
+                ? end.position()
+                : Lineage.committedIn(recovery.end()).position();
         boolean isOwn = hasThirdVersion && end.ballot().epoch() == recovery.epoch();
         return new NodeRequest.CheckedRecovery(
                 recovery,
