@@ -11,8 +11,8 @@
 | A cold cluster is slow | In that run's first phase, an append took 22 s. | Not looked into. Within 30 s of a node's return, a client lets calls wait for their deadlines. |
 | Twice the load that a cluster can carry | `bench overload` was normal 2 s after the excess ended. | Nothing outlasted its cause. |
 
-**Fix.** None. Calling a saturated node ready would let a rolling restart take away capacity that the cluster lacks.
+**Fix.** A node that keeps up [now becomes ready](slow-cluster-is-never-ready.md), which covers the first two rows. The mass failover is open, and `mass-failover-on-starved-nodes` is expected to fail. With callers that had at most 600 requests open, and asked one node at a time, it took 27 s against 49 s with the eager ones, and no election failed in either. So no refusal or bound could bring it to the test's 10 s: the elections themselves take that long on a twelfth of a core.
 
-**Tests.** `OverloadIssues` and `mass-failover-on-starved-nodes` are expected to fail.
+[Waves under racing conditional writers](another-nodes-loss-excuses-any-queue.md) were played later.
 
-**Not played.** Hearthline's wave at full size, which needs many machines; late HTTP answers and a registry member's slow return on full cores; and waves under racing conditional writers.
+**Not played.** Hearthline's wave at full size, which needs many machines, and late HTTP answers and a registry member's slow return on full cores.

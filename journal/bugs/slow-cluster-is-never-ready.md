@@ -13,3 +13,15 @@
 **Test.** `SlowClusterTest`.
 
 **Cost.** A cluster may be healthy while its appends take up to a second. A restart that is called safe there may overload the survivors, which then refuse the excess.
+
+## Nodes also stayed "catching up"
+
+**How it showed.** In `faults run --extended --untimed --rate 300 --streams 1000 --seed 90302` on five saturated cores, five of six nodes were catching up for three minutes, though 98% of the requests succeeded.
+
+**Wrong guess.** That the sweep for lagging replicas waited for the pacer. A logged run showed that sweeps took from 0.03 to under 2 s.
+
+**Cause.** A sweep named every member of a stream whose leader was in an election, or in its first round after one. Each move and each change of retention brings an election, so on slow machines some loop nearly always found one.
+
+**Fix.** While no peer has returned, such a stream counts only once sweeps have found it so for 1.5 s. A member that was lagging, away or full counts at once, as before. That run's first two recoveries took 68 and 116 s before, and 63 and 51 s after, once each on four cores. The last case of `SlowClusterTest` shows it.
+
+**Cost.** A member that falls behind while it answers every ping is reported about 2 s later. That could already take 12 s.

@@ -63,7 +63,7 @@ public final class RunNodeCommand implements Callable<Integer> {
             names = "--loops",
             paramLabel = "N",
             description = "Event loops. Default: two for every three cores beyond the first four, from 1 to 16,"
-                    + " and at most one for each 256 MiB of heap.")
+                    + " and at most one for each 256 MiB of heap. No node runs more than one for each 120 MiB.")
     int loops = Math.clamp(
             (Runtime.getRuntime().availableProcessors() - 4) * 2 / 3,
             1,
@@ -129,7 +129,7 @@ public final class RunNodeCommand implements Callable<Integer> {
                 httpListen,
                 url,
                 options.registry,
-                loops,
+                HeapPlan.ofThisProcess().limitLoops(loops),
                 cacheMib << 20,
                 replacesLostDisk,
                 tls,

@@ -10,7 +10,9 @@ final class Incidents {
         NONE,
         /** Another node has just become slow, or some node has stalled for a moment. */
         SLOWDOWN,
-        /** A node has just been lost, or has returned. */
+        /** Another node has just been lost, or has returned. */
+        FAILOVER,
+        /** This node has. */
         OUTAGE
     }
 
@@ -24,6 +26,7 @@ final class Incidents {
     private static final long STALL_MILLIS = 3_000;
 
     private final Map<Integer, Long> lostMillis = new HashMap<>();
+    private final Map<Integer, Long> foundMillis = new HashMap<>();
     private long latestLossMillis = Long.MIN_VALUE;
     private long returnedMillis = Long.MIN_VALUE;
     private long slowedMillis = Long.MIN_VALUE;
@@ -41,6 +44,7 @@ final class Incidents {
             slowed(NodeList.NOBODY, nowMillis);
         } else {
             returnedMillis = nowMillis;
+            foundMillis.put(node, nowMillis);
         }
     }
 
@@ -52,7 +56,8 @@ final class Incidents {
 
     Excuse excuseOf(int node, long nowMillis) {
         if (nowMillis < Math.max(latestLossMillis, returnedMillis) + OUTAGE_MILLIS) {
-            return Excuse.OUTAGE;
+            boolean isOwn = lostMillis.containsKey(node) || nowMillis < foundMillis.getOrDefault(node, Long.MIN_VALUE) + OUTAGE_MILLIS;
+            return isOwn ? Excuse.OUTAGE : Excuse.FAILOVER;
         }
         return node != slowedNode && nowMillis < slowedMillis + SLOWDOWN_MILLIS ? Excuse.SLOWDOWN : Excuse.NONE;
     }

@@ -20,6 +20,9 @@ final class Shedding {
     /** This leaves a call time to be answered within two seconds. */
     private static final long LONG_AFTER_SLOWDOWN_MILLIS = 1_500;
 
+    /** Several times what the largest failovers take. */
+    private static final long LONG_AFTER_FAILOVER_MILLIS = 5_000;
+
     /** Under overload, the queue is kept to about this. */
     private static final long WANTED_MILLIS = 50;
 
@@ -54,7 +57,8 @@ final class Shedding {
     void judge(long nowMillis, boolean slow, Excuse excuse) {
         long longMillis = excuse == Excuse.SLOWDOWN ? LONG_AFTER_SLOWDOWN_MILLIS : LONG_MILLIS;
         boolean standing = nowMillis - shortMillis > standingMillis && (slow || waitMillis(nowMillis) > longMillis);
-        if (isBackedUp(nowMillis) && ((standing && excuse != Excuse.OUTAGE) || isOverloaded(nowMillis))) {
+        boolean excused = excuse == Excuse.OUTAGE || (excuse == Excuse.FAILOVER && waitMillis(nowMillis) <= LONG_AFTER_FAILOVER_MILLIS);
+        if (isBackedUp(nowMillis) && ((standing && !excused) || isOverloaded(nowMillis))) {
             overloadedUntilMillis = nowMillis + RELIEF_MILLIS;
         }
     }

@@ -108,6 +108,17 @@ class OverloadedClusterTest {
         assertThat(slowestMillis).isLessThan(2_000);
     }
 
+    @Test
+    void anotherNodesLossExcusesAQueueOfOnlyAFewSeconds() {
+        cluster.node(1).grants(256, false);
+
+        offer(2 * SERVED_PER_MILLI, 20_000);
+        offer(0, 250);
+
+        assertThat(appended + refused).isEqualTo(offered);
+        assertThat(slowestMillis).isBetween(4_000L, 6_000L);
+    }
+
     private void offer(int perMilli, int millis) {
         for (int passed = 0; passed < millis; passed++) {
             for (int i = 0; i < perMilli; i++) {

@@ -32,6 +32,11 @@ public final class HeapPlan {
         return (int) part(256 * MIB, 1, Integer.MAX_VALUE);
     }
 
+    /** Of that many loops, those that an operator may have: about twice as many as {@link #mostLoops}, which leaves them no room to spare. */
+    public int limitLoops(int wanted) {
+        return (int) part(120 * MIB, 1, wanted);
+    }
+
     /** Unless the operator gives it another size. */
     public long storageBytes() {
         return part(8, 16 * MIB, 384 * MIB);

@@ -79,6 +79,13 @@ class HeapPlanTest {
         assertThat(plan.bodyBytes().open(() -> {}).pin(1 << 20)).isTrue();
     }
 
+    @Test
+    void aSmallHeapRunsFewerLoopsThanAreAskedFor() {
+        assertThat(new HeapPlan(64 << 20).limitLoops(4)).isEqualTo(1);
+        assertThat(new HeapPlan(256 << 20).limitLoops(16)).isEqualTo(2);
+        assertThat(new HeapPlan(1 << 30).limitLoops(3)).isEqualTo(3);
+    }
+
     private static void connect(Budget connections, int count) {
         for (int caller = 0; caller < count; caller++) {
             connections.open(() -> {}).identify(caller).hold(1);
