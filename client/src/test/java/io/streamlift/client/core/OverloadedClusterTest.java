@@ -110,7 +110,7 @@ class OverloadedClusterTest {
 
     @Test
     void anotherNodesLossExcusesAQueueOfOnlyAFewSeconds() {
-        cluster.node(1).grants(256, false);
+        cluster.node(2).kill();
 
         offer(2 * SERVED_PER_MILLI, 20_000);
         offer(0, 250);

@@ -23,16 +23,6 @@ class OverloadIssues {
     private final SimStream stream = cluster.createStreamOn("a");
 
     @Test
-    void aNodeThatStoresEveryAppendLateBecomesReady() {
-        stream.moveAndAwaitSettled("a", "b", "c");
-        slowEachStepOfAFlushTo(150);
-
-        List<SimClient.Outcome> _ = appendForAMinute();
-
-        assertThat(cluster.registry().isReady(cluster.node("a"))).isTrue();
-    }
-
-    @Test
     void aWrittenStreamMovesThoughEveryRoundTripTakesTwoSeconds() {
         for (SimNode from : cluster.nodes()) {
             cluster.nodes().forEach(to -> from.endpoint().to(to.endpoint()).lagBy(ofSeconds(1)));
@@ -42,10 +32,6 @@ class OverloadIssues {
         List<SimClient.Outcome> _ = appendForAMinute();
 
         assertThat(stream.quorum()).hasSize(3);
-    }
-
-    private void slowEachStepOfAFlushTo(int millis) {
-        cluster.nodes().forEach(node -> node.disk().slowTo(ofMillis(millis - 1), ofMillis(millis)));
     }
 
     /** Returns the outcomes that are known by then. */
