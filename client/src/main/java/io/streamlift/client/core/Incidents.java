@@ -56,7 +56,8 @@ final class Incidents {
 
     Excuse excuseOf(int node, long nowMillis) {
         if (nowMillis < Math.max(latestLossMillis, returnedMillis) + OUTAGE_MILLIS) {
-            boolean isOwn = lostMillis.containsKey(node) || nowMillis < foundMillis.getOrDefault(node, Long.MIN_VALUE) + OUTAGE_MILLIS;
+            boolean isOwn = lostMillis.containsKey(node)
+                    || nowMillis < foundMillis.getOrDefault(node, Long.MIN_VALUE) + OUTAGE_MILLIS;
             return isOwn ? Excuse.OUTAGE : Excuse.FAILOVER;
         }
         return node != slowedNode && nowMillis < slowedMillis + SLOWDOWN_MILLIS ? Excuse.SLOWDOWN : Excuse.NONE;

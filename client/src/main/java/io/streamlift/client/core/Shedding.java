@@ -57,7 +57,8 @@ final class Shedding {
     void judge(long nowMillis, boolean slow, Excuse excuse) {
         long longMillis = excuse == Excuse.SLOWDOWN ? LONG_AFTER_SLOWDOWN_MILLIS : LONG_MILLIS;
         boolean standing = nowMillis - shortMillis > standingMillis && (slow || waitMillis(nowMillis) > longMillis);
-        boolean excused = excuse == Excuse.OUTAGE || (excuse == Excuse.FAILOVER && waitMillis(nowMillis) <= LONG_AFTER_FAILOVER_MILLIS);
+        boolean excused = excuse == Excuse.OUTAGE
+                || (excuse == Excuse.FAILOVER && waitMillis(nowMillis) <= LONG_AFTER_FAILOVER_MILLIS);
         if (isBackedUp(nowMillis) && ((standing && !excused) || isOverloaded(nowMillis))) {
             overloadedUntilMillis = nowMillis + RELIEF_MILLIS;
         }

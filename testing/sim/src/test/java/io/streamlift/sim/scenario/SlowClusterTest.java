@@ -1,16 +1,16 @@
 package io.streamlift.sim.scenario;
 
-import io.streamlift.protocol.registry.Readiness;
-import io.streamlift.client.core.RetentionChange;
-import io.streamlift.protocol.client.Request;
-import java.util.stream.Stream;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.registry.Readiness;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A node is backlogged while it has a backlog, or is at fault. A cluster of slow machines that keeps up is healthy. */
@@ -62,7 +62,8 @@ class SlowClusterTest {
 
     @Test
     void theElectionsThatFollowTruncationsMakeNoNodeSeemToBeCatchingUp() {
-        List<SimStream> streams = Stream.generate(() -> cluster.createStreamOn("a")).limit(20).toList();
+        List<SimStream> streams =
+                Stream.generate(() -> cluster.createStreamOn("a")).limit(20).toList();
         streams.forEach(each -> each.moveAndAwaitSettled("a", "b", "c"));
         streams.forEach(each -> each.appendAndAwaitAck("1", "2", "3", "4", "5", "6", "7", "8", "9", "10"));
         cluster.runUntil(() -> cluster.registry().status().isHealthy());
@@ -74,7 +75,8 @@ class SlowClusterTest {
             var _ = next.append("x");
             cluster.runFor(ofMillis(250));
 
-            assertThat(cluster.registry().status().nodes()).noneMatch(node -> node.readiness() == Readiness.CATCHING_UP);
+            assertThat(cluster.registry().status().nodes())
+                    .noneMatch(node -> node.readiness() == Readiness.CATCHING_UP);
         }
     }
 
