@@ -10,7 +10,9 @@
 
 **Not chosen.** Ignoring fitness wherever no node is fit would call an overloaded cluster healthy, and a restart in it safe. Such a cluster is still backlogged, which is true.
 
-**Test.** `SlowClusterTest`.
+**A fault in the first version.** It compared one loop's count of requests with the window, which spans all loops and weighs large appends more. An outside test of overload so had a cluster called healthy while its client refused half of its appends of 50 kB.
+
+**Tests.** `SlowClusterTest`, and `KeepingUpTest` for that fault.
 
 **Cost.** A cluster may be healthy while its appends take up to a second. A restart that is called safe there may overload the survivors, which then refuse the excess.
 

@@ -157,7 +157,7 @@ public final class AdmissionControl {
         var input = new LoadMonitor.Input(promptRequests, lateRequests, mostUnreadNanos / 1_000_000, connections);
         var sample =
                 new LoadMonitor.Sample(elapsedMillis, loopMillis, diskMillis, mostActiveCalls, refused, slow, input);
-        keepingUp.tick(turn.nowNanos(), openCalls, sample, load);
+        keepingUp.tick(turn.nowNanos(), openCalls, busiestConnection(), sample, load);
         promptRequests = 0;
         lateRequests = 0;
         mostUnreadNanos = 0;
@@ -175,6 +175,10 @@ public final class AdmissionControl {
     /** The most room in the window that one connection's appends have taken since this was last asked, or else when one last came or went. */
     public int takeBusiestConnection() {
         busiestIsTaken = true;
+        return busiestConnection();
+    }
+
+    private int busiestConnection() {
         return openCalls == 0 ? 0 : busiestConnection;
     }
 

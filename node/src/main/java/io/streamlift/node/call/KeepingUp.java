@@ -24,8 +24,8 @@ final class KeepingUp {
         overdueCalls = new SlowCalls(OVERDUE_MILLIS, TOLERATED_OVERDUE_SHARE, nowNanos);
     }
 
-    void tick(long nowNanos, int openCalls, LoadMonitor.Sample sample, NodeLoad load) {
-        boolean mayHoldClientsBack = sample.mostOpenCalls() >= load.window().requests();
+    void tick(long nowNanos, int openCalls, int busiestConnection, LoadMonitor.Sample sample, NodeLoad load) {
+        boolean mayHoldClientsBack = load.mayFillWindow(Math.max(sample.mostOpenCalls(), busiestConnection));
         boolean troubled = mayHoldClientsBack
                 || sample.refused()
                 || sample.input().late() > sample.input().prompt()

@@ -76,6 +76,11 @@ public final class NodeLoad {
         return window;
     }
 
+    /** Whether a connection that takes this much room on one shard may have used up its window, which spans all of them. */
+    public boolean mayFillWindow(int roomOnOneShard) {
+        return (long) roomOnOneShard * shards.size() >= window.requests();
+    }
+
     public Fitness fitness() {
         return fitness;
     }
