@@ -13,7 +13,8 @@ class KeepingUpTest {
     @ParameterizedTest
     @CsvSource({"1, 5, 5, true", "1, 32, 32, false", "1, 5, 35, false", "4, 8, 8, false", "4, 2, 2, true"})
     void itKeepsUpOnlyIfNoWindowMayBeFull(int shards, int openCalls, int busiestConnection, boolean keepsUp) {
-        NodeLoad load = new NodeLoad(Stream.generate(LoadMonitor::new).limit(shards).toList());
+        NodeLoad load =
+                new NodeLoad(Stream.generate(LoadMonitor::new).limit(shards).toList());
         KeepingUp keepingUp = new KeepingUp(0);
         var sample = new LoadMonitor.Sample(50, 0, 300, openCalls, false, false, LoadMonitor.Input.NONE);
 
