@@ -7,16 +7,18 @@ When the third member returned, its log was committed beyond the leader's end, a
 
 **Cause.** Only witnesses were asked after a vouch, and they hear nothing of replicated streams. A log trusts that every leader has all that is committed.
 
-**Fix.** The registry keeps where a disk ended when a vouch stood in for its peers. A start carries [what its disk has heard](reverted-machine-outwaits-its-peers.md) of each peer, and is refused if that goes further. Both copies stay as they are, and the refusal names the false vouch and how to save the events.
+**Fix.** The registry keeps where a disk ended when a vouch stood in for its peers. A start carries [what its disk has heard](reverted-machine-outwaits-its-peers.md) of each peer. If that goes further, the vouched node stops. If a shared stream may have gone on, the start is refused until that node is retired. A plain `--force` then leaves those streams waiting for a recovery, with both copies.
+
+**A mistake in the first fix.** It only refused the start, always and for good. An outside test showed that sound witnesses were then turned away before they testified, while the old disk served on.
 
 | rejected | why |
 |---|---|
 | Calling each such stream "lost" | Committed ballots are merged away, so a log that has grown cannot show where it parted from another. And only a retirement makes a stream lost. |
-| Stopping the node that was vouched for, as at factor 1 | The third member has the new history too, under the higher ballot. |
+| Only stopping the node that was vouched for, as at factor 1 | The third member has the new history too, under the higher ballot. |
 | Stopping a follower whose leader names a later ballot at an earlier position | A log that has skipped a gap does not know its ballot there, so a sound node might stop. |
 
 **Tests.** `FalseVouchTest`.
 
-**Cost.** A list in `Boot`, and two fields in a node's row, from the third cluster version. After a false vouch the peer is refused even if no event was lost, and its streams at factor 1 must be recovered from its directory.
+**Cost.** A list in `Boot`, and two fields in a node's row, from the third cluster version. After a false vouch two nodes can be down until the operator acts, even if no event was lost.
 
-**What remains.** The stream serves its new history, as the operator ordered. A peer that crashed within five seconds of the copy, or that was only paused or cut off, still rejoins and meets the old fault (`PutBackIssues`).
+**What remains.** The recovery prefers the new history, so the other must be salvaged first. A retirement that accepts the loss, or a second vouch, lets the two meet. A peer that crashed within five seconds of the copy, or that was only paused or cut off, still rejoins and meets the old fault (`PutBackIssues`).

@@ -127,23 +127,45 @@ final class DiskVerification {
     }
 
     /**
-     * What shows that the disk which asks to start knows more than a peer's that was vouched for, or null if nothing does. Their streams may
-     * have gone on without events that only this disk has, and a log cannot be joined to another history.
+     * Holds what a starting node has heard against every disk that was vouched for. One that it shows to be old stops, as after a witness's
+     * testimony. Returns why the start must be refused, or null: streams that the two share may have gone on without events that only the
+     * starting disk has, and a log cannot be joined to another history.
      */
     @Nullable
-    String whyContradictsVouch(Boot boot) {
+    String takeHeard(NodeEntry node, Boot boot) {
+        String refusal = null;
         for (DiskWatermark heard : boot.heard()) {
-            DiskWatermark vouched = nodes.exists(heard.node()) ? nodes.get(heard.node()).disk.vouchedFor : null;
-            if (vouched != null && heard.boot() == vouched.boot() && heard.position() > vouched.position()) {
-                return "the vouch for node '" + nodes.get(heard.node()).name()
-                        + "' was false: its disk ended at position "
+            NodeEntry peer = nodes.exists(heard.node()) ? nodes.get(heard.node()) : null;
+            DiskWatermark vouched = peer == null || peer.isRetired() ? null : peer.disk.vouchedFor;
+            if (peer == null
+                    || vouched == null
+                    || heard.boot() != vouched.boot()
+                    || heard.position() <= vouched.position()) {
+                continue;
+            }
+            if (whyOld(peer) == null) {
+                var old = new UnverifiedDisk(vouched.boot(), 0, heard.position(), vouched);
+                setOwed(
+                        peer,
+                        Stream.concat(peer.disk.owed.stream(), Stream.of(new OwedTestimony(0, NodeList.EMPTY, old))));
+            }
+            if (mayHaveGoneOnWithout(node, peer)) {
+                refusal = "the vouch for node '" + peer.name() + "' was false: its disk ended at position "
                         + vouched.position() + ", and this node saw it reach " + heard.position()
                         + ". Streams that the two share may have gone on without acknowledged events that this directory has."
-                        + " Save those with `streamlift backup salvage`, and run `streamlift node retire " + boot.name()
-                        + " --force`";
+                        + " Save those with `streamlift backup salvage`, run `streamlift node retire " + peer.name()
+                        + " --force`, and start this node again";
             }
         }
-        return null;
+        return refusal;
+    }
+
+    private boolean mayHaveGoneOnWithout(NodeEntry away, NodeEntry vouched) {
+        IntPredicate hasRunSince = id -> id != away.id() && nodes.get(id).heardMillis >= vouched.bootedMillis;
+        return tables.census.sum(shape -> shape.lists(away.id())
+                        && shape.lists(vouched.id())
+                        && shape.quorum().majority(hasRunSince))
+                > 0;
     }
 
     private static boolean isProven(NodeEntry node) {
@@ -214,7 +236,7 @@ final class DiskVerification {
             closed.set(node.id());
         }
         NodeList unheard = testimonies.unheard(node);
-        if (mayDisplaceAServingOriginal(node, boot, unheard)) {
+        if (!whole && mayDisplaceAServingOriginal(node, boot, unheard)) {
             return "node '" + node.name() + "' may still be serving at " + node.info.address()
                     + ", with witnesses that are silent too. Start those, or if that process has ended, run `streamlift cluster vouch`";
         }

@@ -21,10 +21,32 @@ class FalseVouchTest {
     private final SimStream stream = cluster.createStreamOn("b");
 
     @Test
-    void aPeerThatKnowsTheVouchToBeFalseStaysOutAndKeepsItsCopy() {
+    void aPeerThatKnowsTheVouchToBeFalseStopsTheOldDiskAndKeepsItsCopy() {
         vouchAndReturn(true, ofSeconds(6));
-
         requireBothCopiesKeptApart();
+
+        b.retireKeepingDisk();
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(List.of(a, c)).allMatch(SimNode::isServing);
+        assertThat(cluster.registry().view().needsRecovery(stream.record())).isTrue();
+        assertThat(c.canRead(stream, 5)).isTrue();
+    }
+
+    @Test
+    void itStartsAtOnceIfNoStreamHadAMajorityWithoutIt() {
+        cutThePower(true, ofSeconds(6));
+        b.start();
+        cluster.runFor(ofSeconds(10));
+        var _ = cluster.vouching().vouch();
+        cluster.runFor(ofSeconds(3));
+
+        c.start();
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(c.isServing()).isTrue();
+        assertThat(b.isServing()).isFalse();
+        assertThat(c.canRead(stream, 5)).isTrue();
     }
 
     @Test
@@ -38,10 +60,12 @@ class FalseVouchTest {
     void requireBothCopiesKeptApart() {
         assertThat(c.isServing()).as("c serves").isFalse();
         assertThat(c.canRead(stream, 5)).isTrue();
-        assertThat(List.of(a, b)).allMatch(SimNode::isServing);
+        assertThat(b.isServing()).as("b serves").isFalse();
+        assertThat(a.isServing()).as("a serves").isTrue();
     }
 
-    void vouchAndReturn(boolean onAnOldCopy, Duration untilThePowerCut) {
+    private void cutThePower(boolean onAnOldCopy, Duration untilThePowerCut) {
+        b.useDefaultOptions();
         stream.moveAndAwaitSettled("b", "c", "a");
         stream.appendAndAwaitAck("first");
         cluster.runFor(ofSeconds(3));
@@ -57,6 +81,10 @@ class FalseVouchTest {
             b.restore(old);
         }
         cluster.registry().start();
+    }
+
+    void vouchAndReturn(boolean onAnOldCopy, Duration untilThePowerCut) {
+        cutThePower(onAnOldCopy, untilThePowerCut);
         List.of(a, b).forEach(SimNode::start);
         cluster.runFor(ofSeconds(10));
         var _ = cluster.vouching().vouch();

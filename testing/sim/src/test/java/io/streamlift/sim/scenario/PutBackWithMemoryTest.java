@@ -142,6 +142,7 @@ class PutBackWithMemoryTest {
     @ValueSource(booleans = {false, true})
     void andOneWhoseJournalHasComeAsFarAgain(boolean byTheRegistry) {
         cluster.isolate("a");
+        cluster.cut(a.endpoint(), cluster.registry().endpoint());
         cluster.runFor(ofSeconds(1));
         a.putBackRunning(0, false, byTheRegistry, byTheRegistry ? new SimNode[0] : new SimNode[] {b, c});
         cluster.runFor(ofSeconds(90));
