@@ -161,7 +161,11 @@ final class DiskVerification {
     }
 
     private boolean mayHaveGoneOnWithout(NodeEntry away, NodeEntry vouched) {
-        IntPredicate hasRunSince = id -> id != away.id() && nodes.get(id).heardMillis >= vouched.bootedMillis;
+        // One that has started only since the vouched node was last heard has served nothing with it, unless in an
+        // earlier boot.
+        IntPredicate hasRunSince = id -> id != away.id()
+                && nodes.get(id).heardMillis >= vouched.bootedMillis
+                && (nodes.get(id).bootedMillis < vouched.heardMillis || nodes.get(id).disk.vouchedFor != null);
         return tables.census.sum(shape -> shape.lists(away.id())
                         && shape.lists(vouched.id())
                         && shape.quorum().majority(hasRunSince))

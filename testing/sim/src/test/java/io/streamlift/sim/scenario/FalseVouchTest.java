@@ -42,7 +42,12 @@ class FalseVouchTest {
         cluster.runFor(ofSeconds(3));
 
         c.start();
-        cluster.runFor(ofSeconds(20));
+        cluster.runFor(ofSeconds(10));
+        a.start();
+        cluster.runFor(ofSeconds(10));
+        c.killProcess();
+        c.start();
+        cluster.runFor(ofSeconds(10));
 
         assertThat(c.isServing()).isTrue();
         assertThat(b.isServing()).isFalse();
