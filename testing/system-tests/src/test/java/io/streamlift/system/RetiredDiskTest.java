@@ -58,7 +58,7 @@ class RetiredDiskTest {
 
     @Test
     void aStreamWhoseBestCopyIsOnADrainedNodeIsRecoveredOntoAnother() throws Exception {
-        try (TestCluster cluster = new TestCluster("retired-beside-drained", 3)) {
+        try (TestCluster cluster = new TestCluster("retired-beside-drained", 4)) {
             cluster.appendToEach(List.of("chat/1"));
             cluster.wave("chat/", 2, "node-1", "node-2");
             eventually(
@@ -71,7 +71,7 @@ class RetiredDiskTest {
             assertThat(cluster.json("stream recover chat/1 --accept-data-loss")
                             .get("node")
                             .asString())
-                    .isEqualTo("node-3");
+                    .isIn("node-3", "node-4");
             assertThat(cluster.readAll("chat/1")).hasSize(1);
         }
     }
