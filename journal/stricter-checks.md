@@ -133,3 +133,32 @@ Every test, checker and harness that lost or changed a line was read by a model 
 | `CutOffTest`, `BackupTest`, `RandomStream`, `ReturnedDiskTest`, `ImportTest` | As strict, or stricter. |
 | `StreamMetadataTest`, `CutOffNodeTest` | As strict. Each waits in its set-up, and asserts the same. |
 | `SimStream.recoveryTaken` | A node's own recovery now excuses a loss, but only of a stream that is deleted for good, whose events nobody may read. |
+
+## A second reading of the tests that changed after 1f1a9d5d
+
+| looser without need | what had happened | now |
+|---|---|---|
+| `stale-metadata-set-before-finalize` | It was deleted as fixed, but still fails: the set deletes 2 of 3 events. [The fix](bugs/conditional-set-puts-an-old-limit-back.md) covers gRPC, and the script uses the Java client. | It is back, unchanged, and expected to fail. |
+| `CloneTest` | A copy at another address no longer boots, so the test that such a boot forks nothing was replaced. One at the same address still boots. | The old test is back beside the new one, with a copy that claims the original's address. It passes. |
+| `SimNode.putBackRunning` | It gave the older scenarios two new kinds of evidence, so they no longer showed that heartbeats and positions suffice. | Only the new scenarios get those. All pass. |
+| The fixed cases of `FrozenStreamIssues`, `OverloadIssues` and `ExpiryIssues` | Their successors lacked the 30 s for a move round a cut, the wave over links that have just grown long, and the standstill of 11 minutes. | `PeerRelaysTest`, `SlowMoveTest` and `ExpiryDoubtTest` have them, and pass. |
+
+| changed with the behaviour | verdict |
+|---|---|
+| `FullMemberTest`, `BesideAFullDiskTest` | A full member is now replaced at once, which is demanded. The cases that need it to stay have no spare node, and assert the same. |
+| The simulator's `HandBackTest` | Witnesses must keep a retired owner's events until the recovery, and still must drop them afterwards. |
+| `ReturnedDiskCheckTest`, `RecoveryCommandsTest`, `UpgradeDoubtsTest`, `MetadataTest` | Each asserts the exact answer of a new rule. |
+| `TailMemoryTest` | A fast newcomer may wait for one slow batch. That is looser, and is the recorded cost of [a fix](bugs/far-tail-waits-behind-slow-readers.md). |
+| The fault run's `Salvage` | `--on-age show` is what the command did before, and the checker excuses nothing more. But the run does not play the new default. |
+
+| as strict, or stricter | why |
+|---|---|
+| `Stage.heal` | It was wrong to judge a further round of probes. Every process must still serve in one round, by the same deadline. |
+| The system's `HandBackTest` | It demands a hand-back every time, where one in five sufficed. The old case must now end with both events, whichever way it goes. |
+| `SlowQuorumTest` | The allowance of 4 is gone. With flushes of 4 s it skips 20 s and then demands all 1,200 appends, where the known issue demanded one. |
+| `ReturnedDiskTest` | It takes over the crash before an unmounted volume from `FrozenStreamIssues`, with real processes. |
+| `CutOffTest`, `LateCopyRecoveryTest`, `Simulation` | The first only adds cases. The second demands all that its deleted script did. The new storms come after the old ones. |
+
+**Outside scripts.** The adapted tests of a move beside a full member and of a failed backup's alert change only a check of their set-up and a path. That of unreadable sectors tries more sectors, requires its fault to fire, and checks every event. It only prints the count of mended values, which its original required to rise.
+
+**A gap.** No test makes `stream recover` itself wait out a doubt about expiry. `ExpiryDoubtTest` does the waiting for it.

@@ -51,12 +51,12 @@ final class Life implements Node.Listener {
         for (int shard = 0; shard < machine.hardware.shards(); shard++) {
             hosts.add(new SimHost(this, process.newLoop()));
         }
-        String name = machine.name();
+        String address = machine.address;
         NodeSettings settings = new NodeSettings(
                 machine.nodeName,
                 machine.hardware.zone(),
-                name,
-                "http://" + name,
+                address,
+                "http://" + address,
                 machine.hardware.memoryBytes(),
                 machine.replacesLostDisk);
         storage = machine.disk().open(process, machine.clock, this::escaped);

@@ -60,6 +60,8 @@ public final class SimNode implements CopyHolder {
     /** What its node is called. That is the machine's own name, unless it runs a copy of another. */
     String nodeName;
 
+    String address;
+
     private final World world;
     private final String name;
     private final Network.Endpoint endpoint;
@@ -74,6 +76,7 @@ public final class SimNode implements CopyHolder {
         this.world = cluster.world();
         this.name = name;
         this.nodeName = name;
+        this.address = name;
         this.hardware = hardware;
         this.dice = world.forkDice();
         this.clock = new Clock(world, dice);
@@ -222,6 +225,11 @@ public final class SimNode implements CopyHolder {
         return clone;
     }
 
+    /** From its next start, it gives that machine's address as its own. What is sent there still reaches that machine. */
+    public void claimAddressOf(SimNode other) {
+        address = other.address;
+    }
+
     /** Cuts the power, and puts that old disk in. */
     public void restore(Backup backup) {
         crash();
@@ -251,13 +259,19 @@ public final class SimNode implements CopyHolder {
     /**
      * As if the running process had gone on for a minute, and its machine had then been put back to this moment with its memory.
      * A process cannot be copied, so this only leaves the traces of that minute with those who would have heard it.
+     * Only its heartbeats and its journal show that it had come further.
      */
     public void putBackRunning(boolean heardByRegistry, SimNode... heardBy) {
-        putBackRunning(1 << 20, true, heardByRegistry, heardBy);
+        leaveTraces(1 << 20, true, false, heardByRegistry, heardBy);
     }
 
-    /** The same, for a minute in which its journal grew by so many bytes. Witnesses store those only if they were at factor 1. */
+    /** The same, for a minute in which it was answered and its journal grew by so many bytes. Witnesses store those only if they were at factor 1. */
     public void putBackRunning(long bytes, boolean atFactorOne, boolean heardByRegistry, SimNode... heardBy) {
+        leaveTraces(bytes, atFactorOne, true, heardByRegistry, heardBy);
+    }
+
+    private void leaveTraces(
+            long bytes, boolean atFactorOne, boolean wasAnswered, boolean heardByRegistry, SimNode... heardBy) {
         world.note(this, "is put back with its memory");
         NodeRequest.Heartbeat last = Objects.requireNonNull(lastHeartbeat);
         long beat = last.sequence() + 120;
@@ -273,7 +287,7 @@ public final class SimNode implements CopyHolder {
                             last.compared(),
                             last.health(),
                             last.viewVersion(),
-                            last.registryPosition() + 1,
+                            last.registryPosition() + (wasAnswered ? 1 : 0),
                             last.usedBytes(),
                             last.freeBytes(),
                             last.traffic(),
@@ -294,7 +308,7 @@ public final class SimNode implements CopyHolder {
                     true,
                     Connectivity.UNKNOWN,
                     beat,
-                    LOST_ROUND,
+                    wasAnswered ? LOST_ROUND : 0,
                     Heard.NOTHING);
             WireWriter frame = new WireWriter();
             if (atFactorOne) {

@@ -2,11 +2,15 @@ package io.streamlift.sim.scenario;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.node.recovery.Salvage;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.sim.cluster.Hardware;
+import io.streamlift.sim.cluster.OldDisk;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimTail;
@@ -137,6 +141,50 @@ class CloneTest {
 
         assertThat(clone.isServing()).isFalse();
         assertThat(a.id()).isEqualTo(id);
+        assertThat(stream.readAll()).containsExactly("base", "new");
+    }
+
+    /** At the same address the copy passes for a restart, and so has the later boot while the original goes on with c. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCopyThatBootsUnverifiedForksNothingAndAllIsRecoveredFromTheOriginal(boolean copyDies) {
+        SimStream stream = begin();
+        SimNode c = cluster.node("c");
+        SimNode clone = freezeAndClone();
+        clone.claimAddressOf(a);
+        cluster.runFor(ofSeconds(10));
+        for (SimNode far : List.of(a, c)) {
+            cluster.cut(far.endpoint(), cluster.registry().endpoint());
+            cluster.cut(far.endpoint(), cluster.node("b").endpoint());
+        }
+        clone.start();
+        cluster.runFor(ofSeconds(10));
+        assertThat(clone.isServing()).isTrue();
+        assertThat(cluster.await(clone.door().append(stream, stream.prepare(1, "fork"), true)))
+                .isInstanceOf(Response.Failure.class);
+        if (copyDies) {
+            clone.crash();
+        }
+        a.resume();
+        cluster.runFor(ofSeconds(3));
+        // Past the door's check of durability, which would look for the event on the disk of the later boot.
+        List<Response> answers = new ArrayList<>();
+        EventBlock events = EventBlock.of(stream.prepare(1, "new").events());
+        a.door().connect(answers::add).accept(List.of(new Request.Append(1, stream.name(), 0, true, 1, events)));
+        cluster.runFor(ofSeconds(1));
+        assertThat(answers).singleElement().isInstanceOf(Response.Appended.class);
+
+        cluster.network().heal();
+        cluster.runUntil(() -> !a.isServing());
+        cluster.runUntil(() -> !clone.isServing());
+        clone.crash();
+        a.retireKeepingDisk();
+        cluster.runUntil(a::isServing);
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(stream.tryReadAll()).isEmpty();
+        OldDisk.Copy original = requireNonNull(a.oldDisks().getLast().copyOf(stream, Salvage.PART_BYTES));
+        stream.recover(stream.planRecovery(List.of(original)), a);
         assertThat(stream.readAll()).containsExactly("base", "new");
     }
 

@@ -26,6 +26,7 @@ class ExpiryDoubtTest {
     private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c");
     private final SimStream stream = cluster.createStreamOn("a");
     private final SimNode survivor = cluster.node("c");
+    private final List<SimNode> lost = List.of(cluster.node("a"), cluster.node("b"));
 
     @Test
     void aSurvivorThatHasLostNoTimeLeavesNoDoubt() {
@@ -58,25 +59,59 @@ class ExpiryDoubtTest {
         assertThat(stream.readAll()).containsExactly("young");
     }
 
+    @Test
+    void oneThatStoodStillForAllOfTheEventsLifeIsInDoubtForAsLong() {
+        appendOneThatExpires();
+        cluster.runFor(ofSeconds(5));
+        suspendTheSurvivor();
+        cluster.runFor(ofMinutes(11));
+        assertThat(stream.readAll()).isEmpty();
+        resumeTheSurvivor();
+        loseTheOthers();
+
+        ExpiryDoubt doubt = doubt();
+        cluster.runFor(ofMillis(doubt.lastsMillis()));
+        stream.salvageOnto("c");
+
+        assertThat(doubt.endExclusive()).isEqualTo(1);
+        assertThat(doubt.lastsMillis()).isBetween(500_000L, AGE.toMillis());
+        assertThat(stream.readAll()).isEmpty();
+    }
+
     private void expireAndLoseTheOthers(Duration standstill) {
-        stream.moveAndAwaitSettled("a", "b", "c");
-        stream.retainAndAwait(
-                new RetentionChange(0, new RetentionChange.Limits(AGE.toMillis(), Retention.UNLIMITED), false));
-        stream.appendAndAwaitAck("expires");
+        appendOneThatExpires();
         cluster.runFor(ofMinutes(5));
         stream.appendAndAwaitAck("young");
         cluster.runFor(ofSeconds(2));
 
-        List<SimNode> lost = List.of(cluster.node("a"), cluster.node("b"));
-        lost.forEach(node -> cluster.cut(node.endpoint(), survivor.endpoint()));
-        survivor.pause();
-        survivor.runTimerAt(0);
+        suspendTheSurvivor();
         cluster.runFor(standstill);
-        survivor.runTimerAt(1);
-        survivor.resume();
+        resumeTheSurvivor();
         cluster.runFor(ofMinutes(6).minus(standstill));
         assertThat(stream.readAll()).containsExactly("young");
 
+        loseTheOthers();
+    }
+
+    private void appendOneThatExpires() {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        stream.retainAndAwait(
+                new RetentionChange(0, new RetentionChange.Limits(AGE.toMillis(), Retention.UNLIMITED), false));
+        stream.appendAndAwaitAck("expires");
+    }
+
+    private void suspendTheSurvivor() {
+        lost.forEach(node -> cluster.cut(node.endpoint(), survivor.endpoint()));
+        survivor.pause();
+        survivor.runTimerAt(0);
+    }
+
+    private void resumeTheSurvivor() {
+        survivor.runTimerAt(1);
+        survivor.resume();
+    }
+
+    private void loseTheOthers() {
         lost.forEach(SimNode::crash);
         cluster.runFor(ofSeconds(30));
         lost.forEach(SimNode::retire);

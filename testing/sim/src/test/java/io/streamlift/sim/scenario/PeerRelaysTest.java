@@ -36,6 +36,15 @@ class PeerRelaysTest {
     }
 
     @Test
+    void anIdleOneMovesWithinHalfAMinute() {
+        cluster.cut(cluster.node("a").endpoint(), cluster.node("b").endpoint());
+        stream.moveTo("b");
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(stream.isSettledOn("b")).isTrue();
+    }
+
+    @Test
     void aNodeThatReachesOnlyOnePeerKeepsItsStreamsAtFactorOneUntilItIsDrained() {
         cut("ab ac ad");
         cluster.createStreamOn("a").moveTo("b", "c", "d");

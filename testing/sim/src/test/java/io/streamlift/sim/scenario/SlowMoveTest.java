@@ -4,6 +4,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
@@ -31,6 +33,22 @@ class SlowMoveTest {
         lengthenLinksOf(farNodes, roundTripMillis);
 
         moveUnderLoadTo("a", "b", "d");
+    }
+
+    @Test
+    void aWaveGrowsItWithinAMinuteOfEveryLinkGrowingLong() {
+        var three = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream written = three.createStreamOn("a");
+        for (SimNode from : three.nodes()) {
+            three.nodes().forEach(to -> from.endpoint().to(to.endpoint()).lagBy(ofMillis(280)));
+        }
+        three.startWave(WaveSpec.of(Selection.ofPrefix(""), 3));
+
+        var traffic = new Traffic(three, written, ofMillis(100));
+        three.runFor(ofSeconds(60));
+
+        assertThat(written.quorum()).hasSize(3);
+        traffic.finishWithNothingLost();
     }
 
     @Test
