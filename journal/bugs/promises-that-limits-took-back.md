@@ -7,7 +7,7 @@ The documents were compared with what they promised at `90fe847`. These are open
 | What happens | Why it is open | Test |
 |---|---|---|
 | A stream at factor 1 waits for a dead sync node. | The [fix for a lost move](owner-aborts-without-asking.md) caused it. It now needs a [reboot of its witnesses too](rebooted-owner-waits-for-a-dead-target.md). | `FrozenStreamIssues` |
-| Appends wait for the registry behind a conditional deletion. | Only the registry knows whether the deletion was made. An append that is taken meanwhile could be [deleted after it was acknowledged](deletion-takes-later-appends.md). The fact would have to move from the record into the stream's log. | `FrozenStreamIssues` |
+| Appends wait for the registry behind a conditional deletion. | Only the registry knows whether the deletion was made. An append that is taken meanwhile could be [deleted after it was acknowledged](deletion-takes-later-appends.md). The fact would have to move from the record into the stream's log. See [below](#appends-behind-a-change-of-retention). | `FrozenStreamIssues` |
 | A conditional retry ends "unknown" after its event was freed. | It [used to be told of a conflict](winner-is-told-conflict.md). See [below](#a-retry-of-a-freed-event). | `RetentionIssues` |
 | Expired events keep their space while a clock is slow and there is no agreement. | See [below](#space-under-a-slow-clock). [Ages](../ages.md) have since fixed it. | `ManyWrongClocksTest` |
 | A peer that returns while the registry is down does not count. | The others stopped counting it so that they need not wait for it after a crash, and only the registry remembers that. | `FrozenStreamIssues` |
@@ -17,6 +17,14 @@ No fix was attempted for the rows that give their own reason.
 
 Two changes of wording were not weaker. A full disk no longer stops its node, which keeps its data and refuses appends until there is room.
 A tail that is ended to make room for another caller's is ended with an error, which P7 allows, and that is what keeps one caller from locking others out.
+
+## Appends behind a change of retention
+
+A conditional deletion of the events takes nothing that comes later, so it seemed to need no hold. An attempt let its proposer take appends once it had asked the registry. The case in `FrozenStreamIssues` then passed.
+But with the registry's answer lost, the simulator read `first, second`, and later only `second`. The deletion had expected the stream to end after `first`, so it took effect when its condition no longer held. The attempt was undone.
+
+Refusing reads from the first such append on would be right, but only moves the wait from writers to readers. While the registry decides, one of the two must wait, since the stream's nodes see the same whether or not it made the change.
+Deciding in the stream's log was not built. The decision would have to outlast any epoch that the registry has made meanwhile, and gRPC metadata must change in the same step as its limits.
 
 ## A peer that returns without the registry
 
