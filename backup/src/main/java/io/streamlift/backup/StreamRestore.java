@@ -73,10 +73,15 @@ final class StreamRestore {
         if (existed
                 && isFromAnotherCluster
                 && !isCutFirst
-                && last.unconfirmedCut() > wanted.recovery().unconfirmedCut()
+                && (last.unconfirmedCut() > wanted.recovery().unconfirmedCut() || lacksGoneIds(last))
                 && state.nextPosition() <= saved.nextPosition()) {
             recordRestore();
         }
+    }
+
+    private boolean lacksGoneIds(ForcedRecovery last) {
+        var gone = wanted.recovery().goneIds();
+        return !gone.isEmpty() && !gone.equals(last.goneIds());
     }
 
     /** For a stream that an early tail has created, or an earlier restore that gave no cuts or whose reset has been confirmed. */

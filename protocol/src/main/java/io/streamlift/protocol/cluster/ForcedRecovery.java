@@ -82,9 +82,14 @@ public record ForcedRecovery(
         return NONE.thenRestored(1, unconfirmedCut, goneIds());
     }
 
-    /** What a record remembers once it has taken such a restore. A later recovery stays, since copies go by it, and only awaits a reset again. */
+    /** What a record remembers once it has taken such a restore. A later recovery stays, since copies go by it, but awaits a reset again. A restore takes the new ids too. */
     public ForcedRecovery taking(ForcedRecovery restore) {
-        return epoch <= 1 ? restore : withCuts(cut, Math.min(unconfirmedCut, restore.unconfirmedCut));
+        if (epoch <= 1) {
+            return restore;
+        }
+        Rank newEnd = isRestore() && !restore.goneIds().isEmpty() ? restore.end : end;
+        long lowestCut = Math.min(unconfirmedCut, restore.unconfirmedCut);
+        return new ForcedRecovery(epoch, source, newEnd, earlier, cut, lowestCut);
     }
 
     public boolean isRestore() {

@@ -11,6 +11,7 @@ import io.streamlift.client.ClientOptions;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.local.LocalProcess;
 import io.streamlift.protocol.cluster.ForcedRecovery;
+import io.streamlift.protocol.stream.EventBlock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -154,9 +155,12 @@ class AfterRestoreTest {
 
     @Test
     void aLaterGenerationGivesCutsAgainAfterAReset() throws Exception {
+        var hidden = TestCluster.oneEvent();
         try (TestCluster old = new TestCluster("before-standby", 1)) {
             fill(old, "unchanged", 1, 10);
+            old.client.retention("last").limit(0, 1).join();
             for (int generation = 1; generation <= 2; generation++) {
+                old.blocking.append("last", generation == 1 ? hidden : TestCluster.oneEvent());
                 fill(old, "s", 2, 10);
                 old.cli("backup create " + dir).succeeded();
             }
@@ -175,6 +179,8 @@ class AfterRestoreTest {
                     .map(name ->
                             standby.blocking.describe(name).record().recovery().unconfirmedCut())
                     .containsExactly(1L, 0L);
+            var restore = standby.blocking.describe("last").record().recovery();
+            assertThat(restore.goneIds().mayHold(EventBlock.of(hidden))).isTrue();
         }
     }
 
