@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 1 is sound, and the link to it is slow. */
 class SlowLinkTest {
@@ -35,6 +39,22 @@ class SlowLinkTest {
 
         assertThat(answers).hasSize(50).allMatch(Response.Appended.class::isInstance);
         assertThat(cluster.requests(Request.Append.class)).hasSize(50);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFarClientIsAnswered(boolean wasNear) {
+        ScriptedCluster far = new ScriptedCluster(3);
+        for (int id = 1; id <= 3; id++) {
+            far.node(id).answers(request -> new Response.Administered(request.id(), new RegistryReply.Done("")));
+        }
+        for (int oneWayMillis : wasNear ? List.of(1, 550) : List.of(550)) {
+            far.oneWayMillis = oneWayMillis;
+            List<Response> answers = new ArrayList<>();
+            far.client.administer(new AdminRequest.ListWaves(), 20_000, answers::add);
+            assertThat(far.await(answers)).isInstanceOf(Response.Administered.class);
+            far.run(3_000);
+        }
     }
 
     @Test

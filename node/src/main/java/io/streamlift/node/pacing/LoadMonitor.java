@@ -20,7 +20,7 @@ public final class LoadMonitor {
      * On a disk that is given more than it can write, each flush is longer than the last, and at a second the node is taken for dead. A
      * disk that is only slow to answer needs a wide window, so this is well above {@link #LATE_MILLIS}.
      */
-    private static final double TOLERATED_DISK_MILLIS = 300;
+    static final double TOLERATED_DISK_MILLIS = 300;
 
     /** With fewer requests open than this, clients are not what makes the loop late, and a smaller window would not help. */
     private static final int CROWD = 512;
@@ -45,6 +45,9 @@ public final class LoadMonitor {
     private static final double WARY_GROWTH = 1.02;
 
     private static final long WARY_MILLIS = 10_000;
+
+    /** A loop that has kept nothing waiting for this long has time to spare, and need not be wary for as long as that lasts. */
+    private static final long UNHURRIED_MILLIS = 1_000;
 
     private static final long LATE_MILLIS = 100;
 
@@ -80,13 +83,14 @@ public final class LoadMonitor {
             Input input) {}
 
     /** How many requests came in, by how long they had lain unread, and how many connections there are to send more. */
-    public record Input(int prompt, int late, int connections) {
-        public static final Input NONE = new Input(0, 0, 0);
+    public record Input(int prompt, int late, long mostUnreadMillis, int connections) {
+        public static final Input NONE = new Input(0, 0, 0, 0);
 
         /** A quarter of the wait at which a change is refused as stale. */
         public static final long LATE_NANOS = Limits.MAX_UNREAD_MILLIS * 1_000_000 / 4;
     }
 
+    private final DiskWindow forDisk = new DiskWindow();
     private volatile double window = Response.Window.LEAST;
     private volatile Fitness fitness = Fitness.BUSY;
 
@@ -96,9 +100,16 @@ public final class LoadMonitor {
     /** The verdict of the shard's {@code Peers}, kept here for the other loops to read. */
     volatile Connectivity connectivity = Connectivity.UNKNOWN;
 
+    /** The same for its {@code AdmissionControl}. */
+    volatile boolean keepsUp;
+
+    /** The least window that still lets all connections together keep the loop busy. */
+    private int crowdFloor = Response.Window.LEAST;
+
     private int lateTicks;
     private int unreadTicks;
     private long sinceCrowdedMillis = WARY_MILLIS;
+    private long unhurriedMillis;
     private long limitedMillis;
     private long calmMillis;
     private long promptMillis;
@@ -130,8 +141,12 @@ public final class LoadMonitor {
         }
     }
 
+    void judgeDisk(DiskWindow.Sample sample, int shards) {
+        forDisk.tick(sample, shards, crowdFloor);
+    }
+
     int window() {
-        return (int) window;
+        return (int) Math.min(window, forDisk.window());
     }
 
     Fitness fitness() {
@@ -162,7 +177,9 @@ public final class LoadMonitor {
     private boolean steerWindow(Sample sample) {
         lateTicks = sample.loopMillis() > WANTED_LOOP_MILLIS ? Math.min(lateTicks + 1, STANDING_TICKS) : 0;
         sinceCrowdedMillis += sample.elapsedMillis();
-        double factor = sinceCrowdedMillis < WARY_MILLIS ? WARY_GROWTH : GROWTH;
+        boolean prompt = Math.max(sample.loopMillis(), sample.input().mostUnreadMillis()) <= WANTED_LOOP_MILLIS;
+        unhurriedMillis = prompt ? unhurriedMillis + sample.elapsedMillis() : 0;
+        double factor = sinceCrowdedMillis < WARY_MILLIS && unhurriedMillis < UNHURRIED_MILLIS ? WARY_GROWTH : GROWTH;
         if (sample.mostOpenCalls() >= CROWD) {
             double least = lateTicks < STANDING_TICKS && sample.mostOpenCalls() < STALL_CROWD ? 1 : DEEPEST_CUT;
             factor = Math.clamp(Math.sqrt(WANTED_LOOP_MILLIS / Math.max(1, sample.loopMillis())), least, factor);
@@ -173,12 +190,12 @@ public final class LoadMonitor {
         if (sample.refused()) {
             factor = Math.min(factor, CUT_FOR_REFUSALS);
         }
+        crowdFloor = Math.clamp(CROWD / Math.max(1, sample.input().connections()), 1, Response.Window.LEAST);
         double floor = Math.min(window, Response.Window.LEAST);
         if (hasQueueInSockets(sample.input())) {
             // Many connections can keep such a queue standing with the least window each, until every request is stale.
             factor = DEEPEST_CUT;
-            floor = Math.min(
-                    floor, Math.max(1, CROWD / Math.max(1, sample.input().connections())));
+            floor = Math.min(floor, crowdFloor);
             sinceCrowdedMillis = floor < Response.Window.LEAST ? 0 : sinceCrowdedMillis;
         }
         window = Math.clamp(window * factor, floor, Response.Window.MOST);

@@ -37,6 +37,20 @@ public final class NodeLoad {
         }
     }
 
+    /** Takes effect at the next {@link #tick}. */
+    public void judgeDisk(int shard, DiskWindow.Sample sample) {
+        shards.get(shard).judgeDisk(sample, shards.size());
+    }
+
+    public void judgeCalls(int shard, boolean keepsUp) {
+        shards.get(shard).keepsUp = keepsUp;
+    }
+
+    /** Whether every shard has long answered all its requests in time, though the node is not fit. */
+    public boolean keepsUp() {
+        return shards.stream().allMatch(shard -> shard.keepsUp);
+    }
+
     public Connectivity connectivity() {
         return connectivity;
     }

@@ -26,6 +26,7 @@ final class MirroredFile {
     private final String name;
     private @Nullable OpenFile file;
     private int halfBytes;
+    private boolean wasHalfSaved;
 
     MirroredFile(Folder folder, String name) {
         this.name = name;
@@ -40,6 +41,7 @@ final class MirroredFile {
                 byte[] bytes = folder.read(name, Integer.MAX_VALUE);
                 load(bytes, 0, table);
                 load(bytes, bytes.length / 2, table);
+                wasHalfSaved |= !Arrays.equals(bytes, 0, bytes.length / 2, bytes, bytes.length / 2, bytes.length);
             } catch (UncheckedIOException e) {
                 LOG.warn("What this node had {} of others cannot be read: {}", name, e.toString());
             }
@@ -65,6 +67,11 @@ final class MirroredFile {
         folder.replace(name, whole);
         file = folder.open(name);
         halfBytes = grownBytes;
+    }
+
+    /** Whether its halves differed when it was read. The newer may then be only in the page cache, after a flush that failed. */
+    boolean wasHalfSaved() {
+        return wasHalfSaved;
     }
 
     /** Whether saving that table needs no new file. */

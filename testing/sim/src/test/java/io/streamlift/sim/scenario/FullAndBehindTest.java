@@ -8,6 +8,7 @@ import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimTail;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.List;
 import java.util.Optional;
@@ -42,6 +43,22 @@ class FullAndBehindTest {
         cluster.runFor(ofSeconds(10));
 
         assertThat(stream.readAll()).hasSize(EVENTS);
+    }
+
+    @Test
+    void aTailOpensAfterItsLeaderHasDiedAndGoesOnOnceThereIsRoom() {
+        a.crash();
+        cluster.runFor(ofSeconds(10));
+
+        SimTail tail = stream.subscribe(0);
+        cluster.runFor(ofSeconds(10));
+        assertThat(tail.nextPosition()).isEqualTo(EVENTS);
+
+        c.disk().setCapacity(1L << 40);
+        cluster.runFor(ofSeconds(10));
+        stream.appendAndAwaitAck("more");
+        cluster.runFor(ofSeconds(1));
+        assertThat(tail.nextPosition()).isEqualTo(EVENTS + 1);
     }
 
     @Test
