@@ -16,7 +16,8 @@ Before `cluster finalize` the registry may make no such revision, and at first t
 Comparing only the stored limits with those in force would not do. A program could then never change a limit by a get and a set, and a limit that was changed and changed back would pass.
 
 **Not covered.** A set that expects "no stream" lifts limits that its caller has not seen, which deletes nothing. It has the same bytes as a first set that is meant to replace a default, which 70ac8b2b accepts.
-The Java client's own get shows no limits, so its set is not checked against them before `cluster finalize`.
+
+The Java client's data need not name the limits. So before `cluster finalize`, its conditional set that changes them meets a conflict after any new epoch, even that of a move. It may then expect the position that the conflict names.
 
 **Tests.** `StreamMetadataTest.limitsThatAreChangedInAnotherWayMakeARevision` and `MetadataTest.aFirstSetDoesNotPutBackALimitThatHasChangedSinceItsGet`, with the four cases after it.
 

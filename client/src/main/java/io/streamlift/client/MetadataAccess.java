@@ -38,14 +38,17 @@ public final class MetadataAccess {
     private final StreamliftClient client;
     private final String stream;
     private final Duration sinceUpgrade;
-    private final BiPredicate<Event, Retention> showsLimits;
+    private final @Nullable BiPredicate<Event, Retention> showsLimits;
 
     MetadataAccess(StreamliftClient client, String stream) {
-        this(client, stream, Duration.ZERO, (revision, limits) -> true);
+        this(client, stream, Duration.ZERO, null);
     }
 
     private MetadataAccess(
-            StreamliftClient client, String stream, Duration sinceUpgrade, BiPredicate<Event, Retention> showsLimits) {
+            StreamliftClient client,
+            String stream,
+            Duration sinceUpgrade,
+            @Nullable BiPredicate<Event, Retention> showsLimits) {
         this.client = client;
         this.stream = stream;
         this.sinceUpgrade = sinceUpgrade;

@@ -7,6 +7,7 @@ import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.MetadataReceipt;
@@ -20,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One set of metadata, as a loop of compare-and-sets on the stream's epoch. Each round takes the epoch from the leader, then
@@ -35,7 +37,7 @@ final class MetadataSet {
     private final StreamMetadata wanted;
     private final RetentionChange change;
     private final Duration sinceUpgrade;
-    private final BiPredicate<Event, Retention> showsLimits;
+    private final @Nullable BiPredicate<Event, Retention> showsLimits;
 
     /** Whether some proposal may have been made, or may yet be. */
     private volatile boolean inDoubt;
@@ -48,7 +50,7 @@ final class MetadataSet {
             StreamMetadata wanted,
             RetentionChange change,
             Duration sinceUpgrade,
-            BiPredicate<Event, Retention> showsLimits) {
+            @Nullable BiPredicate<Event, Retention> showsLimits) {
         this.sinceUpgrade = sinceUpgrade;
         this.showsLimits = showsLimits;
         this.steps = new Steps(client);
@@ -95,11 +97,37 @@ final class MetadataSet {
                     return completedFuture(repeatOld(kept, old, old.position() < revision));
                 }
             }
+            if (showsLimits == null) {
+                return mayHaveMissedNewLimits(kept, latest, revision)
+                        .thenCompose(mayHave -> proposeIfExpected(kept, revision + 1, mayHave));
+            }
             Event last = latest != null
                     ? latest.event()
                     : oldSets.isEmpty() ? null : oldSets.get(0).event();
             return proposeIfExpected(kept, revision + 1, last != null && !showsLimits.test(last, kept.retention()));
         });
+    }
+
+    /**
+     * For a caller whose data need not name the limits. Before the third version a change of them makes no revision, so any epoch since
+     * the last set may have been one.
+     */
+    private CompletableFuture<Boolean> mayHaveMissedNewLimits(
+            Kept kept, @Nullable StreamMetadata latest, long revision) {
+        if (revision < 0 || expected != revision + 1) {
+            return completedFuture(false);
+        }
+        StreamliftClient client = steps.client();
+        return client.metadata(stream)
+                .ask(latest == null ? null : latest.event().id())
+                .thenCompose(known -> {
+                    MetadataReceipt receipt = known.receipt();
+                    return receipt != null && receipt.epoch() >= kept.epoch()
+                            ? completedFuture(false)
+                            : client.admin()
+                                    .send(new AdminRequest.GetVersions(), RegistryReply.Versions.class)
+                                    .thenApply(reply -> reply.versions().cluster() < ClusterVersion.THIRD);
+                });
     }
 
     /** The first set needs {@code name$$} for its revision. A later one needs it only if it may be a retry of a set in there. */

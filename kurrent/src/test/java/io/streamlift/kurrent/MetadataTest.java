@@ -16,6 +16,7 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.ClusterVersions;
 import io.streamlift.protocol.registry.MetadataReceipt;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.Event;
@@ -341,6 +342,17 @@ class MetadataTest {
     }
 
     @Test
+    void norDoesTheJavaClients() {
+        client.metadata("s").set(0, counting(2), 0, 0, 2).join();
+        client.metadata("s").set(1, counting(1), 0, 0, 1).join();
+        client.retention("s").limit(0, 0).join();
+
+        assertThatThrownBy(
+                        () -> client.metadata("s").set(2, counting(1), 0, 0, 1).join())
+                .hasCauseInstanceOf(StreamliftException.WrongPosition.class);
+    }
+
+    @Test
     void aSetThatKeepsTheLimitsInForceMayExpectTheStoredRevision() {
         set(0, counting(5));
         client.retention("s").limit(0, 100).join();
@@ -418,6 +430,8 @@ class MetadataTest {
                                 record.retention().deleted()));
             case Request.Administer(long id, AdminRequest.Describe _) ->
                 new Response.Administered(id, new RegistryReply.Records(List.of(record)));
+            case Request.Administer(long id, AdminRequest.GetVersions _) ->
+                new Response.Administered(id, new RegistryReply.Versions(new ClusterVersions(2, List.of(), List.of())));
             case Request.Read read when oldIsDeleted -> new Response.Failure(read.id(), ErrorCode.DELETED, "deleted");
             case Request.Read read when oldIsLost -> new Response.Failure(read.id(), ErrorCode.LOST, "it is lost");
             case Request.Read read when last != null -> endOfOldStream(read, last);

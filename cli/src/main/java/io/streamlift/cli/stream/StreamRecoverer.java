@@ -113,7 +113,8 @@ final class StreamRecoverer {
         Found found = finder.find(stream);
         RecoveryPolicy.Decision decision = policy.decide(stream.record(), found);
         if (decision instanceof RecoveryPolicy.Proceed proceed) {
-            decision = expiry.decide(session, proceed.plan(), found.hasLatestCopy(), policy.onAge());
+            boolean isSurelyLatest = found.hasLatestCopy() && found.hasAllAcknowledged();
+            decision = expiry.decide(session, proceed.plan(), isSurelyLatest, policy.onAge());
         }
         return switch (decision) {
             case RecoveryPolicy.Refuse(String reason) -> staysLost(stream, reason, replicas);
