@@ -14,6 +14,8 @@
 | One watermark for everything | Subscriptions never end, so they could hold a node at the mark, and have appends refused for good. |
 | Borrowing from the ports' part | Ids cannot be given back for four minutes, so callers would be evicted for another caller's import. |
 
+**A fault in the first version.** It refused loads once what stays had passed 81%. An outside test tailed 33,000 streams on 256 MiB and then wrote to them. Their replicas grew by the few ids that each may keep unasked, and could not be evicted, so the node refused every other stream until the tails closed. What stays now counts for 81% at most, and ids always have half of their bound. So that growth is outside the sum, which is open. Charging each tail for it would cut the documented number of subscriptions to under half, and freeing those ids under pressure was not built.
+
 **Tests.** `CoreMemoryTest` is the case above, and now peaks at 63 MiB. `ShardMemoryTest` fills every claim in random orders, and `HeapPlanTest` adds the core to the other parts.
 
 **Cost.** A node that is near several bounds refuses sooner, with a retryable error. On 256 MiB, idle replicas are evicted from 34 MiB on, where it was 43. A small heap on a large machine has fewer loops by default. The cost in speed, a few reads of two shared counters for each append, was not measured.

@@ -10,8 +10,8 @@ public enum Claim {
     IDLE_REPLICAS(9, 14),
     SUBSCRIPTIONS(10, 16),
     IDS(12, 16),
-    /** Loading a replica, or its ids. */
-    LOADS(13, 16),
+    /** Loading a replica, or its ids. It is evicted again once it is idle. */
+    LOADS(16, 16),
     /** Putting off a seal until it takes in more changes, or keeping a piece of history for a second reader. */
     SAVING_WORK(16, 13),
     /** Each kind of read goes on beyond this, one at a time. */

@@ -17,6 +17,9 @@ public final class CoreMemory {
     /** With less, the largest append would not fit between the watermarks. */
     private static final long MIN_CAPACITY_BYTES = 10L * Limits.MAX_APPEND_BYTES;
 
+    /** Replicas that have tails grow a little without asking, and never leave. If all of that counted, idle tails could stop a node. */
+    private static final int MOST_RESIDENT_SIXTEENTHS = 13;
+
     final AtomicLong residentBytes = new AtomicLong();
     final AtomicLong transientBytes = new AtomicLong();
     private final long sixteenthBytes;
@@ -28,7 +31,7 @@ public final class CoreMemory {
     }
 
     public boolean hasRoomFor(Claim claim) {
-        long resident = residentBytes.get();
+        long resident = Math.min(residentBytes.get(), MOST_RESIDENT_SIXTEENTHS * sixteenthBytes);
         return resident <= claim.residentSixteenths * sixteenthBytes
                 && resident + transientBytes.get() <= claim.totalSixteenths * sixteenthBytes;
     }

@@ -28,9 +28,9 @@ public final class IdBudget {
         verbatimBytes = Math.min(MAX_VERBATIM_BYTES, nodeMemoryBytes / 256);
     }
 
-    /** Whether a stream whose ids take this much may have another append. */
+    /** Whether a stream whose ids take this much may have another append. Others cannot take the first half of the budget. */
     public boolean mayGrow(long sizeBytes) {
-        return sizeBytes <= EXEMPT_BYTES || (sizeBytes < freeBytes() && memory.hasRoomFor(Claim.IDS));
+        return sizeBytes <= EXEMPT_BYTES || (sizeBytes < freeBytes() && (!isTight() || memory.hasRoomFor(Claim.IDS)));
     }
 
     /** Whether it may go on loading. That is allowed more, since a new leader must hold all that the last one did. */

@@ -2,6 +2,7 @@ package io.streamlift.node.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.node.replica.IdBudget;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.budget.HeapPlan;
 import java.util.ArrayList;
@@ -12,12 +13,12 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardMemoryTest {
-    private static final Set<Claim> RESIDENT =
-            EnumSet.of(Claim.IDLE_REPLICAS, Claim.SUBSCRIPTIONS, Claim.IDS, Claim.LOADS);
+    private static final Set<Claim> RESIDENT = EnumSet.of(Claim.IDLE_REPLICAS, Claim.SUBSCRIPTIONS, Claim.IDS);
 
     /** Three copies of the largest append, two pieces for peers, and three pages. */
     private static final long OVERSHOOT_BYTES = 5L * Limits.MAX_APPEND_BYTES + 3L * Limits.MAX_EVENT_BYTES;
@@ -53,6 +54,18 @@ class ShardMemoryTest {
         assertThat(shard.meterTransient(() -> 0).hasRoomFor(Claim.READS)).isTrue();
         assertThat(shard.meterTransient(() -> Limits.MAX_APPEND_BYTES).hasRoomFor(Claim.REQUESTS))
                 .isTrue();
+    }
+
+    @Test
+    void replicasThatHaveGrownUnderTheirTailsHoldUpNoRequestLoadOrBusyStream() {
+        long memoryBytes = new HeapPlan(256 << 20).coreBytes();
+        CoreMemory node = new CoreMemory(memoryBytes, 1);
+        ShardMemory.Meter tailed = new ShardMemory(node).meterResident(() -> memoryBytes);
+
+        assertThat(List.of(Claim.LOADS, Claim.READS, Claim.REQUESTS, Claim.REPLICATION))
+                .allMatch(tailed::hasRoomFor);
+        assertThat(new IdBudget(node, memoryBytes).mayGrow(1 << 20)).isTrue();
+        assertThat(tailed.hasRoomFor(Claim.SUBSCRIPTIONS)).isFalse();
     }
 
     private static void takeAll(ShardMemory shard, Claim claim) {
