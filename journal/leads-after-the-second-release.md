@@ -2,17 +2,21 @@
 
 These are suspected, or were seen and not followed up.
 
-- `stream recover` leaves a stream on the node that has its best copy, even if that one has been drained. It chooses no drained node as an heir.
-- Seen once: damage among expired events hid sound ones.
-- Seen once: a gRPC get of a tombstoned stream's metadata said that there is none, and not "deleted".
 - A set of metadata that expects "no stream" may lift a limit that was set after its get. No test takes revision 1,000,000,000 through a backup.
-- In a stream of millions of events with over 16 stamps out of order, a search for a time may be refused at every try.
 - With kills, pauses and steps of clocks together, events outlived their age by up to 32 s. Nobody checked that unmeasured time explains it.
-- After a shrink from factor 3 to 1 among three nodes, `stream recover --from-dir` refused the retired node's copy, and asked for another node.
 - 70ac8b2b restores a later backup's wholly expired streams as absent, and tells an opening id such as `+4` "lost". Its `confirm-reset --all` does not end a restored prefix's mark.
-- A restore may exit with 1 when an unrelated stream under its prefix is down.
 - `confirm-reset --all` did 1,500 streams a second on three busy cores, before it also told their nodes. That is seven hours for 38 million.
-- `ReturnedDisk` logs "is no longer lost" of a stream that still waits out its four minutes.
-- `ViewHistory.since` may send a client that is over eight views behind a difference that does not apply.
+- Seen once: with one link relayed, nothing was acknowledged for 8 s while a node was paused. By reading, a stream whose majority exists only through a relay counts as waiting.
+- Seen once: a node that restarted with damaged history was not ready for over 30 s in a healthy cluster.
+- Seen once: `cluster vouch --registry` exited with 1 while the members were electing.
+- A node whose history reads take 300 ms seems to count as fit once it has shed its streams, and gets them back.
+- A lone owner with flushes of 2 s had appends time out in a wave. Nodes whose disks are offered twice what they can write are listed as down again and again.
+- A reader that stopped for 12 to 15 s beside slow ones had its tail ended, though that frees nothing for them.
+- By reading: a second vouch can overwrite `vouchedFor`, which would admit a peer that contradicts the first. Testimony after an unverified boot never lowers `vouchedSinceBoot`.
+- By reading: `ExpiryDoubt` may never shrink for events from after the last report of the clock. A restore that finds a stream empty and in a high epoch records its cut only after the events.
+- By reading: one late first pong raises the client's limit for suspicion to 5 s. `Findings.add` has no bound when a merge calls it. A resumed backward search for a time can lose its progress.
+- By reading: a seed behind a forwarded port is never used as a relay, and an idle client whose nodes have all moved may use up its deadline before it asks the seeds.
 
-One changed rule of the registry has tests but no model: a restored stream's first epoch.
+Three leads were closed with no change. A get of a tombstoned stream's metadata finds none, as 70ac8b2b documents. A recovery refuses a node that still has a left copy, which it must not overwrite. A restore exits with 1 beside a stream that is down, since that one may be empty and need a cut.
+
+These changed rules of the registry have tests but no model: a restored stream's first epoch and later cuts, a retired node's last word, a starting peer's evidence against a vouch, a boot at another address, a heartbeat that has forgotten answers, and the repair of a full member.

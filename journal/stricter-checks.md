@@ -138,7 +138,7 @@ Every test, checker and harness that lost or changed a line was read by a model 
 
 | looser without need | what had happened | now |
 |---|---|---|
-| `stale-metadata-set-before-finalize` | It was deleted as fixed, but still fails: the set deletes 2 of 3 events. [The fix](bugs/conditional-set-puts-an-old-limit-back.md) covers gRPC, and the script uses the Java client. | It is back, unchanged, and expected to fail. |
+| `stale-metadata-set-before-finalize` | It was deleted as fixed, but still fails: the set deletes 2 of 3 events. [The fix](bugs/conditional-set-puts-an-old-limit-back.md) covers gRPC, and the script uses the Java client. | It came back unchanged. It passed once the Java client's set was fixed too, and `MetadataTest` then took its place. |
 | `CloneTest` | A copy at another address no longer boots, so the test that such a boot forks nothing was replaced. One at the same address still boots. | The old test is back beside the new one, with a copy that claims the original's address. It passes. |
 | `SimNode.putBackRunning` | It gave the older scenarios two new kinds of evidence, so they no longer showed that heartbeats and positions suffice. | Only the new scenarios get those. All pass. |
 | The fixed cases of `FrozenStreamIssues`, `OverloadIssues` and `ExpiryIssues` | Their successors lacked the 30 s for a move round a cut, the wave over links that have just grown long, and the standstill of 11 minutes. | `PeerRelaysTest`, `SlowMoveTest` and `ExpiryDoubtTest` have them, and pass. |

@@ -18,8 +18,6 @@ export STREAMLIFT_CONNECT=$(address 1),$(address 2),$(address 3)
 
 sl() { "$streamlift" "$@" 2>&1; }
 curl() { command curl -s --noproxy '*' "$@"; }
-# program HEAP [JVM OPTION...] FILE [ARGUMENT...] runs a Java source file with the client library.
-program() { "$JAVA_HOME/bin/java" "-Xmx$1" -cp "$("$streamlift" classpath)" "${@:2}"; }
 # within SECONDS COMMAND... repeats the command until it succeeds.
 within() {
   local end=$((SECONDS + $1))
