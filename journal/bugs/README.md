@@ -321,7 +321,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Each restart delayed expiry by up to half a second](each-restart-delays-expiry.md)
 - [Evicted gRPC reads kept their pages in memory](evicted-reads-keep-their-pages.md)
 - [Evidence that a disk is old was not used](evidence-of-an-old-disk-is-unused.md)
-- [An expired event can show again after a forced recovery](expired-event-returns-after-a-recovery.md)
+- [An expired event showed again after a forced recovery](expired-event-returns-after-a-recovery.md)
 - [An export from nodes of 70ac8b2b was slow](export-crawls-on-released-nodes.md)
 - [An export replaced a symbolic link](export-replaces-a-link.md)
 - [Firefox forgot where a tail from the end began](firefox-forgets-the-opening-id.md)
@@ -391,7 +391,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Waits that remain beside dead witnesses, a stopped registry or a cut link (open)](waits-that-remain.md)
 - [The HTTP description lacked a wave's state](wave-state-missing-from-openapi.md)
 - [An admin command blamed a node that had answered every time](last-attempt-hides-the-reason.md)
-- [Three fixes refuse more than they need to (open)](fixes-that-refuse-too-much.md)
+- [Three fixes refused more than they needed to](fixes-that-refuse-too-much.md)
 - [A node's budgets together exceeded its heap](budgets-together-exceed-the-heap.md)
 - [Bulk gRPC appends were dropped in a short outage](bulk-grpc-appends-were-shed.md)
 - [A restarted node was never ready beside a dead peer](caught-up-node-is-never-ready.md)
@@ -427,3 +427,54 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Three limits of the core that stay](three-limits-that-stay.md)
 - [The test of a rolling upgrade outlasted the guard against hangs](upgrade-test-outlasts-its-guard.md)
 - [The receipt for a set of metadata went while the set could still be retried](young-receipt-is-pushed-out.md)
+- [After any node's loss, appends to sound nodes waited until their deadlines](another-nodes-loss-excuses-any-queue.md)
+- [A node whose disk had a backlog froze the replicated streams that it led](backlogged-node-keeps-its-streams.md)
+- [A BatchAppend waited anew for each stream of a dead node](batch-append-waits-for-each-dead-stream.md)
+- [An import refused a blank line after a byte-order mark](blank-line-after-a-byte-order-mark.md)
+- [A loop moved the same rows for ever](compaction-of-rows-never-ends.md)
+- [A copy that booted beside its original made both disks old](copy-boots-beside-its-original.md)
+- [The core's bounds together exceeded its third of the heap](core-exceeds-its-third.md)
+- [One cut link kept a stream from moving, or a member behind, for ever](cut-link-holds-a-move-or-a-member.md)
+- [A node that was cut off closed connections that it could serve](cut-off-node-closes-served-connections.md)
+- [A node sent a difference of views that did not apply](difference-of-views-does-not-apply.md)
+- [A dry run overstated the bytes of a few streams](dry-run-overstates-bytes.md)
+- [An evicted gRPC read looked like an empty stream](evicted-read-looks-empty.md)
+- [Damage among expired events hid the sound ones](expired-damage-blocks-reads.md)
+- [A far client could append and never read](far-client-never-reads.md)
+- [A fast tail that was far behind waited for slow readers](far-tail-waits-behind-slow-readers.md)
+- [An overloaded small disk kept appends waiting instead of having them refused](first-seconds-of-an-overload.md)
+- [A full member was replaced only after the grace period](full-member-waits-for-the-grace-period.md)
+- [The gateway never told a watcher that its channel was deleted](gateway-hides-a-deletion.md)
+- [A cluster was healthy beside a cut between two followers](healthy-beside-an-idle-cut.md)
+- [Damage that nobody could mend hid all other damage](lasting-damage-hides-other-damage.md)
+- [A copy from after the last heartbeat passed for the last disk](late-copy-passes-for-the-last-disk.md)
+- [One late event made all earlier ones lose a downtime](late-event-makes-earlier-ones-younger.md)
+- [Limits of clients and of security that stay](limits-of-clients-and-security.md)
+- [A revision of metadata could overflow](metadata-revision-overflows.md)
+- [A node behind a NAT could not serve HTTP](node-dials-its-own-outer-address.md)
+- [Two defences against overload outlasted their cause](overload-fixes-outlast-their-cause.md)
+- [A peer that returned after a false vouch stopped the leader, and nobody was told why](peer-returns-after-a-false-vouch.md)
+- [The ports could together pin twice their part of the heap](ports-pin-twice-their-part.md)
+- [Health checks counted as server errors](probes-count-as-server-errors.md)
+- [gRPC reads beside full sets end idle tails](reads-evict-the-nodes-own-client.md)
+- [Recoveries put streams on a node that had been drained](recovery-onto-a-drained-node.md)
+- [A recovery took a node for stopped because its address had moved](recovery-trusts-an-address-that-has-moved.md)
+- [A relayed node passed for one of the previous release](relayed-node-passes-for-an-old-one.md)
+- [Relays were sought among nodes that were out of reach](relays-are-tried-in-the-order-of-ids.md)
+- [A removal beside a suspended member left one voter](removal-leaves-one-voter.md)
+- [A reverted machine went unnoticed once it had waited, or its peers had restarted](reverted-machine-outwaits-its-peers.md)
+- [A hot stream that had become a row stayed on a jittery node](row-stays-on-a-jittery-node.md)
+- [A salvage did not miss the newest nodes](salvage-misses-the-newest-nodes.md)
+- [A salvage that was restored a second time gave no cuts](salvage-restored-twice.md)
+- [A long search for a time started over at every retry](search-starts-over-at-every-retry.md)
+- [A later generation got no cut once a reset had been confirmed](second-restore-gives-no-cut.md)
+- [A slow clock let an expired event show after the upgrade](slow-clock-shortens-the-upgrades-doubt.md)
+- [A cluster of slow machines was never healthy, and a restarted node never ready](slow-cluster-is-never-ready.md)
+- [Flushes of three seconds stopped every replicated stream, and shorter ones failed a few appends](slower-flushes-stop-every-stream.md)
+- [A machine that had been suspended stored an append beside its retry](suspended-machine-stores-an-old-append.md)
+- [A tiny cap meant no cap](tiny-cap-means-no-cap.md)
+- [Before `cluster finalize`, a restarted node was never ready beside a dead leader](unready-until-finalized.md)
+- [A recovery that changed nothing told tails "lost"](whole-recovery-tells-tails-lost.md)
+- [A witness trusted a file whose flush had failed](witness-trusts-a-half-saved-file.md)
+- [A stream that was being written did not move over long links](written-stream-does-not-move-over-long-links.md)
+- [A zone that lost the registry was relayed late](zone-reaches-the-registry-late.md)
