@@ -101,6 +101,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 ## Checking
 
 - [Leads that outside tests left, after 70ac8b2b](leads-after-the-second-release.md)
+- [Leads that were followed up](leads-that-were-followed-up.md)
 - [Checking the rules with a model](model.md)
 - [Making the simulator able to fail](simulator.md)
 - [Running the tests side by side](quick-tests.md)
