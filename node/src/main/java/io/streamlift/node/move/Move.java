@@ -65,6 +65,13 @@ public final class Move {
 
     private static final long HOLD_AFTER_MILLIS = 100;
     private static final long HOLD_MILLIS = 200;
+
+    /** Ends a hold before the first append that it keeps waiting times out. */
+    private static final long LONGEST_HOLD_MILLIS = LONGEST_CLIENT_STALL_MILLIS - 100;
+
+    /** An answer time counts the flush under way and the write's own. At best, a write waits only for its own. */
+    private static final int FLUSHES_PER_ANSWER = 2;
+
     private static final long RETRY_MILLIS = 100;
     private static final long VERIFY_AGAIN_MILLIS = 1_000;
 
@@ -244,7 +251,7 @@ public final class Move {
             abort("the joint ballot took too long");
         }
         if (term != null) {
-            boolean hold = mustHoldCommits(term, jointMillis);
+            boolean hold = mustHoldCommits(term, NodeList.NOBODY);
             shard.stats.add(Stat.MOVES_HELD_COMMITS, hold ? 1 : 0);
             term.holdCommits(hold);
         }
@@ -276,20 +283,42 @@ public final class Move {
         long quorumMillis = ANSWERS_TO_GO_JOINT
                 * Math.max(shard.journal.lastWaitMillis(), AnswerTimes.millisOfMajority(shard, plan.quorum()));
         long nextMillis = ANSWERS_TO_GO_JOINT * mostExcusedMillis();
+        long usualMillis = quorumMillis + patienceMillis;
+        boolean mayCommitInTime =
+                AnswerTimes.millisOfMajority(shard, plan.next()) / FLUSHES_PER_ANSWER < LONGEST_CLIENT_STALL_MILLIS;
+        long extendedMillis = mayCommitInTime ? Math.min(LONGEST_CLIENT_STALL_MILLIS, usualMillis + nextMillis) : 0;
         return jointMillis - quorumMillis > JOINT_STALL_MILLIS + nextMillis
-                || clientWaitMillis - quorumMillis > Math.min(LONGEST_CLIENT_STALL_MILLIS, patienceMillis + nextMillis);
+                || clientWaitMillis > Math.max(usualMillis, extendedMillis);
     }
 
-    /** The hold is counted from its own start, since the mark may commit at any time. */
-    private boolean mustHoldCommits(LeaderTerm term, long jointMillis) {
+    /**
+     * A move has one hold, which begins only when every member could catch up before it ends.
+     *
+     * @param answering the member whose answer has just come, and whose next flush is therefore beginning; or nobody
+     */
+    private boolean mustHoldCommits(LeaderTerm term, int answering) {
+        long now = shard.nowMillis();
         if (phase != Phase.JOINT
-                || jointMillis < HOLD_AFTER_MILLIS
+                || now - jointSinceMillis < HOLD_AFTER_MILLIS
                 || !term.hasCommittedMark()
                 || isReadyToPromote(term)) {
             return false;
         }
-        heldSinceMillis = Math.min(heldSinceMillis, shard.nowMillis());
-        return shard.nowMillis() - heldSinceMillis < HOLD_MILLIS + mostExcusedMillis();
+        if (heldSinceMillis > now
+                && plan.next().all(node -> term.members().isCaughtUp(node) || mayCatchUpInAHold(node, answering))) {
+            heldSinceMillis = now;
+        }
+        return heldSinceMillis <= now
+                && now - heldSinceMillis < Math.min(LONGEST_HOLD_MILLIS, HOLD_MILLIS + mostExcusedMillis());
+    }
+
+    /** This node sends itself no answers, so any moment may be its best. */
+    private boolean mayCatchUpInAHold(int node, int answering) {
+        long commitMillis = Math.max(
+                AnswerTimes.millisOfMajority(shard, plan.quorum()), AnswerTimes.millisOfMajority(shard, plan.next()));
+        long lagMillis = AnswerTimes.millisOf(shard, node) - commitMillis;
+        boolean isAtItsBest = node == answering || node == shard.self();
+        return (isAtItsBest ? lagMillis / FLUSHES_PER_ANSWER : lagMillis) < LONGEST_HOLD_MILLIS;
     }
 
     private long mostExcusedMillis() {
@@ -383,6 +412,10 @@ public final class Move {
     public void acked(int node, LeaderTerm term) {
         if (phase == Phase.JOINT && !plan.quorum().contains(node)) {
             probation.answered(node, term.members().stalledMillis(node));
+        }
+        // The next tick would be too late for a member that has time for only one flush.
+        if (phase == Phase.JOINT && !mayCatchUpInAHold(node, NodeList.NOBODY) && mustHoldCommits(term, node)) {
+            term.holdCommits(true);
         }
     }
 

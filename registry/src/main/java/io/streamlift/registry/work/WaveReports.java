@@ -1,6 +1,7 @@
 package io.streamlift.registry.work;
 
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.RegistryReply.Estimate;
 import io.streamlift.protocol.registry.WaveEstimate;
 import io.streamlift.protocol.registry.WaveSpec;
@@ -151,6 +152,11 @@ public final class WaveReports {
                 })
                 .limit(NAMES_SHOWN)
                 .forEach(obstacles::add);
+        long slowed = countNeedingSlowNodes(wave, targets);
+        if (slowed > 0) {
+            obstacles.add(slowed + " streams may wait while they are written, since they need a node that is slow: "
+                    + names(nodes, node -> isSlowTarget(wave, node)));
+        }
 
         String looping = names(nodes, node -> node.restarts.isLoop());
         if (waiting + unplaced > 0 && !looping.isEmpty()) {
@@ -175,6 +181,29 @@ public final class WaveReports {
             obstacles.add("streams that belong on these nodes wait until they are up and have room: " + awaited);
         }
         return obstacles;
+    }
+
+    /** The streams that keep a slow member, are moving to one, or have no other node to go to. */
+    private long countNeedingSlowNodes(Wave wave, Targets targets) {
+        NodeList slow = NodeList.of(nodes.all().stream()
+                .filter(node -> isSlowTarget(wave, node))
+                .mapToInt(NodeEntry::id)
+                .toArray());
+        if (slow.isEmpty()) {
+            return 0;
+        }
+        Targets others = new Targets(nodes, waves, slow);
+        return waves.backlog.remaining(
+                wave,
+                shape -> shape.isMoving()
+                        ? shape.next().count(slow::contains) > 0
+                        : targets.canAdvance(wave, shape.quorum())
+                                && (shape.quorum().count(slow::contains) > 0
+                                        || !others.canAdvance(wave, shape.quorum())));
+    }
+
+    private static boolean isSlowTarget(Wave wave, NodeEntry node) {
+        return node.isUp() && !node.draining && wave.allows(node.id()) && node.health.fitness() == Fitness.SLOW;
     }
 
     static String cutLinks(NodeTable nodes, int id) {
