@@ -162,3 +162,6 @@ Every test, checker and harness that lost or changed a line was read by a model 
 **Outside scripts.** The adapted tests of a move beside a full member and of a failed backup's alert change only a check of their set-up and a path. That of unreadable sectors tries more sectors, requires its fault to fire, and checks every event. It only prints the count of mended values, which its original required to rise.
 
 **A gap.** No test makes `stream recover` itself wait out a doubt about expiry. `ExpiryDoubtTest` does the waiting for it.
+
+**Changes that came later.** `SlowClusterTest` demands all that the deleted case of `OverloadIssues` did. `FalseVouchTest` and `ShardMemoryTest` follow new rules. `PutBackWithMemoryTest` passes with and without its new cut from the registry.
+A new case of `RetiredDiskTest` got a fourth node, to leave two for its drain, and still forbids a recovery onto the drained one.
