@@ -478,3 +478,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A witness trusted a file whose flush had failed](witness-trusts-a-half-saved-file.md)
 - [A stream that was being written did not move over long links](written-stream-does-not-move-over-long-links.md)
 - [A zone that lost the registry was relayed late](zone-reaches-the-registry-late.md)
+- [One slow member made every attempt at a move hold appends, in vain](slow-member-stalls-a-move.md)
