@@ -106,3 +106,6 @@ Two extended runs of 1f1a9d5d shared five cores with the model check, while the 
 
 - Seed 90301, at the default 3,000 requests a second, failed RECOVERY and P7 in its first episode. Over half of its appends were refused or unknown, no node became ready, and a tail waited for 99 s. That is the known backlog on saturated cores.
 - Seed 90302, at 300 a second, failed with "every process serves again, but for []". The operator waited until all served, then asked all again for the verdict, and a third time for the message, and one slow answer in the second round failed the run. It now judges the round that ended the wait.
+
+With that changed, seed 90302 failed RECOVERY in its second episode, since [routine elections counted as lag](bugs/slow-cluster-is-never-ready.md).
+After that fix, seed 90303 passed 17 episodes of twelve kinds in 14 minutes, at 1,000 requests a second on eleven cores, with the promises about time. No whole extended run has been made.
