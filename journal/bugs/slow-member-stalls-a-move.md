@@ -21,3 +21,5 @@ No commit is held in the last case. Its delays come at about the time of the abo
 **Tests.** `SlowTargetTest`, and `SlowTargetIssues` for what remains.
 
 **Cost.** The moves that used to succeed only by holding appends for longer now wait, as in the last case.
+
+The new sentence of the status waits for `cluster finalize`. At first it did not, and `ReleasedSeedsTest` found that a logged command of 70ac8b2b then got another answer.

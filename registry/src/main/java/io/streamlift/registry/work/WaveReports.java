@@ -152,7 +152,7 @@ public final class WaveReports {
                 })
                 .limit(NAMES_SHOWN)
                 .forEach(obstacles::add);
-        long slowed = countNeedingSlowNodes(wave, targets);
+        long slowed = nodes.hasThirdVersion() ? countNeedingSlowNodes(wave, targets) : 0;
         if (slowed > 0) {
             obstacles.add(slowed + " streams may wait while they are written, since they need a node that is slow: "
                     + names(nodes, node -> isSlowTarget(wave, node)));
