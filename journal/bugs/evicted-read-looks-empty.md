@@ -9,5 +9,6 @@
 **Fix.** A call that has sent only its headers is sent its status before the reset, past flow control. With those frames from the mock, the client threw RESOURCE_EXHAUSTED 5 times of 5.
 
 **Test.** `GrpcServerTest.aCallThatIsEvictedBeforeItsFirstMessageGetsAStatusAheadOfTheReset`, which fails without the fix. The crowd was too poor a trigger to show anything by passing.
+`hostile.test.js` counted only resets as evictions, and Node.js reports none for a call that has had its status. It now counts that status too, against the same limits.
 
 **What is left.** A connection that breaks just after headers whose first message waits for the window may look the same to that client. No server can send a status then. That was not tried.

@@ -30,6 +30,17 @@ async function answerTo(method, body, headers) {
   return answer;
 }
 
+/** Returns a count of the calls that have been evicted. One that has had only headers is told so by its status, and any other by a reset. */
+function countEvictions(calls) {
+  const told = new Set();
+  for (const call of calls) {
+    call.on("trailers", (trailers) => {
+      if (trailers["grpc-status"] === "8" && trailers["grpc-message"].includes("evicted")) told.add(call);
+    });
+  }
+  return () => calls.filter((call) => told.has(call) || call.rstCode === http2.constants.NGHTTP2_ENHANCE_YOUR_CALM).length;
+}
+
 test("what cannot be understood is answered with a status, and the connection goes on", async () => {
   const status = async (...call) => Number((await answerTo(...call))["grpc-status"]);
   const [INVALID_ARGUMENT, RESOURCE_EXHAUSTED, UNIMPLEMENTED] = [3, 8, 12];
@@ -71,8 +82,8 @@ test("callers that never finish a message, or never read one, are cut off before
   };
   for (const [who, stall] of Object.entries(stalls)) {
     const calls = stall().map((call) => call.on("error", () => {}));
-    const cutOff = () => calls.some((call) => call.rstCode === http2.constants.NGHTTP2_ENHANCE_YOUR_CALM);
-    await eventually(`some ${who} are cut off`, cutOff);
+    const cutOff = countEvictions(calls);
+    await eventually(`some ${who} are cut off`, () => cutOff() > 0);
     assert.ok((await gauge(node, "grpc_held_bytes")) <= 64 << 20);
     await client.appendToStream("served", numbered(0, 1));
     assert.equal((await read(client, heavy[0])).length, 1);
@@ -91,7 +102,7 @@ test("readers that ask for more than the heap all at once harm only themselves",
     const request = (n) => frame(field(1, field(1, name("wide"), from(n)), extent));
     const calls = range(0, 5000).map((n) => open("Read").end(request(n)));
     calls.forEach((call) => call.on("error", () => {}));
-    const cutOff = () => calls.filter((call) => call.rstCode === http2.constants.NGHTTP2_ENHANCE_YOUR_CALM).length;
+    const cutOff = countEvictions(calls);
     await eventually("most are cut off", () => cutOff() > calls.length / 2);
     calls.forEach((call) => call.close(http2.constants.NGHTTP2_CANCEL));
     await eventually("their memory is given back", async () => (await gauge(node, "grpc_held_bytes")) === 0);
