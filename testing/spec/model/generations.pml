@@ -1,0 +1,109 @@
+/*
+ * A restored stream's first epoch, and the cuts of later generations (Restore.recoveryOf, StreamRestore, ForcedRecovery.taking, and
+ * Subscription.doubtAfter). The old cluster may recover the stream by force at any time, and is backed up twice. The new one restores
+ * either generation or both, any restore may break off, and the operator may confirm a reset after each.
+ *
+ * A tail that resumes must be told "lost" unless the stream has the events that it was given. One from within the last backup must not be.
+ */
+#ifndef RECOVERIES
+#define RECOVERIES 1
+#endif
+#ifndef RESTORES
+#define RESTORES 2
+#endif
+/* Each of these lifts an assumption of the rule. */
+#ifndef LATE_RECOVERY
+#define LATE_RECOVERY 0 /* A bare position may be from a recovery that came after a backup. */
+#endif
+#ifndef OTHER_HISTORY
+#define OTHER_HISTORY 0 /* A restore that broke off may be finished from a generation with other recoveries. */
+#endif
+
+#define FIRST_EPOCH_IS_THE_NEXT 1
+#define ANY_OLD_EPOCH_GETS_THE_CUT 2
+#define SAVED_RECOVERY_IS_DROPPED 3
+#define NO_CUT_AFTER_A_RESET 4
+#define EARLIER_BACKUP_FINISHES 5
+#define CUT_RISES_BEFORE_THE_EVENTS 6
+#define CUT_RISES_WITHOUT_RECOVERIES 7
+#define CUT_NEVER_RISES 8
+#ifndef BREAK
+#define BREAK 0
+#endif
+
+#define NO_CUT 9
+#define EPOCH_STEP (BREAK == FIRST_EPOCH_IS_THE_NEXT -> 1 : 10)
+#define min(a, b) ((a) < (b) -> (a) : (b))
+
+/* A log of up to two events, each named by the epoch that wrote it. Epoch 1 is the first, and each later one is a recovery with a cut. */
+typedef History { byte end; byte event[2]; byte epoch; byte cutOf[2]; byte lowestCut }
+History old, saved[2], given;
+/* The new cluster's stream. Its epoch and cuts are those of the recoveries before the restore. */
+History new;
+byte restoreEpoch, restoreCut, unconfirmedCut = NO_CUT;
+byte backups, restores, generation;
+bit restoring, finished, inUse;
+/* A bare position is judged only by the restores that begin after it was kept. */
+bit isBare, awaitsRestore;
+
+inline copyRecoveries(to, from) { to.epoch = from.epoch; to.cutOf[0] = from.cutOf[0]; to.cutOf[1] = from.cutOf[1] }
+inline copy(to, from) { to.end = from.end; to.event[0] = from.event[0]; to.event[1] = from.event[1]; copyRecoveries(to, from) }
+
+#define agreeAt(a, b, p) (a.end <= p || b.end <= p || a.event[p] == b.event[p])
+#define agree(a, b) (agreeAt(a, b, 0) && agreeAt(a, b, 1))
+
+#define cutOfRecovery(e) (given.epoch < e && e <= new.epoch && BREAK != SAVED_RECOVERY_IS_DROPPED -> new.cutOf[e - 2] : NO_CUT)
+#define cutOfRestore (given.epoch > new.epoch && BREAK != ANY_OLD_EPOCH_GETS_THE_CUT -> 0 : restoreCut)
+#define isUnchanged \
+  (given.epoch == restoreEpoch || \
+   (given.epoch < restoreEpoch && given.end <= cutOfRestore && given.end <= cutOfRecovery(2) && given.end <= cutOfRecovery(3)))
+#define mayResume (isBare -> given.end <= unconfirmedCut : isUnchanged)
+
+#define wanted saved[generation]
+#define isAssumedAway(g) (new.end < restoreCut && saved[g].epoch != new.epoch && !OTHER_HISTORY)
+#define mayContinue(g) (agree(new, saved[g]) && new.end <= saved[g].end && (restoreCut <= saved[g].end || BREAK == EARLIER_BACKUP_FINISHES))
+
+inline raiseCut() {
+  if
+  :: wanted.end > restoreCut && BREAK != CUT_NEVER_RISES ->
+       restoreCut = wanted.end;
+       if :: BREAK != CUT_RISES_WITHOUT_RECOVERIES -> copyRecoveries(new, wanted) :: else fi
+  :: else
+  fi
+}
+
+inline begin(g) {
+  restores++; restoring = true; finished = false; awaitsRestore = false; generation = g; printf("> generation %d is being restored\n", g);
+  if
+  :: restoreEpoch == 0 ->
+       copyRecoveries(new, wanted); restoreEpoch = wanted.epoch + EPOCH_STEP; restoreCut = wanted.end; unconfirmedCut = wanted.lowestCut
+  :: else ->
+       unconfirmedCut = (BREAK == NO_CUT_AFTER_A_RESET -> unconfirmedCut : min(unconfirmedCut, wanted.lowestCut));
+       if :: BREAK == CUT_RISES_BEFORE_THE_EVENTS -> raiseCut() :: else fi
+  fi
+}
+
+#define restore(g) :: d_step { g < backups && !restoring && restores < RESTORES && mayContinue(g) && !isAssumedAway(g) -> begin(g) }
+
+init {
+  old.epoch = 1; old.lowestCut = NO_CUT;
+  do
+  :: d_step { old.end < 2 -> old.event[old.end] = old.epoch; old.end++; printf("> the old cluster appends\n") }
+  :: d_step { old.epoch <= RECOVERIES && old.end > 0 ->
+       old.end--; old.event[old.end] = 0; old.cutOf[old.epoch - 1] = old.end; old.epoch++; old.lowestCut = min(old.lowestCut, old.end);
+       printf("> it recovers the stream with %d events\n", old.end) }
+  :: d_step { backups < 2 -> copy(saved[backups], old); saved[backups].lowestCut = min(old.end, old.lowestCut);
+       printf("> generation %d is saved\n", backups); backups++ }
+  :: d_step { given.end == 0 && old.end > 0 -> copy(given, old); printf("> a tail keeps its position and epoch\n") }
+  :: d_step { given.end == 0 && old.end > 0 && (backups == 0 || old.epoch == saved[0].epoch || LATE_RECOVERY) ->
+       copy(given, old); isBare = true; awaitsRestore = true; printf("> a tail keeps only its position\n") }
+  restore(0) restore(1)
+  :: d_step { restoring && new.end < wanted.end -> new.event[new.end] = wanted.event[new.end]; new.end++; printf("> an event is restored\n") }
+  :: d_step { restoring && new.end == wanted.end -> raiseCut(); restoring = false; finished = true; inUse = true; printf("> the restore ends\n") }
+  :: d_step { restoring -> restoring = false; printf("> the restore breaks off\n") }
+  :: d_step { finished && !isBare -> unconfirmedCut = NO_CUT; printf("> a reset is confirmed\n") }
+  :: d_step { inUse && !restoring && new.end < 2 -> new.event[new.end] = 99; new.end++; printf("> the new cluster appends\n") }
+  :: assert(given.end == 0 || restoreEpoch == 0 || awaitsRestore || !mayResume || agree(given, new))
+  :: assert(!finished || isBare || given.epoch != wanted.epoch || given.end != wanted.end || wanted.end <= saved[0].end || mayResume)
+  od
+}
