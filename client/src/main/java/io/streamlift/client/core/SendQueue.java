@@ -73,6 +73,12 @@ final class SendQueue {
         return !waiting.isEmpty() && taken + refusedThisTick < Math.max(1, kind.roomIn(window, overloaded));
     }
 
+    /** Whether so few calls wait that all leave as soon as the open attempts give back their room. */
+    boolean holdsOnlyAFew(Response.Window window) {
+        return waiting.size() < Response.Window.LEAST
+                && waiting.stream().mapToInt(Call::weight).sum() <= kind.roomIn(window, false);
+    }
+
     void sent(Call call) {
         call.sentFrom = this;
         call.sentTick = tick;

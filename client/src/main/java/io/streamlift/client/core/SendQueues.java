@@ -175,7 +175,7 @@ final class SendQueues {
     /** Keeps a queue of new calls short. A node that says it is slow loses them to the other members. */
     private void shed(Shedding shedding, long nowMillis) {
         Queue<Call> newCalls = shedding.calls.waiting;
-        shedding.judge(nowMillis, window.slow(), links.incidents.excuseOf(link.node, nowMillis));
+        shedding.judge(nowMillis, window, links.incidents.excuseOf(link.node, nowMillis));
         while (link.isOpen()
                 && shedding.isBackedUp(nowMillis)
                 && newCalls.element() instanceof StreamCall call

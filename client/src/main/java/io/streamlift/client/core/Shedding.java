@@ -1,6 +1,7 @@
 package io.streamlift.client.core;
 
 import io.streamlift.client.core.Incidents.Excuse;
+import io.streamlift.protocol.client.Response;
 import java.util.Queue;
 
 /**
@@ -51,12 +52,14 @@ final class Shedding {
     /**
      * Must be called regularly.
      *
-     * @param slow whether the node says that it is. Its queue is then kept short by other means, so it is enough that it stands
+     * @param window if it says that the node is slow, the queue is kept short by other means, so it is enough that it stands
      * @param excuse what else may explain a queue. Nothing explains an overload that began before it
      */
-    void judge(long nowMillis, boolean slow, Excuse excuse) {
+    void judge(long nowMillis, Response.Window window, Excuse excuse) {
         long longMillis = excuse == Excuse.SLOWDOWN ? LONG_AFTER_SLOWDOWN_MILLIS : LONG_MILLIS;
-        boolean standing = nowMillis - shortMillis > standingMillis && (slow || waitMillis(nowMillis) > longMillis);
+        boolean standing = nowMillis - shortMillis > standingMillis
+                && (window.slow() || waitMillis(nowMillis) > longMillis)
+                && !calls.holdsOnlyAFew(window);
         boolean excused = excuse == Excuse.OUTAGE
                 || (excuse == Excuse.FAILOVER && waitMillis(nowMillis) <= LONG_AFTER_FAILOVER_MILLIS);
         if (isBackedUp(nowMillis) && ((standing && !excused) || isOverloaded(nowMillis))) {

@@ -156,6 +156,22 @@ class OverloadTest {
     }
 
     @Test
+    void aFewCallsThatWaitForASlowNodeAreNotRefused() {
+        cluster.node(1).grants(Response.Window.LEAST, true);
+        cluster.node(2).redirects(1, 1, 1);
+        cluster.node(3).redirects(1, 1, 1);
+        flushMillis = 900;
+
+        for (int call = 0; call < 200; call++) {
+            offer(1, 1);
+            offer(0, 24);
+        }
+        offer(0, 2_000);
+
+        assertThat(appended()).isEqualTo(200);
+    }
+
+    @Test
     void theBacklogOfAnOutageIsNotRefusedAndDoesNotHoldUpNewCalls() {
         IntStream.of(1, 2, 3).forEach(id -> cluster.node(id).kill());
         offer(3, 2_000);
