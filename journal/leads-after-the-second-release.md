@@ -14,8 +14,8 @@ These are suspected, or were seen and not followed up.
 - A reader that stopped for 12 to 15 s beside slow ones had its tail ended, though that frees nothing for them.
 - By reading: a second vouch can overwrite `vouchedFor`, which would admit a peer that contradicts the first. Testimony after an unverified boot never lowers `vouchedSinceBoot`.
 - By reading: `ExpiryDoubt` may never shrink for events from after the last report of the clock. A restore that finds a stream empty and in a high epoch records its cut only after the events.
-- By reading: one late first pong raises the client's limit for suspicion to 5 s. `Findings.add` has no bound when a merge calls it. A resumed backward search for a time can lose its progress.
-- By reading: a seed behind a forwarded port is never used as a relay, and an idle client whose nodes have all moved may use up its deadline before it asks the seeds.
+- By reading: `Findings.add` has no bound when a merge calls it. A resumed backward search for a time can lose its progress.
+- By reading: a seed behind a forwarded port is never used as a relay.
 
 Three leads were closed with no change. A get of a tombstoned stream's metadata finds none, as 70ac8b2b documents. A recovery refuses a node that still has a left copy, which it must not overwrite. A restore exits with 1 beside a stream that is down, since that one may be empty and need a cut.
 

@@ -58,7 +58,7 @@ final class Dispatcher {
         this.chooser = new NodeChooser(links, random);
         this.router = new Router(routes, links);
         this.responses = new ResponseHandler(this, links, router, rations, backoff);
-        this.seeds = new Seeds(transport, seedAddresses, firstTurn, this::adopt, this::denied);
+        this.seeds = new Seeds(transport, seedAddresses, firstTurn, this::adoptFromSeed, this::denied);
     }
 
     static int ticks(long millis) {
@@ -228,6 +228,11 @@ final class Dispatcher {
         }
     }
 
+    private void adoptFromSeed(ClusterView view) {
+        links.noteAnswer();
+        adopt(view);
+    }
+
     long poll() {
         if (closed) {
             return Long.MAX_VALUE;
@@ -372,7 +377,7 @@ final class Dispatcher {
         removeAll(parked, call -> call.isDone() || call.isOverdue(now)).forEach(this::dispatch);
         ClusterView view = links.view();
         boolean cutOff = !parked.isEmpty() && links.anyUsable(0, node -> true) == NodeList.NOBODY;
-        if (isConnecting() && (view == null || cutOff)) {
+        if (isConnecting() && (view == null || cutOff || links.doubtsView())) {
             seeds.seek(now, view == null ? Hello.ANY_CLUSTER : view.cluster());
         } else {
             seeds.stop();

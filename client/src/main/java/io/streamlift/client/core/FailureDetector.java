@@ -21,7 +21,7 @@ final class FailureDetector {
     /** So many pongs in a row must be late to show a long way, and not a pause of the node. */
     private static final int ROUND_TRIPS_KEPT = 3;
 
-    /** Of this connection's last pings, in a ring. */
+    /** Of this connection's last pings, in a ring. Its greeting stands in for those that have yet to be made. */
     private final int[] roundTripTicks = new int[ROUND_TRIPS_KEPT];
 
     private long pongs;
@@ -45,6 +45,11 @@ final class FailureDetector {
         silentTicks = 0;
     }
 
+    /** The connection took that long to open, which is at least one round trip. */
+    void greetedAfter(long millis) {
+        Arrays.fill(roundTripTicks, Dispatcher.ticks(millis));
+    }
+
     void heard() {
         silentTicks = 0;
     }
@@ -52,8 +57,7 @@ final class FailureDetector {
     void ponged() {
         if (pinged) {
             roundTripTicks[(int) (pongs++ % ROUND_TRIPS_KEPT)] = ticksSincePing;
-            leastRoundTripTicks =
-                    Arrays.stream(roundTripTicks).limit(pongs).min().orElseThrow();
+            leastRoundTripTicks = Arrays.stream(roundTripTicks).min().orElseThrow();
         }
         pinged = false;
     }

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster as this client sees it: the newest view, and a link to each node that it has had a use for. */
 final class Links {
+    /** So many nodes lost in a row, with no answer from any other, suggest that the view's addresses are out of date. */
+    private static final int LOSSES_TO_DOUBT_VIEW = 3;
+
     final Incidents incidents = new Incidents();
 
     private final Transport transport;
@@ -29,6 +32,7 @@ final class Links {
 
     private @Nullable Link[] byNode = new Link[0];
     private @Nullable ClusterView view;
+    private int lossesSinceAnswer;
 
     Links(Transport transport, Dispatcher dispatcher, int firstRelayTurn) {
         this.firstRelayTurn = firstRelayTurn;
@@ -47,6 +51,7 @@ final class Links {
         if (view != null && (!view.cluster().equals(offered.cluster()) || offered.version() <= view.version())) {
             return false;
         }
+        ClusterView before = view;
         view = offered;
         for (int slot = 0; slot < homes.length; slot++) {
             NodeList nodes = slot < offered.slots().size() ? offered.slots().get(slot) : NodeList.EMPTY;
@@ -56,9 +61,29 @@ final class Links {
         for (Link link : List.copyOf(all)) {
             if (offered.isRetired(link.node)) {
                 link.giveUp("it is retired");
+            } else if (before != null && hasMoved(before.node(link.node), offered.node(link.node))) {
+                link.moved();
             }
         }
         return true;
+    }
+
+    private static boolean hasMoved(@Nullable NodeInfo before, @Nullable NodeInfo after) {
+        return before != null && after != null && !before.address().equals(after.address());
+    }
+
+    void noteLoss() {
+        lossesSinceAnswer++;
+    }
+
+    /** A node or a seed has answered. */
+    void noteAnswer() {
+        lossesSinceAnswer = 0;
+    }
+
+    /** Whether the nodes that are still to be tried may well be out of reach too. Trying each could outlast any deadline. */
+    boolean doubtsView() {
+        return lossesSinceAnswer >= LOSSES_TO_DOUBT_VIEW && anyUsable(0, node -> true) != NodeList.NOBODY;
     }
 
     int homeOf(StreamName stream) {

@@ -189,6 +189,10 @@ final class PathFinder {
                     : TICKS_TO_ANSWER;
         }
 
+        long ageMillis() {
+            return (tick - startedTick) * Dispatcher.TICK_MILLIS;
+        }
+
         @Override
         public void greeted(Hello.Reply reply) {
             if (reply.accepted()) {

@@ -11,7 +11,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 
 /**
- * Gets a view from the addresses the user gave: at the start, and whenever no node of the known view can be reached.
+ * Gets a view from the addresses the user gave: at the start, and whenever the known view seems to lead to no node.
  * A seed that is slow does not hold up the next, and each connection is closed once it has served.
  */
 final class Seeds {

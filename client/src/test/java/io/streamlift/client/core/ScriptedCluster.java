@@ -47,6 +47,7 @@ final class ScriptedCluster implements Transport {
     private final List<Node> nodes = new ArrayList<>();
     private final Queue<Task> tasks =
             new PriorityQueue<>(Comparator.comparingLong(Task::atMillis).thenComparingLong(Task::sequence));
+    private int moves;
     private long now;
     private long sequence;
 
@@ -120,7 +121,7 @@ final class ScriptedCluster implements Transport {
                 return List.of();
             }
             if (request instanceof Request.Ping) {
-                return List.of(new Response.Pong(request.id(), nodes.size()));
+                return List.of(new Response.Pong(request.id(), nodes.size() + moves));
             }
             if (request instanceof Request.FetchView) {
                 return List.of(new Response.View(request.id(), view(cluster)));
@@ -135,13 +136,15 @@ final class ScriptedCluster implements Transport {
         /** The node itself, or its relay. */
         final Node dialled;
 
+        final String address;
         final Inbound inbound;
         long unwrittenBytes;
         long busyUntilMillis;
         boolean carriedCalls;
         boolean closed;
 
-        Wire(Node node, Node dialled, Inbound inbound) {
+        Wire(Node node, Node dialled, String address, Inbound inbound) {
+            this.address = address;
             this.dialled = dialled;
             this.node = node;
             this.inbound = inbound;
@@ -168,6 +171,7 @@ final class ScriptedCluster implements Transport {
 
         boolean passes() {
             return !node.paused
+                    && (address.startsWith("node:") || address.startsWith("place" + moves + ":"))
                     && !dialled.paused
                     && !dialled.cutFromClient
                     && (dialled.equals(node) || !dialled.cutFromPeers);
@@ -226,7 +230,7 @@ final class ScriptedCluster implements Transport {
     public Channel open(String address, Hello hello, Inbound inbound) {
         Node dialled = nodeAt(address);
         Node node = hello.isRelayed() ? nodeAt(hello.relayTo()) : dialled;
-        Wire wire = new Wire(node, dialled, inbound);
+        Wire wire = new Wire(node, dialled, address, inbound);
         connectionsOpened++;
         later(() -> {
             if (node.dead || dialled.dead) {
@@ -243,7 +247,7 @@ final class ScriptedCluster implements Transport {
     }
 
     private Node nodeAt(String address) {
-        return node(Integer.parseInt(address.substring("node:".length())));
+        return node(Integer.parseInt(address.substring(address.indexOf(':') + 1)));
     }
 
     Node node(int id) {
@@ -256,6 +260,11 @@ final class ScriptedCluster implements Transport {
                 .flatMap(node -> node.wires.stream())
                 .filter(wire -> wire.carriedCalls)
                 .count();
+    }
+
+    /** Gives every node a new address. The old ones drop what they are sent, and the seeds lead to the new. */
+    void moveAll() {
+        moves++;
     }
 
     Node addNode() {
@@ -319,10 +328,11 @@ final class ScriptedCluster implements Transport {
 
     private ClusterView view(UUID cluster) {
         List<NodeInfo> infos = nodes.stream()
-                .map(node -> new NodeInfo(node.id, "n" + node.id, "z", "node:" + node.id, "", NodeInfo.State.UP))
+                .map(node -> new NodeInfo(
+                        node.id, "n" + node.id, "z", "place" + moves + ":" + node.id, "", NodeInfo.State.UP))
                 .toList();
         return new ClusterView(
-                cluster, nodes.size(), infos, Collections.nCopies(StreamName.SLOTS, NodeList.of(1, 2, 3)));
+                cluster, nodes.size() + moves, infos, Collections.nCopies(StreamName.SLOTS, NodeList.of(1, 2, 3)));
     }
 
     private void later(Runnable action) {

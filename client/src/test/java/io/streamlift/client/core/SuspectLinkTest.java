@@ -10,7 +10,10 @@ import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that falls silent may be dead, or only slow. Node 1 is that node. */
 class SuspectLinkTest {
@@ -128,6 +131,38 @@ class SuspectLinkTest {
         assertThat(cluster.await(answers)).isInstanceOf(Response.Appended.class);
         assertThat(cluster.client.counters()).containsEntry("silent_nodes_total", 1L);
         assertThat(cluster.seen).filteredOn(seen -> seen.node() == 1).hasSize(1);
+    }
+
+    @Test
+    void oneLateFirstPongDoesNotDelayTheNextFailover() {
+        silent.answers(request -> new Response.Subscribed(request.id(), 0, ALONE));
+        cluster.node(2).appends();
+        List.of(2, 3).forEach(id -> cluster.node(id).cutFromPeers = true);
+        subscribe(STREAM);
+        // The first ping arrives, and its pong is the last that the node sends.
+        silent.directLagMillis = 4_000;
+        cluster.run(500);
+        silent.paused = true;
+        cluster.run(3_800);
+
+        long beganMillis = cluster.nowMillis();
+        assertThat(cluster.append()).isInstanceOf(Response.Appended.class);
+        assertThat(cluster.nowMillis() - beganMillis).isLessThan(1_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 10, 60})
+    void anIdleClientWhoseNodesHaveAllMovedSoonAsksItsSeeds(int nodes) {
+        ScriptedCluster moved = new ScriptedCluster(nodes);
+        moved.node(1).appends();
+        IntStream.rangeClosed(2, nodes).forEach(id -> moved.node(id).redirects(1, 1, 1));
+        moved.append();
+        moved.run(5_000);
+        moved.moveAll();
+
+        long beganMillis = moved.nowMillis();
+        assertThat(moved.append()).isInstanceOf(Response.Appended.class);
+        assertThat(moved.nowMillis() - beganMillis).isLessThan(5_000);
     }
 
     /** The ping is lost, and nothing more will come on that connection. */
