@@ -83,6 +83,15 @@ public final class Budget {
         return used.get();
     }
 
+    /**
+     * Whether so much more could be held with little risk of an eviction. The budget must stay half empty, and within a quarter of what
+     * its pool has not pinned, so that another is likely to be the largest when the pool fills. This takes no lock.
+     */
+    public boolean hasSpareRoomFor(long more) {
+        long wanted = used() + more;
+        return wanted <= capacity / 2 && heapBytesEach * wanted <= pool.unpinnedBytes() / 4;
+    }
+
     double usedHeapBytes() {
         return heapBytesEach * used();
     }

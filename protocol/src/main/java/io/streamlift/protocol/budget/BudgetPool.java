@@ -60,6 +60,14 @@ final class BudgetPool {
                 && !(wouldEvict && pinnedBytes > mostEvictableBytes);
     }
 
+    double unpinnedBytes() {
+        double bytes = (double) capacityBytes;
+        for (Budget budget : budgets) {
+            bytes -= budget.pinnedHeapBytes();
+        }
+        return bytes;
+    }
+
     double usedBytes() {
         double bytes = 0;
         for (Budget budget : budgets) {

@@ -245,10 +245,11 @@ final class ClientConnection extends Connection implements ClientLink {
     }
 
     @Override
-    public void send(List<Response> responses) {
+    public void send(List<Response> offered) {
         if (closed) {
             return;
         }
+        List<Response> responses = refuseExcessPages(offered);
         boolean mayHold = deliveries.mayHold(responses, System.nanoTime());
         WireWriter out = SCRATCH.get();
         for (int next = 0; next < responses.size() && !closed; ) {
@@ -290,6 +291,33 @@ final class ClientConnection extends Connection implements ClientLink {
         return !closed
                 && (unsent < UNWRITABLE_WHEN_TIGHT_BYTES
                         || (unsent < UNWRITABLE_BYTES && memory.used() <= memory.capacity() / 2));
+    }
+
+    /**
+     * Turns into refusals the pages that could have the connection evicted, with all its tails. The core cannot hold them back, since it
+     * begins many reads while the client is still writable. A client with next to nothing unsent always gets its page.
+     */
+    private List<Response> refuseExcessPages(List<Response> responses) {
+        List<Response> changed = null;
+        long pageBytes = 0;
+        for (int i = 0; i < responses.size(); i++) {
+            if (responses.get(i) instanceof Response.Page page) {
+                long aheadBytes = unsentBytes.get() + pageBytes;
+                int bytes = page.events().sizeBytes();
+                if (aheadBytes < UNWRITABLE_WHEN_TIGHT_BYTES
+                        || aheadBytes + bytes <= Limits.PAGE_BYTES
+                        || memory.hasSpareRoomFor(pageBytes + bytes)) {
+                    pageBytes += bytes;
+                } else {
+                    changed = changed == null ? new ArrayList<>(responses) : changed;
+                    changed.set(
+                            i,
+                            new Response.Failure(
+                                    page.id(), ErrorCode.REFUSED, "the node has no room for more unsent pages"));
+                }
+            }
+        }
+        return changed == null ? responses : changed;
     }
 
     /** Says whether the frame has been seen to. If the socket takes only a part, no other loop's frame comes before the rest. */

@@ -10,12 +10,15 @@ import io.streamlift.authority.Authority;
 import io.streamlift.authority.Holder;
 import io.streamlift.node.host.ClientLink;
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.budget.HeapPlan;
 import io.streamlift.protocol.client.ClientCodec;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.tls.Tls;
 import io.streamlift.protocol.wire.Frames;
@@ -31,6 +34,7 @@ import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
@@ -63,6 +67,7 @@ class TransportTest {
     private final Loop senderLoop = new Loop("sender");
     private final Recorder sender = new Recorder(1);
     private final Recorder receiver = new Recorder(2);
+    private final HeapPlan heap = new HeapPlan(256 << 20);
     private final @Nullable Tls tls;
     private final NativePort port;
     private final PeerLinks links;
@@ -73,12 +78,7 @@ class TransportTest {
                 ? Tls.load(Authority.create(certs).issue(new Holder(Role.NODE, "node", List.of()), Duration.ofDays(2)))
                 : null;
         Authenticator gate = new Authenticator(tls, _ -> new CompletableFuture<>());
-        port = new NativePort(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                gate,
-                acceptor,
-                loops,
-                new HeapPlan(256 << 20));
+        port = new NativePort(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), gate, acceptor, loops, heap);
         links = new PeerLinks(senderLoop, 1, CompletableFuture.completedFuture(sender), gate.peerTls(), 64 << 20);
         history = new HistoryLinks(senderLoop, CompletableFuture.completedFuture(sender), gate.peerTls(), 64 << 20);
     }
@@ -291,6 +291,42 @@ class TransportTest {
         while (port.clientBytesHeld() != 0) {
             Thread.sleep(10);
         }
+    }
+
+    @Test
+    void pagesThatFindNoRoomAreRefusedAndTheirClientStays() throws Exception {
+        Budget sets = heap.tailsInSets();
+        for (int set = 0; set < 120; set++) {
+            sets.open(() -> {}).pin(1 << 20);
+        }
+
+        assertThat(answersToABurstOfPages(60))
+                .anyMatch(Response.Page.class::isInstance)
+                .filteredOn(Response.Failure.class::isInstance)
+                .extracting("code")
+                .containsOnly(ErrorCode.REFUSED);
+    }
+
+    @Test
+    void noneIsRefusedWhileThereIsRoom() throws Exception {
+        assertThat(answersToABurstOfPages(40)).allMatch(Response.Page.class::isInstance);
+    }
+
+    private List<Response> answersToABurstOfPages(int pages) throws Exception {
+        port.serve(receiver);
+        EventBlock events = EventBlock.of(List.of(new Event(CLUSTER, "", new byte[0], new byte[500_000], false)));
+        List<Response> answers = new ArrayList<>();
+        try (Socket client = greet()) {
+            receiver.clients
+                    .take()
+                    .send(IntStream.range(0, pages)
+                            .<Response>mapToObj(id -> new Response.Page(id + 1, 0, events))
+                            .toList());
+            while (answers.size() < pages) {
+                answers.addAll(ClientCodec.decodeResponses(readFrame(client)));
+            }
+        }
+        return answers;
     }
 
     @Test
