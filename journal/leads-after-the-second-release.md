@@ -19,4 +19,4 @@ These are suspected, or were seen and not followed up.
 
 Three leads were closed with no change. A get of a tombstoned stream's metadata finds none, as 70ac8b2b documents. A recovery refuses a node that still has a left copy, which it must not overwrite. A restore exits with 1 beside a stream that is down, since that one may be empty and need a cut.
 
-These changed rules of the registry have tests but no model: a restored stream's first epoch and later cuts, a retired node's last word, a starting peer's evidence against a vouch, a boot at another address, a heartbeat that has forgotten answers, and the repair of a full member.
+Six changed rules of the registry had tests but no model. [Their models](models-of-six-rules.md) came later, and left further leads.

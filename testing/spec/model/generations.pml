@@ -15,6 +15,9 @@
 #ifndef LATE_RECOVERY
 #define LATE_RECOVERY 0 /* A bare position may be from a recovery that came after a backup. */
 #endif
+#ifndef UNFINISHED
+#define UNFINISHED 0 /* The new cluster may append below a cut that a restore recorded before it broke off. */
+#endif
 #ifndef OTHER_HISTORY
 #define OTHER_HISTORY 0 /* A restore that broke off may be finished from a generation with other recoveries. */
 #endif
@@ -42,7 +45,7 @@ History old, saved[2], given;
 History new;
 byte restoreEpoch, restoreCut, unconfirmedCut = NO_CUT;
 byte backups, restores, generation;
-bit restoring, finished, inUse;
+bit restoring, finished, everFinished;
 /* A bare position is judged only by the restores that begin after it was kept. */
 bit isBare, awaitsRestore;
 
@@ -99,10 +102,11 @@ init {
        copy(given, old); isBare = true; awaitsRestore = true; printf("> a tail keeps only its position\n") }
   restore(0) restore(1)
   :: d_step { restoring && new.end < wanted.end -> new.event[new.end] = wanted.event[new.end]; new.end++; printf("> an event is restored\n") }
-  :: d_step { restoring && new.end == wanted.end -> raiseCut(); restoring = false; finished = true; inUse = true; printf("> the restore ends\n") }
+  :: d_step { restoring && new.end == wanted.end -> raiseCut(); restoring = false; finished = true; everFinished = true; printf("> the restore ends\n") }
   :: d_step { restoring -> restoring = false; printf("> the restore breaks off\n") }
   :: d_step { finished && !isBare -> unconfirmedCut = NO_CUT; printf("> a reset is confirmed\n") }
-  :: d_step { inUse && !restoring && new.end < 2 -> new.event[new.end] = 99; new.end++; printf("> the new cluster appends\n") }
+  :: d_step { restoreEpoch > 0 && !restoring && new.end < 2 && (finished || (everFinished && !isBare) || UNFINISHED) ->
+       new.event[new.end] = 99; new.end++; printf("> the new cluster appends\n") }
   :: assert(given.end == 0 || restoreEpoch == 0 || awaitsRestore || !mayResume || agree(given, new))
   :: assert(!finished || isBare || given.epoch != wanted.epoch || given.end != wanted.end || wanted.end <= saved[0].end || mayResume)
   od
