@@ -207,6 +207,11 @@ public final class RaftDivision implements AutoCloseable {
         return isAlive() && division.getInfo().isLeaderReady() && !rounds.isOwnDiskStalled(division);
     }
 
+    /** Under an id that its log did not name at the start, Ratis gives no vote until a leader has treated it as a voter. */
+    public boolean isInitializing() {
+        return division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING;
+    }
+
     /** Until it runs, Ratis has no timer by which to forget a leader. */
     public boolean knowsLeader() {
         return division.getInfo().getLifeCycleState() == LifeCycle.State.RUNNING

@@ -225,6 +225,8 @@ final class Member implements AutoCloseable {
         current.raft().setFloor(new VoteWatermark(0, leadersLog));
         Membership old = requireNonNull(directory.membership());
         keepFloor(old.group(), current.peer(), current.raft().floor(), process);
+        // No earlier process has had this id, so the directory has all that it ever promises in this one.
+        recalled.put(current.peer(), Optional.of(new VoteWatermarkFile.Kept(VoteWatermark.NONE, process)));
         directory.save(new Membership(old.group(), current.peer().id(), old.founders()));
         run = new Run(current.registry(), current.changes(), current.peer(), true);
     }

@@ -39,6 +39,7 @@ import org.slf4j.LoggerFactory;
  * a leader counts it as no voter, or it is blank     have the leader end any old membership; catch up, join under a new id
  * otherwise                                          wait for every voter, which gives it a floor; see Survey
  * below its floor, and there is no leader            copy the best log first; see Copier
+ * made a voter unawares, and there is no leader      the same; an id that this process made up is proven
  * the other of two voters has moved                  give it a new id at its new address; see Survey
  * proven, by a majority of which one has run on      take the floor from those and the machine; see FloorFile
  * vouched for or trusted, and a majority answers     take the floor from those
@@ -448,7 +449,10 @@ final class MemberRejoin implements Runnable {
         if (MemberStates.isDisplaced(own, answers)) {
             standBy();
         } else if (leader.isEmpty()) {
-            if (mustCopy(own, run, survey) || survey.votersAfterMove(own).isPresent() || mustGoOnAlone(own, survey)) {
+            if (mustCopy(own, run, survey)
+                    || hasMissedItsVote(own, run, survey)
+                    || survey.votersAfterMove(own).isPresent()
+                    || mustGoOnAlone(own, survey)) {
                 standBy();
             } else if (survey.lackOfMajority().isPresent()) {
                 waitFor(survey.lackOfMajority().get());
@@ -460,7 +464,9 @@ final class MemberRejoin implements Runnable {
             }
         } else if (joining) {
             if (join(leader.get(), run, true)) {
-                voting();
+                // The others commit that without this member, whose own log may not have it yet.
+                joining = false;
+                obstacle = CATCHING_UP;
             }
         } else if (leader.get().allVoters().noneMatch(run.peer()::equals) && mayFollow(own, leader.get())) {
             standBy();
@@ -472,6 +478,13 @@ final class MemberRejoin implements Runnable {
         return floorFrom(own, survey).isPresent()
                 && survey.seatFor(own).isPresent()
                 && !(survey.isVoter(own) && own.log().reaches(run.raft().floor().log()));
+    }
+
+    /** Whether the others count it as a voter, and the leader went before it had told this member so. An election may need that vote. */
+    private static boolean hasMissedItsVote(MemberState own, Member.Run run, RejoinSurvey survey) {
+        return run.raft().isInitializing()
+                && survey.isVoter(own)
+                && survey.floorOfAMajority().isPresent();
     }
 
     private boolean join(MemberState leader, Member.Run run, boolean listening) throws IOException {
