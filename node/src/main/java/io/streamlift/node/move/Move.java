@@ -305,20 +305,26 @@ public final class Move {
             return false;
         }
         if (heldSinceMillis > now
-                && plan.next().all(node -> term.members().isCaughtUp(node) || mayCatchUpInAHold(node, answering))) {
+                && plan.next()
+                        .all(node -> term.members().isCaughtUp(node) || mayCatchUpInAHold(term, node, answering))) {
             heldSinceMillis = now;
         }
         return heldSinceMillis <= now
                 && now - heldSinceMillis < Math.min(LONGEST_HOLD_MILLIS, HOLD_MILLIS + mostExcusedMillis());
     }
 
-    /** This node sends itself no answers, so any moment may be its best. */
-    private boolean mayCatchUpInAHold(int node, int answering) {
+    /**
+     * A member needs the rest of the flush that began with its last answer, and one more. This node sends itself no answers, so any
+     * moment may be its best.
+     */
+    private boolean mayCatchUpInAHold(LeaderTerm term, int node, int answering) {
         long commitMillis = Math.max(
                 AnswerTimes.millisOfMajority(shard, plan.quorum()), AnswerTimes.millisOfMajority(shard, plan.next()));
         long lagMillis = AnswerTimes.millisOf(shard, node) - commitMillis;
         boolean isAtItsBest = node == answering || node == shard.self();
-        return (isAtItsBest ? lagMillis / FLUSHES_PER_ANSWER : lagMillis) < LONGEST_HOLD_MILLIS;
+        long bestMillis = lagMillis / FLUSHES_PER_ANSWER;
+        long flushingMillis = answering == NodeList.NOBODY ? 0 : term.members().stalledMillis(node);
+        return (isAtItsBest ? bestMillis : Math.max(bestMillis, lagMillis - flushingMillis)) < LONGEST_HOLD_MILLIS;
     }
 
     private long mostExcusedMillis() {
@@ -414,7 +420,7 @@ public final class Move {
             probation.answered(node, term.members().stalledMillis(node));
         }
         // The next tick would be too late for a member that has time for only one flush.
-        if (phase == Phase.JOINT && !mayCatchUpInAHold(node, NodeList.NOBODY) && mustHoldCommits(term, node)) {
+        if (phase == Phase.JOINT && !mayCatchUpInAHold(term, node, NodeList.NOBODY) && mustHoldCommits(term, node)) {
             term.holdCommits(true);
         }
     }

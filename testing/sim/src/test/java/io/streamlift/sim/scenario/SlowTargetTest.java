@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A wave wants a stream that is being written on nodes of which one has a very slow disk. */
@@ -28,6 +30,24 @@ class SlowTargetTest {
 
         assertThat(stream.quorum()).hasSize(3);
         requireAppendsTookUnder(1_500);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"800, 800", "700, 900", "850, 1100"})
+    void itMovesBesideTwoSlowNewMembers(int oneFlushMillis, int otherFlushMillis) {
+        var five = SimulatedCluster.of(1, "a", "b", "c", "d", "e");
+        SimStream grown = five.createStreamOn("a");
+        grown.moveAndAwaitSettled("a", "b", "c");
+        var appends = new Traffic(five, grown, ofMillis(50));
+        slowFlushesOf(five.node("d"), oneFlushMillis);
+        slowFlushesOf(five.node("e"), otherFlushMillis);
+
+        five.startWave(WaveSpec.of(Selection.ofPrefix(""), 5));
+        five.runFor(ofSeconds(60));
+
+        assertThat(grown.quorum()).hasSize(5);
+        appends.finishWithNothingLost();
+        assertThat(appends.slowest()).isLessThan(ofMillis(1_500));
     }
 
     @ParameterizedTest
@@ -92,9 +112,13 @@ class SlowTargetTest {
         }
     }
 
-    /** A simulated flush takes two steps. */
     private void slowFlushesOf(String node, int millis) {
-        cluster.node(node).disk().slowTo(ofMillis(millis / 2 - 1), ofMillis(millis / 2));
+        slowFlushesOf(cluster.node(node), millis);
+    }
+
+    /** A simulated flush takes two steps. */
+    private static void slowFlushesOf(SimNode node, int millis) {
+        node.disk().slowTo(ofMillis(millis / 2 - 1), ofMillis(millis / 2));
     }
 
     private long runWaveOnto(String... nodes) {
