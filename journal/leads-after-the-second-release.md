@@ -2,7 +2,7 @@
 
 These are suspected, or were seen and not followed up.
 
-- A set of metadata that expects "no stream" may lift a limit that was set after its get. No test takes revision 1,000,000,000 through a backup.
+- No test takes revision 1,000,000,000 through a backup.
 - With kills, pauses and steps of clocks together, events outlived their age by up to 32 s. Nobody checked that unmeasured time explains it.
 - 70ac8b2b restores a later backup's wholly expired streams as absent, and tells an opening id such as `+4` "lost". Its `confirm-reset --all` does not end a restored prefix's mark.
 - `confirm-reset --all` did 1,500 streams a second on three busy cores, before it also told their nodes. That is seven hours for 38 million.

@@ -15,10 +15,10 @@ An outside test found two faults in the first version. A subscriber was shown to
 Before `cluster finalize` the registry may make no such revision, and at first that case stayed open. Now metadata whose stored limits are not those in force is shown at a hashed revision too, and a set that expects the stored one meets a conflict unless it keeps them.
 Comparing only the stored limits with those in force would not do. A program could then never change a limit by a get and a set, and a limit that was changed and changed back would pass.
 
-**Not covered.** A set that expects "no stream" lifts limits that its caller has not seen, which deletes nothing. It has the same bytes as a first set that is meant to replace a default, which 70ac8b2b accepts.
+A set that expects "no stream" had [the same fault](first-set-of-metadata-lifts-a-limit.md).
 
-The Java client's data need not name the limits. So before `cluster finalize`, its conditional set that changes them meets a conflict after any new epoch, even that of a move. It may then expect the position that the conflict names.
+**Not covered.** Before `cluster finalize`, the Java client's conditional set can still put an old limit back, as in 70ac8b2b. A fix for that [was undone](java-set-of-metadata-conflicts-for-ever.md).
 
-**Tests.** `StreamMetadataTest.limitsThatAreChangedInAnotherWayMakeARevision` and `MetadataTest.aFirstSetDoesNotPutBackALimitThatHasChangedSinceItsGet`, with the four cases after it.
+**Tests.** `StreamMetadataTest.limitsThatAreChangedInAnotherWayMakeARevision` and `MetadataTest.aFirstSetDoesNotPutBackALimitThatHasChangedSinceItsGet`, with the cases after it.
 
 **Cost.** The registry looks for metadata at each change of limits. The new revisions begin with the third cluster version, and a program that remembers its last revision then meets a conflict after such a change.

@@ -188,6 +188,21 @@ test("a get gives the revision and the limits that the next set must name", asyn
   assert.equal((await http(nodes[2], limits)).max_count, 5);
 });
 
+test("a set whose get found no metadata lifts no limit that has been set since", async () => {
+  const limits = "/v1/streams/unseen/retention";
+  await client.appendToStream("unseen", numbered(0, 1));
+  assert.equal((await client.getStreamMetadata("unseen")).metadata, undefined);
+  const body = JSON.stringify({ max_count: 5, expected_epoch: (await http(nodes[2], limits)).epoch });
+  assert.equal((await fetch(nodes[2].http + limits, { method: "PUT", body })).status, 200);
+
+  await assert.rejects(client.setStreamMetadata("unseen", { n: 1 }, { streamState: NO_STREAM }), CONFLICT);
+
+  const { metadata, metastreamRevision: streamState } = await client.getStreamMetadata("unseen");
+  assert.deepEqual(metadata, { maxCount: 5 });
+  await client.setStreamMetadata("unseen", { maxCount: 7 }, { streamState });
+  assert.equal((await http(nodes[2], limits)).max_count, 7);
+});
+
 test("a limit that is changed over HTTP makes a revision of the metadata", async () => {
   const limits = "/v1/streams/raised/retention";
   await client.setStreamMetadata("raised", { maxCount: 5, n: 1 });

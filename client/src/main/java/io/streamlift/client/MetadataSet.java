@@ -7,7 +7,6 @@ import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
-import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.MetadataReceipt;
@@ -97,37 +96,31 @@ final class MetadataSet {
                     return completedFuture(repeatOld(kept, old, old.position() < revision));
                 }
             }
-            if (showsLimits == null) {
-                return mayHaveMissedNewLimits(kept, latest, revision)
-                        .thenCompose(mayHave -> proposeIfExpected(kept, revision + 1, mayHave));
-            }
             Event last = latest != null
                     ? latest.event()
                     : oldSets.isEmpty() ? null : oldSets.get(0).event();
-            return proposeIfExpected(kept, revision + 1, last != null && !showsLimits.test(last, kept.retention()));
+            return isOutdated(last, kept.retention())
+                    .thenCompose(isOutdated -> proposeIfExpected(kept, revision + 1, isOutdated));
         });
     }
 
     /**
-     * For a caller whose data need not name the limits. Before the third version a change of them makes no revision, so any epoch since
-     * the last set may have been one.
+     * Whether the limits have changed since the last revision, or since the stream's creation if it has none. Only a caller that shows
+     * interim revisions is held to that, since no other could learn what to expect instead.
      */
-    private CompletableFuture<Boolean> mayHaveMissedNewLimits(
-            Kept kept, @Nullable StreamMetadata latest, long revision) {
-        if (revision < 0 || expected != revision + 1) {
+    private CompletableFuture<Boolean> isOutdated(@Nullable Event last, Retention limits) {
+        if (showsLimits == null) {
             return completedFuture(false);
         }
-        StreamliftClient client = steps.client();
-        return client.metadata(stream)
-                .ask(latest == null ? null : latest.event().id())
-                .thenCompose(known -> {
-                    MetadataReceipt receipt = known.receipt();
-                    return receipt != null && receipt.epoch() >= kept.epoch()
-                            ? completedFuture(false)
-                            : client.admin()
-                                    .send(new AdminRequest.GetVersions(), RegistryReply.Versions.class)
-                                    .thenApply(reply -> reply.versions().cluster() < ClusterVersion.THIRD);
-                });
+        if (last != null) {
+            return completedFuture(!showsLimits.test(last, limits));
+        }
+        return expected != 0 || limits.hasLimitsOf(Retention.EVERYTHING)
+                ? completedFuture(false)
+                : steps.client()
+                        .metadata(stream)
+                        .ask(MetadataReceipt.OF_LIMITS_ALONE)
+                        .thenApply(known -> known.receipt() != null);
     }
 
     /** The first set needs {@code name$$} for its revision. A later one needs it only if it may be a retry of a set in there. */

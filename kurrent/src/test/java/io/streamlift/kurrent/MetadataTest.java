@@ -16,7 +16,6 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
-import io.streamlift.protocol.registry.ClusterVersions;
 import io.streamlift.protocol.registry.MetadataReceipt;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.Event;
@@ -342,14 +341,48 @@ class MetadataTest {
     }
 
     @Test
-    void norDoesTheJavaClients() {
+    void theJavaClientMayExpectWhatItsGetGaveAfterAMove() {
         client.metadata("s").set(0, counting(2), 0, 0, 2).join();
-        client.metadata("s").set(1, counting(1), 0, 0, 1).join();
-        client.retention("s").limit(0, 0).join();
+        leadersRecord = record = record.movedTo(NodeList.of(1), NodeList.EMPTY);
+        long seen = client.metadata("s").get().join().orElseThrow().position();
 
-        assertThatThrownBy(
-                        () -> client.metadata("s").set(2, counting(1), 0, 0, 1).join())
-                .hasCauseInstanceOf(StreamliftException.WrongPosition.class);
+        assertThat(client.metadata("s").set(seen + 1, counting(1), 0, 0, 1).join())
+                .isOne();
+    }
+
+    @Test
+    void aSetThatExpectsNoMetadataLiftsNoLimitThatWasSetSinceItsGet() {
+        assertThat(get()).isEmpty();
+        limitWithReceipt(5);
+        long shown = get().orElseThrow().position();
+
+        assertThat(set(0, Events.json("$metadata", "{}"))).isEqualTo(new Outcome(false, shown + 1));
+
+        assertThat(record.retention().maxCount()).isEqualTo(5);
+        assertThat(set(shown + 1, Events.json("$metadata", "{}"))).isEqualTo(new Outcome(true, 1));
+    }
+
+    @Test
+    void itIsMadeIfItKeepsThatLimit() {
+        limitWithReceipt(5);
+
+        assertThat(set(0, counting(5))).isEqualTo(new Outcome(true, 1));
+    }
+
+    @Test
+    void itIsMadeIfThatLimitHasBeenLifted() {
+        limitWithReceipt(5);
+        limitWithReceipt(Retention.UNLIMITED);
+
+        assertThat(get()).isEmpty();
+        assertThat(set(0, counting(7))).isEqualTo(new Outcome(true, 1));
+    }
+
+    @Test
+    void itReplacesTheDefaultThatTheStreamWasCreatedWith() {
+        leadersRecord = record = new StreamRecord(3, NodeList.of(1), NodeList.EMPTY, new Retention(0, 0, 5, false));
+
+        assertThat(set(0, counting(7))).isEqualTo(new Outcome(true, 1));
     }
 
     @Test
@@ -388,6 +421,12 @@ class MetadataTest {
 
             assertThat(caller.awaitEnd()).contains("revisions 1 to 2");
         }
+    }
+
+    /** As the registry does from the third cluster version, for a stream that has no metadata. */
+    private void limitWithReceipt(long count) {
+        client.retention("s").limit(0, count).join();
+        receipts.put(MetadataReceipt.OF_LIMITS_ALONE, new MetadataReceipt(0, record.epoch(), 0));
     }
 
     private void overtakeBy(long count) {
@@ -430,8 +469,6 @@ class MetadataTest {
                                 record.retention().deleted()));
             case Request.Administer(long id, AdminRequest.Describe _) ->
                 new Response.Administered(id, new RegistryReply.Records(List.of(record)));
-            case Request.Administer(long id, AdminRequest.GetVersions _) ->
-                new Response.Administered(id, new RegistryReply.Versions(new ClusterVersions(2, List.of(), List.of())));
             case Request.Read read when oldIsDeleted -> new Response.Failure(read.id(), ErrorCode.DELETED, "deleted");
             case Request.Read read when oldIsLost -> new Response.Failure(read.id(), ErrorCode.LOST, "it is lost");
             case Request.Read read when last != null -> endOfOldStream(read, last);

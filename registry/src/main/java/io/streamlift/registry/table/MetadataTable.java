@@ -80,7 +80,14 @@ public final class MetadataTable {
                     stream,
                     (latest == null ? StreamMetadata.IN_OLD_STREAM : latest).afterNewLimits(limits),
                     record.epoch());
+        } else {
+            noteLimitsAlone(stream, record);
         }
+    }
+
+    /** See {@link MetadataReceipt#OF_LIMITS_ALONE}. */
+    public void noteLimitsAlone(StreamName stream, StreamRecord record) {
+        meta.put(receiptKey(stream, MetadataReceipt.OF_LIMITS_ALONE), new MetadataReceipt(0, record.epoch(), 0)::write);
     }
 
     public @Nullable MetadataReceipt receipt(StreamName stream, UUID id) {
@@ -130,6 +137,8 @@ public final class MetadataTable {
         // Most streams have none, and every deleted range slows the store's reads until it is compacted away.
         if (latest(stream) != null) {
             meta.deleteUnder(latestKey(stream));
+        } else if (receipt(stream, MetadataReceipt.OF_LIMITS_ALONE) != null) {
+            meta.delete(receiptKey(stream, MetadataReceipt.OF_LIMITS_ALONE));
         }
     }
 

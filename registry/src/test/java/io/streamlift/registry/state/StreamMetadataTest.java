@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.MetadataReceipt;
+import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -139,6 +140,37 @@ class StreamMetadataTest {
         assertThat(ask(STREAM, 0).latest())
                 .returns(1_000_000_000L, StreamMetadata::revision)
                 .returns(true, StreamMetadata::hasItsDataInOldStream);
+    }
+
+    @Test
+    void newLimitsOfAStreamWithNoMetadataLeaveOnlyAReceipt() {
+        scene.change(1, new RecordChange.Retain(STREAM, 1, Retention.EVERYTHING.from(1)));
+        assertThat(askForLimitsAlone(STREAM).receipt()).as("after a truncation").isNull();
+
+        scene.change(1, new RecordChange.Retain(STREAM, 2, LIMITED.from(1)));
+        assertThat(askForLimitsAlone(STREAM).receipt()).isNotNull();
+        assertThat(askForLimitsAlone(STREAM).latest()).isNull();
+
+        scene.change(1, new RecordChange.Retain(STREAM, 3, new Retention(1, 0, 3, true)));
+        assertThat(askForLimitsAlone(STREAM).receipt())
+                .as("once it is deleted for good")
+                .isNull();
+    }
+
+    @Test
+    void soDoRestoredLimits() {
+        var limited = new NewStream(StreamName.of("limited"), 1, LIMITED);
+        var unlimited = new NewStream(StreamName.of("unlimited"), 1, Retention.EVERYTHING.from(1));
+
+        scene.ask(new AdminRequest.CreateStreams(List.of(limited, unlimited)));
+
+        assertThat(askForLimitsAlone(limited.stream()).receipt()).isNotNull();
+        assertThat(askForLimitsAlone(unlimited.stream()).receipt()).isNull();
+    }
+
+    private RegistryReply.Metadata askForLimitsAlone(StreamName stream) {
+        return (RegistryReply.Metadata)
+                scene.ask(new AdminRequest.GetMetadata(stream, MetadataReceipt.OF_LIMITS_ALONE));
     }
 
     static StreamMetadata metadata(long revision) {
