@@ -104,7 +104,7 @@ final class FailureDetector {
         peer.answerMillis = Math.max(roundTripMillis + diskMillis, (long) (ANSWER_DECAY * (double) peer.answerMillis));
         peer.heardAt = table.awakeMillis;
         peer.everAnswered = true;
-        peer.stalls.answered();
+        peer.stalls.answered(roundTripMillis, table.awakeMillis);
         peer.unansweredSince = -1;
         if (peer.down && !membership.view().isRetired(node)) {
             peer.down = false;

@@ -94,6 +94,41 @@ class LossyNodeTest {
         assertThat(stream.inspectOn("a").leading()).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {250, 500})
+    void aNodeWhoseLinksAreAllLongLeadsNothingUntilTheyAreMended(int lagMillis) {
+        SimStream stream = writtenStream();
+        lag("a", "b", lagMillis);
+        lag("a", "c", lagMillis);
+        cluster.runFor(ofSeconds(8));
+        var traffic = new Traffic(cluster, stream, ofMillis(100));
+
+        for (int i = 0; i < 40; i++) {
+            assertThat(stream.inspectOn("a").leading()).isFalse();
+            cluster.runFor(ofMillis(500));
+        }
+
+        assertThat(traffic.slowest()).isLessThan(ofMillis(200));
+        lag("a", "b", 0);
+        lag("a", "c", 0);
+        cluster.runFor(ofSeconds(20));
+        assertThat(stream.inspectOn("a").leading()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ab", "ab ac bc"})
+    void neitherOneLongLinkNorAllOfThemDeposeAnybody(String links) {
+        writtenStream();
+        long elections = cluster.counters().getOrDefault("elections_won_total", 0L);
+
+        for (String link : links.split(" ", -1)) {
+            lag(link.substring(0, 1), link.substring(1), 210);
+        }
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(cluster.counters()).containsEntry("elections_won_total", elections);
+    }
+
     @Test
     void oneLossyLinkDeposesNobody() {
         writtenStream();
@@ -129,6 +164,13 @@ class LossyNodeTest {
         cluster.runFor(ofSeconds(3));
         var _ = new Traffic(cluster, stream, ofMillis(20));
         return stream;
+    }
+
+    private void lag(String one, String other, int millis) {
+        var from = cluster.node(one).endpoint();
+        var to = cluster.node(other).endpoint();
+        from.to(to).lagBy(ofMillis(millis));
+        to.to(from).lagBy(ofMillis(millis));
     }
 
     /** TCP turns a loss into a stall, which doubles each time that the packet is lost again. */
