@@ -7,18 +7,16 @@
 #ifndef BEATS
 #define BEATS 4
 #endif
-/* Each of these lifts an assumption of the rule. */
-#ifndef SAME_NUMBER
-#define SAME_NUMBER 0 /* A heartbeat may get through that has the very number of the last one that was lost. */
-#endif
+/* This lifts an assumption of the rule. */
 #ifndef SLOW_ANSWER
-#define SLOW_ANSWER 0 /* The answer to an earlier one may be under way until the node has reached that number. */
+#define SLOW_ANSWER 0 /* An answer may be under way until the node has sent as many heartbeats as it lost. */
 #endif
 
 #define ONLY_NUMBERS_COUNT 1
 #define VERDICT_IS_NOT_KEPT 2
 #define LATE_HEARTBEAT_COUNTS 3
 #define BOOT_COUNTS_AS_ANSWER 4
+#define SAME_NUMBER_PASSES 5
 #ifndef BREAK
 #define BREAK 0
 #endif
@@ -39,7 +37,7 @@ inline clear(s) { slot[s].number = 0; slot[s].echo = 0; slot[s].isAnswer = false
 
 #define hasForgottenAnswers(s) \
   (BREAK != ONLY_NUMBERS_COUNT && (answered || BREAK == BOOT_COUNTS_AS_ANSWER) \
-   && (slot[s].number > sequence || BREAK == LATE_HEARTBEAT_COUNTS) && slot[s].echo < reported)
+   && (slot[s].number >= sequence + (BREAK == SAME_NUMBER_PASSES) || BREAK == LATE_HEARTBEAT_COUNTS) && slot[s].echo < reported)
 
 inline heartbeat(s) {
   position++; verdict = hasForgottenAnswers(s);
@@ -54,8 +52,7 @@ inline heartbeat(s) {
 
 /* The number of the last heartbeat that the registry had from the lost time. */
 byte lastLost;
-#define isAssumedAway(s) \
-  (forgotten && ((slot[s].number == lastLost && !SAME_NUMBER) || (slot[s].number < lastLost && sent >= lastLost && !SLOW_ANSWER)))
+#define isAssumedAway(s) (forgotten && slot[s].number < lastLost && sent >= lastLost && !SLOW_ANSWER)
 
 #define exchange(s) \
   :: d_step { !stopped && slot[s].number == 0 && sent < BEATS -> \

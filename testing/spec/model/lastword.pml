@@ -21,10 +21,6 @@
 #ifndef OLD
 #define OLD 0
 #endif
-/* This lifts an assumption of the rule. */
-#ifndef LATE_STATEMENT
-#define LATE_STATEMENT 0 /* The retired owner may reach a witness that has restarted since the retirement. */
-#endif
 
 #define HEARTBEAT_SHOWS_THE_END 1
 #define POSITION_IS_IGNORED 2
@@ -33,6 +29,7 @@
 #define LOST_FILE_AGREES 5
 #define RESTARTED_WITNESS_SUFFICES 6
 #define EARLIER_TESTIMONY_COUNTS 7
+#define RESTART_REOPENS 8
 #ifndef BREAK
 #define BREAK 0
 #endif
@@ -65,11 +62,11 @@ inline testify(w) {
   witnessedPosition = (BREAK == POSITION_IS_IGNORED && retired -> witnessedPosition : max(witnessedPosition, position[w]))
 }
 
-/* A boot names no closing of a retired node. The witness then sends it nothing, but stores its statements again. */
+/* A boot names no closing of a retired node, but its view shows the retirement. */
 inline restart(w) {
   restarted = restarted | 1 << w;
   if :: isAsked(w) -> testify(w) :: else fi;
-  if :: retired && LATE_STATEMENT -> refusing = refusing & ~(1 << w); mute = mute | 1 << w :: else fi
+  if :: retired -> mute = mute | 1 << w; refusing = (BREAK == RESTART_REOPENS -> refusing & ~mute : refusing | mute) :: else fi
 }
 
 inline takeBack(w) {

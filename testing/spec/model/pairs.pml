@@ -4,15 +4,11 @@
  *
  * If a recovery counts A, or a directory of it, as having forgotten nothing, that has the event.
  */
-/* This lifts an assumption of the rule. */
-#ifndef LATE_CRASH
-#define LATE_CRASH 0 /* A may be retired too, after a crash that the registry learnt of only once B was retired. */
-#endif
-
 #define NO_FAREWELL_IS_NEEDED 1
 #define UNPROVEN_FAREWELL_COUNTS 2
 #define RETIREMENT_PROVES_PEERS 3
 #define PARTNERS_ARE_NOT_NOTED 4
+#define OWN_RETIREMENT_PROVES 5
 #ifndef BREAK
 #define BREAK 0
 #endif
@@ -45,7 +41,8 @@ init {
   :: d_step { !peerIsRetired ->
        peerIsRetired = true; parting = up && !retired && BREAK != PARTNERS_ARE_NOT_NOTED;
        leftUnproven = !retired && (!proven || (!up && !farewell)) && BREAK != RETIREMENT_PROVES_PEERS; printf("> B is retired\n") }
-  :: d_step { !retired && (!unvouched || LATE_CRASH) -> retired = true; printf("> A is retired\n") }
+  :: d_step { !retired ->
+       retired = true; leftUnproven = leftUnproven || (unvouched && BREAK != OWN_RETIREMENT_PROVES); printf("> A is retired\n") }
   /* The oldest directory that passes for a retired A has just what was reported. */
   :: assert(leftUnproven || (retired -> !coversReplicated || reportedEvent : !proven || unvouched || hasEvent))
   od

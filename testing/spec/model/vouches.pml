@@ -3,25 +3,17 @@
  * three members stop. B returns on its true disk or on an old copy, and the operator may vouch for it. C has saved how far it heard B come.
  *
  * C must not boot into a stream that has gone on without the event. A false vouch must be exposed once C has asked to start.
- * A true one must stop nobody.
+ * A true one must stop nobody. Once C has booted beside the exposed node, it must be able to restart.
  */
-/* Further starts of B before the vouch, and of A at any time. */
 #ifndef RESTARTS
 #define RESTARTS 2
 #endif
 #ifndef VOUCHES
 #define VOUCHES 2
 #endif
-/* Whether A had stopped cleanly, and so needs no vouch. */
-#ifndef CLEAN
-#define CLEAN 0
-#endif
-/* Each of these lifts an assumption of the rule. */
-#ifndef LATE_RESTART
-#define LATE_RESTART 0 /* B may also restart after the vouch. */
-#endif
+/* This lifts an assumption of the rule. */
 #ifndef UNHEARD
-#define UNHEARD 0 /* B may serve with A before its next heartbeat, as it does when it is cut off from the registry. */
+#define UNHEARD 0 /* A may serve with B though it has been cut off from the registry since before B's boot. */
 #endif
 
 #define HEARD_IS_IGNORED 1
@@ -30,7 +22,9 @@
 #define JUDGES_THE_LATEST_START 4
 #define FORGETS_A_STARTING_DISK 5
 #define EQUAL_POSITION_EXPOSES 6
-#define EARLIER_BOOTS_SERVED_NOTHING 7
+#define COUNTS_FROM_THE_LATEST_BOOT 7
+#define KEEPS_ONE_VOUCH 8
+#define JUDGES_EVERY_RESTART 9
 #ifndef BREAK
 #define BREAK 0
 #endif
@@ -46,25 +40,29 @@
 byte phase[2], boot = 1, position, restarts, vouches;
 bit isOld, goneOn, vouchWasUsed, cAsked, cBooted;
 
-/* The registry's rows. Of the watermarks only B's matter, and a boot of 0 stands for null. */
+/* The registry's rows. Of B's vouches only that for the end of boot 1 matters, and a boot of 0 stands for none. */
 typedef Watermark { byte ofBoot; byte at }
 Watermark unproven, vouchedFor;
-bit proven[2], whole[2], askerVouched[2], hasVouchedFor[2], exposed;
-/* The order of the registry's times: a.heardMillis >= b.bootedMillis, and a.bootedMillis < b.heardMillis. */
-bit aHeardSinceBootOfB, bHeardSinceBootOfA;
+bit proven[2], whole[2], askerVouched[2], exposed;
+/* Whether the registry has heard A since B's latest boot, and since the one that was vouched for. */
+bit heardSinceBoot, heardSinceVouchedBoot;
 
 #define contradicts \
   (vouchedFor.ofBoot == 1 && (TRUE_END > vouchedFor.at || BREAK == EQUAL_POSITION_EXPOSES) && BREAK != HEARD_IS_IGNORED)
 /* B always passes the test, so the majority hangs on A. */
-#define mayHaveGoneOn (aHeardSinceBootOfB && (bHeardSinceBootOfA || (hasVouchedFor[A] && BREAK != EARLIER_BOOTS_SERVED_NOTHING)))
+#define mayHaveGoneOn (BREAK == COUNTS_FROM_THE_LATEST_BOOT -> heardSinceBoot : heardSinceVouchedBoot)
+#define admittedSinceExposure (cBooted && exposed && BREAK != JUDGES_EVERY_RESTART)
 
 inline standIn(n) {
-  proven[n] = true; hasVouchedFor[n] = true;
+  proven[n] = true; vouchWasUsed = vouchWasUsed || n == B;
   if
-  :: n == B -> vouchedFor.ofBoot = unproven.ofBoot; vouchedFor.at = unproven.at; vouchWasUsed = true
+  :: n == B && (vouchedFor.ofBoot == 0 || BREAK == KEEPS_ONE_VOUCH) ->
+       vouchedFor.ofBoot = unproven.ofBoot; vouchedFor.at = unproven.at; heardSinceVouchedBoot = heardSinceBoot
   :: else
   fi
 }
+
+inline hearA() { heardSinceBoot = true; heardSinceVouchedBoot = true }
 
 inline issueBoot(n) {
   if
@@ -73,8 +71,8 @@ inline issueBoot(n) {
        :: unproven.ofBoot == 0 || proven[B] || BREAK == JUDGES_THE_LATEST_START -> unproven.ofBoot = boot; unproven.at = position
        :: else
        fi;
-       boot++; position++; aHeardSinceBootOfB = false; bHeardSinceBootOfA = true
-  :: else -> aHeardSinceBootOfB = true; bHeardSinceBootOfA = false
+       boot++; position++; heardSinceBoot = false
+  :: else -> hearA()
   fi;
   phase[n] = RUNNING; proven[n] = proven[n] && whole[n];
   if
@@ -93,7 +91,7 @@ inline cover(n) {
   fi
 }
 
-#define mayRestart(n) (phase[n] == RUNNING && restarts < RESTARTS && (n == A || !vouchWasUsed || LATE_RESTART))
+#define mayRestart(n) (phase[n] == RUNNING && restarts < RESTARTS)
 
 #define member(n) \
   :: d_step { phase[n] == STOPPED -> phase[n] = STARTING; printf("> %c asks to start\n", 'A' + n) } \
@@ -103,21 +101,21 @@ inline cover(n) {
 
 init {
   if :: isOld = true; printf("> B's disk is an old copy\n") :: skip fi;
-  position = TRUE_END - isOld; proven[A] = true; proven[B] = true; whole[A] = CLEAN;
+  if :: whole[A] = true; printf("> A had stopped cleanly\n") :: skip fi;
+  position = TRUE_END - isOld; proven[A] = true; proven[B] = true;
   do
   member(A) member(B)
-  :: d_step { phase[A] == RUNNING && !aHeardSinceBootOfB -> aHeardSinceBootOfB = true; printf("> A's heartbeat arrives\n") }
-  :: d_step { phase[B] == RUNNING && !exposed && !bHeardSinceBootOfA -> bHeardSinceBootOfA = true; printf("> B's heartbeat arrives\n") }
+  :: d_step { phase[A] == RUNNING && !heardSinceBoot -> hearA(); printf("> A's heartbeat arrives\n") }
   :: d_step { vouches < VOUCHES -> vouches++; cover(A); cover(B); printf("> the operator vouches\n") }
-  :: d_step { phase[A] == RUNNING && phase[B] == RUNNING && proven[A] && proven[B] && !goneOn && !cAsked &&
-              aHeardSinceBootOfB && (bHeardSinceBootOfA || UNHEARD) ->
+  :: d_step { phase[A] == RUNNING && phase[B] == RUNNING && proven[A] && proven[B] && !goneOn && !cAsked && (heardSinceBoot || UNHEARD) ->
        goneOn = isOld; printf("> A and B elect a leader\n") }
-  :: d_step { !cBooted ->
-       cAsked = true; exposed = exposed || (contradicts && BREAK != ONLY_REFUSES_THE_START);
-       cBooted = !(contradicts && mayHaveGoneOn && BREAK != ONLY_STOPS_THE_OLD_DISK);
-       printf("> C asks to start. B is exposed: %d. C boots: %d\n", exposed, cBooted);
-       assert(!(cBooted && goneOn));
-       assert(exposed == (isOld && vouchWasUsed));
-       assert(cBooted || isOld) }
+  :: d_step { !cBooted || exposed ->
+       cAsked = true;
+       if
+       :: contradicts && mayHaveGoneOn && !admittedSinceExposure && BREAK != ONLY_STOPS_THE_OLD_DISK ->
+            printf("> C is refused\n"); assert(isOld && !cBooted)
+       :: else -> cBooted = true; printf("> C boots\n"); assert(!goneOn)
+       fi;
+       exposed = exposed || (contradicts && BREAK != ONLY_REFUSES_THE_START); assert(exposed == (isOld && vouchWasUsed)) }
   od
 }
