@@ -19,7 +19,7 @@ Every rule is needed: each model fails without it. But five of the six held only
 | `clones`, `HARMED` | A witness that cannot testify may still serve the original, and the copy does not wait for it. It boots unverified, so nothing forks. | Open |
 | `heartbeats`, `SAME_NUMBER_PASSES` | A reverted node's first heartbeat to arrive has the number of the last one that it lost. It takes the answer, and is never noticed. | Fixed |
 | `heartbeats`, `SLOW_ANSWER` | It reaches that number while the answer to an earlier one is under way. | Open |
-| `generations`, `OTHER_HISTORY` | A restore breaks off, and is finished from a generation on the other side of a recovery. The record keeps the first one's recoveries, so a tail resumes after other events. | Open |
+| `generations`, `OTHER_HISTORY_FINISHES` | A restore breaks off, and is finished from a generation on the other side of a recovery. The record keeps the first one's recoveries, so a tail resumes after other events. | Fixed |
 | `generations`, `UNFINISHED` | A restore breaks off, and the application appends below its cut. | Open |
 | `generations`, `LATE_RECOVERY` | A bare position is from a recovery after the backup. Nothing in the backup can show that. | No fix is possible |
 

@@ -18,9 +18,6 @@
 #ifndef UNFINISHED
 #define UNFINISHED 0 /* The new cluster may append below a cut that a restore recorded before it broke off. */
 #endif
-#ifndef OTHER_HISTORY
-#define OTHER_HISTORY 0 /* A restore that broke off may be finished from a generation with other recoveries. */
-#endif
 
 #define FIRST_EPOCH_IS_THE_NEXT 1
 #define ANY_OLD_EPOCH_GETS_THE_CUT 2
@@ -30,6 +27,7 @@
 #define CUT_RISES_BEFORE_THE_EVENTS 6
 #define CUT_RISES_WITHOUT_RECOVERIES 7
 #define CUT_NEVER_RISES 8
+#define OTHER_HISTORY_FINISHES 9
 #ifndef BREAK
 #define BREAK 0
 #endif
@@ -63,13 +61,15 @@ inline copy(to, from) { to.end = from.end; to.event[0] = from.event[0]; to.event
 #define mayResume (isBare -> given.end <= unconfirmedCut : isUnchanged)
 
 #define wanted saved[generation]
-#define isAssumedAway(g) (new.end < restoreCut && saved[g].epoch != new.epoch && !OTHER_HISTORY)
+#define hasOtherRecoveries(g) (new.end < restoreCut && saved[g].epoch != new.epoch && BREAK != OTHER_HISTORY_FINISHES)
 #define mayContinue(g) (agree(new, saved[g]) && new.end <= saved[g].end && (restoreCut <= saved[g].end || BREAK == EARLIER_BACKUP_FINISHES))
+
+#define orNone(cut) (BREAK == NO_CUT_AFTER_A_RESET && unconfirmedCut == NO_CUT -> NO_CUT : (cut))
 
 inline raiseCut() {
   if
-  :: wanted.end > restoreCut && BREAK != CUT_NEVER_RISES ->
-       restoreCut = wanted.end;
+  :: wanted.end >= restoreCut && wanted.epoch >= new.epoch && wanted.epoch < restoreEpoch && BREAK != CUT_NEVER_RISES ->
+       restoreCut = wanted.end; unconfirmedCut = orNone(wanted.lowestCut);
        if :: BREAK != CUT_RISES_WITHOUT_RECOVERIES -> copyRecoveries(new, wanted) :: else fi
   :: else
   fi
@@ -81,12 +81,12 @@ inline begin(g) {
   :: restoreEpoch == 0 ->
        copyRecoveries(new, wanted); restoreEpoch = wanted.epoch + EPOCH_STEP; restoreCut = wanted.end; unconfirmedCut = wanted.lowestCut
   :: else ->
-       unconfirmedCut = (BREAK == NO_CUT_AFTER_A_RESET -> unconfirmedCut : min(unconfirmedCut, wanted.lowestCut));
+       unconfirmedCut = orNone(min(unconfirmedCut, wanted.lowestCut));
        if :: BREAK == CUT_RISES_BEFORE_THE_EVENTS -> raiseCut() :: else fi
   fi
 }
 
-#define restore(g) :: d_step { g < backups && !restoring && restores < RESTORES && mayContinue(g) && !isAssumedAway(g) -> begin(g) }
+#define restore(g) :: d_step { g < backups && !restoring && restores < RESTORES && mayContinue(g) && !hasOtherRecoveries(g) -> begin(g) }
 
 init {
   old.epoch = 1; old.lowestCut = NO_CUT;
