@@ -56,6 +56,7 @@ final class Feed implements SubscriptionListener {
     private @Nullable Subscription subscription;
     private @Nullable Place place;
     private int recoveryEpoch;
+    private long endAtOpening;
 
     private Feed(SharedTails all) {
         this.all = all;
@@ -85,6 +86,7 @@ final class Feed implements SubscriptionListener {
             if (tails.isEmpty()) {
                 return;
             }
+            endAtOpening = end;
             SharedTail tail = tails.get(0);
             if (!tail.opened) {
                 tail.opened = true;
@@ -112,6 +114,7 @@ final class Feed implements SubscriptionListener {
                 return;
             }
             SharedBatch batch = new SharedBatch(tails.get(0).stream, events, recoveryEpoch, hold(events), all.memory);
+            batch.charge.isHistory = events.nextPosition() < endAtOpening;
             // From the last, since a tail that leaves gives its place to the last.
             for (int i = tails.size() - 1; i >= 0; i--) {
                 SharedTail tail = tails.get(i);

@@ -59,6 +59,9 @@ public final class TailMemory {
         private int readers;
         private @Nullable Holder payer;
 
+        /** Whether later events are known to exist, so that a wait for this batch was only a wait for its fetch. */
+        boolean isHistory;
+
         Charge(long bytes) {
             this.bytes = bytes;
         }
@@ -334,7 +337,7 @@ public final class TailMemory {
                 if (closed) {
                     return false;
                 }
-                judgePace();
+                judgePace(charge);
                 long bytes = REFERENCE_BYTES + (charge.readers == 0 ? charge.bytes : 0);
                 if (!admits(charge, bytes)) {
                     wantedBytes = Math.max(wantedBytes, REFERENCE_BYTES + charge.bytes);
@@ -411,14 +414,14 @@ public final class TailMemory {
             usedBySlow += isSlow() ? paidBytes : 0;
         }
 
-        /** A wait for memory says nothing about the reader. */
-        private void judgePace() {
+        /** A wait for memory says nothing about the reader, and nor does one for history. */
+        private void judgePace(Charge offered) {
             if (wantedBytes > 0 || reservedBytes > 0) {
                 return;
             }
             long unchangedNanos = clock.getAsLong() - changedNanos;
             if (charges.isEmpty()) {
-                keepsUp |= unchangedNanos > Math.max(busyNanos, FETCH_NANOS);
+                keepsUp |= !offered.isHistory && unchangedNanos > Math.max(busyNanos, FETCH_NANOS);
                 setSlowFor(keepsUp ? 0 : slowForBytes);
             } else {
                 keepsUp &= unchangedNanos < STALL_NANOS;

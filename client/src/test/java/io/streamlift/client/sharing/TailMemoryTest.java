@@ -139,6 +139,27 @@ class TailMemoryTest {
     }
 
     @Test
+    void norForReadersOfHistoryWhoseSocketsTookTheirFirstBatchesAtOnce() {
+        Reader prompt = new Reader("app", new Charge(MIB));
+        prompt.take();
+        List<Reader> behind = new ArrayList<>();
+        for (int i = 0; i < 100; i++) {
+            Charge history = new Charge(MIB);
+            history.isHistory = true;
+            Reader reader = new Reader("app", history);
+            reader.take();
+            behind.add(reader);
+        }
+
+        nowNanos += 1_000_000_000;
+        behind.forEach(Reader::offer);
+        prompt.offer();
+
+        assertThat(behind).anyMatch(reader -> !reader.holds);
+        assertThat(prompt.holds).isTrue();
+    }
+
+    @Test
     void aNewReaderDoesNotWaitForMinutesBehindACrowdThatNeverReads() {
         List<Reader> stalled = crowd("app", 1_000);
 
