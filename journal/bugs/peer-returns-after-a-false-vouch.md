@@ -21,4 +21,4 @@ When the third member returned, its log was committed beyond the leader's end, a
 
 **Cost.** A list in `Boot`, and two fields in a node's row, from the third cluster version. After a false vouch two nodes can be down until the operator acts, even if no event was lost.
 
-**What remains.** The recovery prefers the new history, so the other must be salvaged first. A retirement that accepts the loss, or a second vouch, lets the two meet. A peer that crashed within five seconds of the copy, or that was only paused or cut off, still rejoins and meets the old fault (`PutBackIssues`).
+**What remains.** The recovery prefers the new history, so the other must be salvaged first. A retirement that accepts the loss lets the two meet. So did a second vouch, [until later](later-start-hides-a-false-vouch.md). A peer that crashed within five seconds of the copy, or that was only paused or cut off, still rejoins and meets the old fault (`PutBackIssues`).

@@ -12,6 +12,7 @@ import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.OwedTestimony;
 import io.streamlift.registry.table.Tables;
 import io.streamlift.registry.table.UnverifiedDisk;
+import io.streamlift.registry.table.VouchedDisk;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -55,6 +56,9 @@ final class DiskVerification {
 
     /** A vouch stands in for witnesses that are silent. One that runs gets this long to hand its events back. */
     private static final long HAND_BACK_PATIENCE_MILLIS = 5_000;
+
+    /** Bounds a node's row. A peer that has stayed away through more of a node's vouches cannot contradict the first. */
+    private static final int MAX_VOUCHES = 64;
 
     private final Tables tables;
     private final NodeTable nodes;
@@ -136,20 +140,25 @@ final class DiskVerification {
         String refusal = null;
         for (DiskWatermark heard : boot.heard()) {
             NodeEntry peer = nodes.exists(heard.node()) ? nodes.get(heard.node()) : null;
-            DiskWatermark vouched = peer == null || peer.isRetired() ? null : peer.disk.vouchedFor;
-            if (peer == null
-                    || vouched == null
-                    || heard.boot() != vouched.boot()
-                    || heard.position() <= vouched.position()) {
+            if (peer == null || peer.isRetired()) {
                 continue;
             }
+            VouchedDisk vouch = peer.disk.vouchedFor.stream()
+                    .filter(each -> each.isContradictedBy(heard))
+                    .findFirst()
+                    .orElse(null);
+            if (vouch == null) {
+                continue;
+            }
+            DiskWatermark vouched = vouch.found();
+            boolean admittedSinceExposure = whyOld(peer) != null && node.bootedMillis >= peer.heardMillis;
             if (whyOld(peer) == null) {
                 var old = new UnverifiedDisk(vouched.boot(), 0, heard.position(), vouched);
                 setOwed(
                         peer,
                         Stream.concat(peer.disk.owed.stream(), Stream.of(new OwedTestimony(0, NodeList.EMPTY, old))));
             }
-            if (mayHaveGoneOnWithout(node, peer)) {
+            if (!admittedSinceExposure && mayHaveGoneOnWithout(node, peer, vouch.bootedMillis())) {
                 refusal = "the vouch for node '" + peer.name() + "' was false: its disk ended at position "
                         + vouched.position() + ", and this node saw it reach " + heard.position()
                         + ". Streams that the two share may have gone on without acknowledged events that this directory has."
@@ -160,16 +169,23 @@ final class DiskVerification {
         return refusal;
     }
 
-    private boolean mayHaveGoneOnWithout(NodeEntry away, NodeEntry vouched) {
-        // One that has started only since the vouched node was last heard has served nothing with it, unless in an
-        // earlier boot.
-        IntPredicate hasRunSince = id -> id != away.id()
-                && nodes.get(id).heardMillis >= vouched.bootedMillis
-                && (nodes.get(id).bootedMillis < vouched.heardMillis || nodes.get(id).disk.vouchedFor != null);
+    private boolean mayHaveGoneOnWithout(NodeEntry away, NodeEntry vouched, long sinceMillis) {
+        IntPredicate hasRunSince = id -> id != away.id() && nodes.get(id).heardMillis >= sinceMillis;
         return tables.census.sum(shape -> shape.lists(away.id())
                         && shape.lists(vouched.id())
                         && shape.quorum().majority(hasRunSince))
                 > 0;
+    }
+
+    private static void noteVouch(DiskEvidence disk, long bootedMillis) {
+        DiskWatermark found = disk.unproven;
+        if (found != null
+                && disk.vouchedFor.stream().noneMatch(each -> each.found().equals(found))) {
+            disk.vouchedFor = Stream.concat(
+                            disk.vouchedFor.stream().skip(disk.vouchedFor.size() < MAX_VOUCHES ? 0 : 1),
+                            Stream.of(new VouchedDisk(found, bootedMillis)))
+                    .toList();
+        }
     }
 
     private static boolean isProven(NodeEntry node) {
@@ -294,7 +310,7 @@ final class DiskVerification {
             disk.supersededBoot = node.boot;
         }
         if (disk.vouchedBoot == node.boot + 1 && !node.bootedCompared) {
-            disk.vouchedFor = disk.unproven;
+            noteVouch(disk, tables.globals.nowMillis);
         }
         if (tables.globals.isFirstRelease()) {
             return;
@@ -342,7 +358,9 @@ final class DiskVerification {
             if (tables.globals.hasThirdVersion()) {
                 if (bootedBefore && node.mayBeRunning(tables.globals.nowMillis)) {
                     disk.vouchedBoot = node.boot;
-                    disk.vouchedFor = isProven(node) ? disk.vouchedFor : disk.unproven;
+                    if (!isProven(node)) {
+                        noteVouch(disk, node.bootedMillis);
+                    }
                 }
                 disk.askerVouched |= isStarting(node) && disk.firstAskedMillis < beforeMillis;
                 if ((isStarting(node) && disk.askerVouched)

@@ -58,8 +58,8 @@ public final class DiskEvidence {
     /** What the disk held at the first start after its peers last proved it. It is null until a start under the third version. */
     public @Nullable DiskWatermark unproven;
 
-    /** What {@link #unproven} was when a vouch last stood in for the peers. */
-    public @Nullable DiskWatermark vouchedFor;
+    /** What {@link #unproven} was each time that a vouch stood in for the peers, oldest first. */
+    public List<VouchedDisk> vouchedFor = List.of();
 
     public boolean isOwedTestimonyBy(int witness) {
         return owed.stream().anyMatch(each -> each.witnesses().contains(witness));
@@ -83,7 +83,7 @@ public final class DiskEvidence {
         witnessesKeepEvents = in.bool();
         unprovenPeers = NodeList.read(in);
         unproven = in.bool() ? DiskWatermark.read(in) : null;
-        vouchedFor = in.bool() ? DiskWatermark.read(in) : null;
+        vouchedFor = in.list(VouchedDisk::read);
     }
 
     void writeThirdVersionFields(WireWriter out) {
@@ -97,7 +97,7 @@ public final class DiskEvidence {
         out.bool(witnessesKeepEvents);
         unprovenPeers.write(out);
         writeOptional(unproven, out);
-        writeOptional(vouchedFor, out);
+        out.list(vouchedFor, VouchedDisk::write);
     }
 
     private static void writeOptional(@Nullable DiskWatermark disk, WireWriter out) {

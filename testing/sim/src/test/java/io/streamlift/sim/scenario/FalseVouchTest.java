@@ -55,6 +55,46 @@ class FalseVouchTest {
     }
 
     @Test
+    void itIsKeptApartThoughTheOldDiskHasRestartedSinceItsPartnerStopped() {
+        vouchAndElect(true, ofSeconds(6));
+        List.of(a, b).forEach(SimNode::stop);
+        cluster.runFor(ofSeconds(5));
+        startInTurn(b, c, a);
+
+        requireBothCopiesKeptApart();
+    }
+
+    @Test
+    void orThoughThatPartnerNeededNoVouchAndHasRestartedSinceTheOldDiskStopped() {
+        cutThePower(true, ofSeconds(6), this::stopACleanly);
+        vouchAndElect();
+        List.of(a, b).forEach(SimNode::stop);
+        cluster.runFor(ofSeconds(5));
+        startInTurn(a, c);
+
+        requireBothCopiesKeptApart();
+    }
+
+    @Test
+    void orThoughTheOldDiskHasBeenVouchedForAgain() {
+        vouchAndElect(true, ofSeconds(6));
+        cutThePowerAndVouchAgain();
+        startInTurn(c);
+
+        requireBothCopiesKeptApart();
+    }
+
+    @Test
+    void afterTwoTrueVouchesItRejoins() {
+        vouchAndElect(false, ofSeconds(6));
+        cutThePowerAndVouchAgain();
+        startInTurn(c);
+
+        assertThat(cluster.nodes()).allMatch(SimNode::isServing);
+        cluster.healAndVerify();
+    }
+
+    @Test
     void afterATrueVouchItRejoins() {
         vouchAndReturn(false, ofSeconds(6));
 
@@ -70,10 +110,15 @@ class FalseVouchTest {
     }
 
     private void cutThePower(boolean onAnOldCopy, Duration untilThePowerCut) {
+        cutThePower(onAnOldCopy, untilThePowerCut, () -> {});
+    }
+
+    private void cutThePower(boolean onAnOldCopy, Duration untilThePowerCut, Runnable beforeTheRegistryStops) {
         b.useDefaultOptions();
         stream.moveAndAwaitSettled("b", "c", "a");
         stream.appendAndAwaitAck("first");
         cluster.runFor(ofSeconds(3));
+        beforeTheRegistryStops.run();
         cluster.registry().stop();
         a.crash();
         Backup old = b.backUp();
@@ -88,8 +133,39 @@ class FalseVouchTest {
         cluster.registry().start();
     }
 
+    private void stopACleanly() {
+        a.stop();
+        cluster.runUntil(() -> !a.isRunning());
+    }
+
+    private void cutThePowerAndVouchAgain() {
+        cluster.runFor(ofSeconds(5));
+        List.of(a, b).forEach(SimNode::crash);
+        startInTurn(b);
+        var _ = cluster.vouching().vouch();
+        startInTurn(a);
+    }
+
+    private void startInTurn(SimNode... nodes) {
+        for (SimNode node : nodes) {
+            node.start();
+            cluster.runFor(ofSeconds(10));
+        }
+    }
+
     void vouchAndReturn(boolean onAnOldCopy, Duration untilThePowerCut) {
+        vouchAndElect(onAnOldCopy, untilThePowerCut);
+
+        c.start();
+        cluster.runFor(ofSeconds(20));
+    }
+
+    private void vouchAndElect(boolean onAnOldCopy, Duration untilThePowerCut) {
         cutThePower(onAnOldCopy, untilThePowerCut);
+        vouchAndElect();
+    }
+
+    private void vouchAndElect() {
         List.of(a, b).forEach(SimNode::start);
         cluster.runFor(ofSeconds(10));
         var _ = cluster.vouching().vouch();
@@ -97,8 +173,5 @@ class FalseVouchTest {
         // It elects a leader. Its answer is not checked, since a false vouch makes that wrong.
         b.door().connect(_ -> {}).accept(List.of(new Request.Read(1, stream.name(), 0, true, 0, 100, false)));
         cluster.runFor(ofSeconds(3));
-
-        c.start();
-        cluster.runFor(ofSeconds(20));
     }
 }

@@ -1,0 +1,17 @@
+# A restart or a second vouch let a peer join the history of a false vouch
+
+**Found by** the model of false vouches, and by an outside test of vouches on real processes. The second vouch had been noted [with the first fix](peer-returns-after-a-false-vouch.md).
+
+**How it showed.** An old copy was vouched for, and its stream went on without five acknowledged events. The member that had them was refused when it returned, as it should be, unless the others had restarted or been vouched for again. Then it was let in, and the leader failed with an index out of bounds.
+
+**Cause.** The registry judged by facts that later events overwrote. It kept only a node's last vouch. And it worked out who had run beside that node from the times of their latest boots.
+
+**Fix.** A node's row keeps each vouch, with the time of the boot that it covered (`VouchedDisk`). A stream may have gone on if a majority without the returning peer has been heard since then. A peer that was let in after the old disk had been exposed is not refused later.
+
+**Wrong guess.** The first test of the second vouch passed without the fix. It vouched ten seconds after the start, when the two nodes had already proven each other, and such a vouch is not recorded.
+
+**Tests.** `FalseVouchTest`: `itIsKeptApartThoughTheOldDiskHasRestartedSinceItsPartnerStopped` and the three after it.
+
+**Cost.** About 15 bytes in a node's row for each of its last 64 vouches, from the third cluster version. After a false vouch, the peer is also refused if the other two have run only one after the other, since the registry cannot tell that from a cut. A true vouch costs nothing.
+
+**What remains.** A peer that stays away through over 64 vouches cannot contradict the first. The cases in `PutBackIssues` are unchanged.
