@@ -25,7 +25,9 @@ public final class WitnessServer {
 
     void answer(Sender sender, PeerMessage.Attest question) {
         WitnessStatement statement = question.statement();
-        boolean isOpen = question.panel() > closed.getOrDefault(sender.node(), 0L);
+        // A start is not told of a retired owner's closing, though this node may have given its last word on it.
+        boolean isOpen = question.panel() > closed.getOrDefault(sender.node(), 0L)
+                && !shard.membership.view().isRetired(sender.node());
         if (isOpen
                 && statement.disk().node() == sender.node()
                 && statement.disk().boot() == sender.boot()) {

@@ -43,13 +43,19 @@ public final class RetiredDisks {
             return TESTIMONY_IS_DUE;
         }
         if (whyEndIsUnknown(node) != null) {
-            return RegistryReply.LastWord.unknown(id, node.disk.unprovenPeers);
+            return RegistryReply.LastWord.unknown(id, unprovenPeersOf(node));
         }
         return new RegistryReply.LastWord(
                 new DiskWatermark(id, node.boot, node.witnessedPosition),
                 node.farewell && node.compared && node.health.isProven(),
                 node.farewell ? NodeList.EMPTY : witnessesToAsk(node),
-                node.disk.unprovenPeers);
+                unprovenPeersOf(node));
+    }
+
+    /** A peer that rebooted before it heard of the retirement needed this node's word too. Once it is retired itself, no vouch can stand in. */
+    private NodeList unprovenPeersOf(NodeEntry node) {
+        return node.disk.unprovenPeers.union(
+                node.unvouched.filter(id -> nodes.get(id).isRetired()));
     }
 
     public RegistryReply checkReturned(DiskWatermark disk) {

@@ -18,6 +18,7 @@ import io.streamlift.protocol.registry.RecordChange.Create;
 import io.streamlift.protocol.registry.RecordChange.Plan;
 import io.streamlift.protocol.registry.RecordChange.Promote;
 import io.streamlift.protocol.registry.RegistryReply.Booted;
+import io.streamlift.protocol.registry.RegistryReply.Pulse;
 import io.streamlift.protocol.registry.RegistryReply.Retired;
 import io.streamlift.protocol.registry.RegistryReply.Unavailable;
 import io.streamlift.protocol.registry.Traffic;
@@ -34,6 +35,26 @@ class NodeRegistrationTest {
 
     private NodeInfo.State stateOf(int id) {
         return scene.status().nodes().get(id - 1).info().state();
+    }
+
+    @Test
+    void aHeartbeatThatReusesTheLastNumberAndHasForgottenAnAnswerExposesItsNode() {
+        Scene one = new Scene(1);
+        Scene.Node node = one.node(1);
+        one.pass(1_000);
+        long seenAtTheSnapshot = node.registryPosition;
+        one.pass(1_000);
+        var overtaken = one.heartbeatOf(node, NodeList.EMPTY, false, true);
+        one.pass(1_000);
+        var last = one.heartbeatOf(node, NodeList.EMPTY, false, true);
+        for (var sound : List.of(last, last, overtaken, last)) {
+            assertThat(((Pulse) one.ask(sound)).heardBeat()).isEqualTo(last.sequence());
+        }
+
+        node.sequence--;
+        node.registryPosition = seenAtTheSnapshot;
+
+        assertThat(one.beat(node).heardBeat()).isEqualTo(Pulse.PUT_BACK);
     }
 
     @Test

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest.CheckReturnedDisk;
 import io.streamlift.protocol.registry.AdminRequest.GetLastWord;
+import io.streamlift.protocol.registry.AdminRequest.Retire;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.stream.StreamName;
 import org.junit.jupiter.api.Test;
 
 /** Which directories of a retired id its machine may recover from with no command. The true one ends at position 10 of boot 1. */
@@ -60,6 +62,20 @@ class ReturnedDiskCheckTest {
         scene.pass(10_000);
         scene.retire(1);
         scene.start(scene.node(2));
+        scene.pass(5_000);
+
+        assertThat(lastWord().unprovenPeers()).isEqualTo(NodeList.of(2));
+    }
+
+    @Test
+    void norIsOneThatRebootedBeforeItHeardOfTheRetirementAndWasThenRetiredToo() {
+        scene.move(StreamName.of("s"), 1, 2);
+        scene.pass(5_000);
+        assertThat(scene.askUntilAnswered(new Retire("n1", true, false))).isInstanceOf(RegistryReply.Done.class);
+        scene.node(1).running = false;
+        scene.start(scene.node(2));
+        scene.ask(scene.heartbeatOf(scene.node(2), NodeList.EMPTY, true, true));
+        scene.retire(2);
         scene.pass(5_000);
 
         assertThat(lastWord().unprovenPeers()).isEqualTo(NodeList.of(2));

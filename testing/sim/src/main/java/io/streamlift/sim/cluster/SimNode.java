@@ -296,20 +296,7 @@ public final class SimNode implements CopyHolder {
                             List.of()));
         }
         for (SimNode peer : heardBy) {
-            Sender sender = new Sender(
-                    id,
-                    disk.boot(),
-                    disk.position(),
-                    0,
-                    1,
-                    Fitness.FIT,
-                    0,
-                    false,
-                    true,
-                    Connectivity.UNKNOWN,
-                    beat,
-                    wasAnswered ? LOST_ROUND : 0,
-                    Heard.NOTHING);
+            Sender sender = senderAt(disk, beat, wasAnswered ? LOST_ROUND : 0);
             WireWriter frame = new WireWriter();
             if (atFactorOne) {
                 PeerFrame.add(new PeerMessage.Attest(last.panelVersion(), 0, WitnessStatement.of(disk, 0, 0)), frame);
@@ -318,6 +305,33 @@ public final class SimNode implements CopyHolder {
         }
         cluster.excuses().diskRestored(id);
         cluster.excuses().diskLost(id);
+    }
+
+    /** Delivers a statement of this process to a witness, as if its machine had been suspended and still took that one to answer. */
+    public void attestLate(SimNode witness, byte[] events) {
+        NodeRequest.Heartbeat last = Objects.requireNonNull(lastHeartbeat);
+        WireWriter frame = new WireWriter();
+        var statement = new WitnessStatement(last.disk(), 0, Integer.MAX_VALUE, events);
+        PeerFrame.add(new PeerMessage.Attest(last.panelVersion(), 0, statement), frame);
+        Objects.requireNonNull(witness.life)
+                .receive(this, PeerFrame.finish(senderAt(last.disk(), last.sequence(), 0), frame));
+    }
+
+    private Sender senderAt(DiskWatermark disk, long beat, long round) {
+        return new Sender(
+                id,
+                disk.boot(),
+                disk.position(),
+                0,
+                1,
+                Fitness.FIT,
+                0,
+                false,
+                true,
+                Connectivity.UNKNOWN,
+                beat,
+                round,
+                Heard.NOTHING);
     }
 
     /** Cuts the power, and leaves a directory that has heard of no later cluster version than that. */

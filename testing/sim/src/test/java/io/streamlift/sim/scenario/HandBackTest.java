@@ -457,6 +457,27 @@ class HandBackTest {
         return created;
     }
 
+    @Test
+    void aWitnessThatRestartsAfterItsLastWordStoresNoMoreOfTheRetiredOwner() {
+        List<SimNode> witnesses = cluster.nodes().subList(1, 5);
+        cluster.runFor(ofSeconds(2));
+        a.pause();
+        a.retire();
+        cluster.runFor(ofSeconds(3));
+        for (SimNode witness : witnesses) {
+            witness.killProcess();
+            witness.start();
+            cluster.runUntil(witness::isServing);
+        }
+        cluster.runFor(ofSeconds(3));
+        assertThat(holders()).isEmpty();
+
+        witnesses.forEach(witness -> a.attestLate(witness, new byte[1]));
+        cluster.runFor(ofMillis(200));
+
+        assertThat(holders()).isEmpty();
+    }
+
     private Backup putBackADiskThatLacksTheLastAppend() {
         cluster.registry().stop();
         Backup backup = a.backUp();
