@@ -2,9 +2,11 @@ package io.streamlift.node.replica;
 
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.outbox.RegistryClient;
+import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.RecordChange;
+import io.streamlift.protocol.stream.StreamName;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A change that relies on where the stream ends is proposed only under a closed ballot. That puts the doubt on a
  * majority, so whoever takes over inherits it, and takes no append until it has settled it.
+ *
+ * <p>A plain truncation holds no appends. The other members are told of it and keep the doubt too, so that it is settled
+ * without its proposer, which may be away for days.
  */
 public final class RetentionProposals {
     private static final long RETRY_MILLIS = 250;
@@ -47,6 +52,7 @@ public final class RetentionProposals {
     public void propose(Replica replica, RecordChange change, Verdict done) {
         begin(replica);
         shard.replicas.propose(replica);
+        tellOfTruncation(replica, change);
         // The registry witnesses the disk with the change, so a disk from before the doubt is then known to be old.
         AtomicBoolean flushing = new AtomicBoolean(true);
         shard.replicas.afterDurable(replica, () -> {
@@ -61,6 +67,45 @@ public final class RetentionProposals {
                 done.accept(null, false);
             }
         });
+    }
+
+    private void tellOfTruncation(Replica replica, RecordChange change) {
+        StreamRecord record = replica.record();
+        if (shard.membership.hasThirdVersion()
+                && !replica.state().isClosed()
+                && change instanceof RecordChange.OfRetention wanted
+                && wanted.retain().retention().firstPosition()
+                        > record.retention().firstPosition()) {
+            record.quorum().stream()
+                    .filter(member -> member != shard.self())
+                    .forEach(member -> shard.send(member, replica, new StreamMessage.Truncating()));
+        }
+    }
+
+    /** Takes another member's word that it has proposed a change of that epoch. */
+    public void heardOf(Replica replica, int epoch) {
+        if (replica.record().epoch() != epoch
+                || !replica.record().quorum().contains(shard.self())
+                || replica.state().isRecordInDoubt()) {
+            return;
+        }
+        shard.replicas.propose(replica);
+        replica.leftToProposerUntilMillis = shard.nowMillis() + ANNOUNCED_MILLIS;
+        StreamName stream = replica.stream();
+        shard.host.schedule(ANNOUNCED_MILLIS, () -> {
+            // One that has been evicted is listed as unsettled.
+            Replica loaded = shard.cache.peek(stream);
+            if (loaded != null && loaded.record().epoch() == epoch) {
+                settle(loaded);
+            }
+        });
+    }
+
+    /** As {@link #settle}, but does not race a proposer that may still be at work. */
+    public void settleIfAbandoned(Replica replica) {
+        if (shard.nowMillis() >= replica.leftToProposerUntilMillis) {
+            settle(replica);
+        }
     }
 
     /**

@@ -170,6 +170,45 @@ class ChangeInDoubtTest {
         requireServingAsFarAsIsSafe(kind);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTruncationThatIsMadeAsItsLeaderDiesDoesNotWaitForThatNodeToReturn(boolean followersRestart) {
+        askUntilTheRegistryHears(Kind.TRUNCATE);
+        a.crash();
+        cluster.runFor(ofMillis(200));
+        assertThat(stream.record().retention().firstPosition()).isEqualTo(1);
+        if (followersRestart) {
+            List<SimNode> followers = List.of(cluster.node("b"), cluster.node("c"));
+            followers.forEach(SimNode::killProcess);
+            followers.forEach(SimNode::start);
+        }
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(stream.inspectOn("b").record()).isEqualTo(stream.record());
+        assertThat(stream.readAll()).containsExactly("1");
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void aTruncationThatIsHeldUpOnItsWayToTheRegistryIsShutOutByTheOtherMembers() {
+        a.endpoint().to(cluster.registry().endpoint()).cut(Wire.Cut.HOLDS);
+        long changes = a.stats().get("retention_changes_total");
+        deleter.retain(stream, Request.ANY_POSITION, Kind.TRUNCATE.change(), _ -> {});
+        cluster.runFor(ofMillis(200));
+        assertThat(a.stats()).containsEntry("retention_changes_total", changes + 1);
+        cluster.nodes().forEach(node -> cluster.cut(deleter.endpoint(), node.endpoint()));
+        a.pause();
+        cluster.runFor(ofSeconds(15));
+        assertThat(stream.readAll()).containsExactly("0", "1");
+
+        a.endpoint().to(cluster.registry().endpoint()).mend();
+        a.resume();
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(stream.readAll()).containsExactly("0", "1");
+        cluster.healAndVerify();
+    }
+
     /** An append gets in while the leader makes sure of the registry, which fails as soon as the change is answered. */
     @Test
     void aConflictIsNotAnsweredUntilTheStreamIsOpenAgain() {
