@@ -192,7 +192,7 @@ class ChangeInDoubtTest {
     @Test
     void aTruncationThatIsHeldUpOnItsWayToTheRegistryIsShutOutByTheOtherMembers() {
         a.endpoint().to(cluster.registry().endpoint()).cut(Wire.Cut.HOLDS);
-        long changes = a.stats().get("retention_changes_total");
+        long changes = a.stats().getOrDefault("retention_changes_total", 0L);
         deleter.retain(stream, Request.ANY_POSITION, Kind.TRUNCATE.change(), _ -> {});
         cluster.runFor(ofMillis(200));
         assertThat(a.stats()).containsEntry("retention_changes_total", changes + 1);
