@@ -145,6 +145,21 @@ class FrozenStreamIssues {
     }
 
     @Test
+    void aSoleOwnerDoesNotWaitForADeadTargetThoughItsWitnessesTestifyOnlyAfterItsBoot() {
+        cluster.runFor(ofSeconds(3));
+        stream.appendAndAwaitAck(Move.TOO_LONG_TO_SKIP_SYNC);
+        new Move(cluster, stream, "a", "b", "c").runTo(Move.Step.JOINT);
+        Stream.of("a", "c").map(cluster::node).forEach(SimNode::crash);
+        Stream.of("b", "d").map(cluster::node).forEach(SimNode::pause);
+        cluster.node("a").start();
+        cluster.runUntil(cluster.node("a")::isServing);
+        Stream.of("b", "d").map(cluster::node).forEach(SimNode::resume);
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(cluster.await(stream.append("after"))).isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    @Test
     void aStreamAtFactorOneMovesThoughItsOwnerReachesNoOtherNode() {
         cluster.isolate("a");
         stream.moveTo("b");
