@@ -74,7 +74,9 @@ async def tail_resumes_after_a_recovery(o):
         c, node = o.c, o.node()
         stream = await o.own_stream(1, [node], recorded=False)
         backup = await node.copy_disk()
+        # A witness keeps the last event, and a recovery takes that if it follows what the copy holds.
         await o.post(stream, "seen")
+        await o.post(stream, "seen too")
         await node.stop()
         await node.swap_disk()
         node.start("--replace-lost-disk")
