@@ -479,3 +479,14 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A stream that was being written did not move over long links](written-stream-does-not-move-over-long-links.md)
 - [A zone that lost the registry was relayed late](zone-reaches-the-registry-late.md)
 - [One slow member made every attempt at a move hold appends, in vain](slow-member-stalls-a-move.md)
+- [A few calls that waited for a slow node were refused](a-few-waiting-calls-are-refused.md)
+- [A node whose links had all become long kept its streams](far-node-keeps-leading.md)
+- [A first set of metadata lifted a limit that its caller had not seen](first-set-of-metadata-lifts-a-limit.md)
+- [An idle client whose nodes had all moved tried every old address](idle-client-tries-every-old-address.md)
+- [The Java client's conditional set of metadata met a conflict for ever](java-set-of-metadata-conflicts-for-ever.md)
+- [One late first pong delayed a client's next failover](late-first-pong-delays-a-failover.md)
+- [A restart or a second vouch let a peer join the history of a false vouch](later-start-hides-a-false-vouch.md)
+- [A live tail fell silent behind slow readers of history](live-tail-starves-behind-readers-of-history.md)
+- [Three gaps in the evidence against old disks](three-gaps-in-the-evidence-of-old-disks.md)
+- [A truncation that ended "unknown" took effect only when its leader returned](truncation-waits-for-its-dead-leader.md)
+- [A written stream did not move beside two slow members](two-slow-members-stop-a-move.md)
