@@ -26,7 +26,8 @@ final class Attempts {
     /** The highest id that has had an answer. Requests leave in the order of their ids, so the node has read up to it. */
     private long answeredId;
 
-    private long answeredIdAtLastTick;
+    /** Whether the node has shown, since the last tick, that it has read further. */
+    private boolean reading;
 
     long nextId() {
         return ++lastId;
@@ -77,7 +78,13 @@ final class Attempts {
 
     /** The node has answered something with that id. */
     void heardOf(long id) {
+        reading |= id > answeredId;
         answeredId = Math.max(answeredId, id);
+    }
+
+    /** The node has read more, though perhaps no whole request. */
+    void noteReading() {
+        reading = true;
     }
 
     /** Takes the answer to an attempt that was given up. The one that replaced it will be answered too, but can say no better. */
@@ -108,8 +115,8 @@ final class Attempts {
      * @param inLongMessage whether bytes have passed since the last tick with no answer complete. Any answer may be in that message, or behind it
      */
     List<Call> expire(long nowMillis, boolean inLongMessage) {
-        boolean moving = answeredId > answeredIdAtLastTick;
-        answeredIdAtLastTick = answeredId;
+        boolean moving = reading;
+        reading = false;
         if (sent.isEmpty() && abandoned.isEmpty()) {
             return List.of();
         }

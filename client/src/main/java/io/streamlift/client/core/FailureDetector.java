@@ -28,6 +28,7 @@ final class FailureDetector {
     private int leastRoundTripTicks;
     private int silentTicks;
     private int ticksSincePing;
+    private int clocksSincePing;
     private int reconnectGapTicks;
     private boolean pinged;
     private boolean usedSincePing;
@@ -54,8 +55,15 @@ final class FailureDetector {
         silentTicks = 0;
     }
 
+    void clockTold() {
+        clocksSincePing++;
+    }
+
     void ponged() {
-        if (pinged) {
+        // A node tells its clock over once a second while a long frame is arriving. A ping behind that has not timed
+        // the path.
+        boolean stoodBehindLongFrame = clocksSincePing > 1 + ticksSincePing / Dispatcher.ticks(1_000);
+        if (pinged && !stoodBehindLongFrame) {
             roundTripTicks[(int) (pongs++ % ROUND_TRIPS_KEPT)] = ticksSincePing;
             leastRoundTripTicks = Arrays.stream(roundTripTicks).min().orElseThrow();
         }
@@ -94,6 +102,7 @@ final class FailureDetector {
             pinged = true;
             usedSincePing = false;
             ticksSincePing = 0;
+            clocksSincePing = 0;
         }
         return due;
     }

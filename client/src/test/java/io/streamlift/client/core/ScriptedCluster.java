@@ -72,6 +72,9 @@ final class ScriptedCluster implements Transport {
         /** If positive, the link to it takes this long for each append, and keeps what is sent after it waiting. */
         long millisPerAppend;
 
+        /** Whether it tells its clock while such an append is arriving, which released nodes do not. */
+        boolean showsProgress;
+
         Response.Window window = new Response.Window(Response.Window.MOST, 1_024, false);
         Function<Request, List<Response>> script = request -> List.of();
 
@@ -182,6 +185,10 @@ final class ScriptedCluster implements Transport {
                     request instanceof Request.Append append ? append.events().sizeBytes() : 0;
             unwrittenBytes += bytes;
             busyUntilMillis = Math.max(busyUntilMillis, now) + (bytes > 0 ? node.millisPerAppend : 1);
+            for (long left = node.millisPerAppend - 100; left > 0 && bytes > 0 && node.showsProgress; left -= 100) {
+                tasks.add(
+                        new Task(busyUntilMillis - left, sequence++, () -> deliver(List.of(new Response.Clock(now)))));
+            }
             tasks.add(new Task(busyUntilMillis, sequence++, () -> {
                 unwrittenBytes -= bytes;
                 deliver(node.serve(request));

@@ -89,6 +89,20 @@ class SlowLinkTest {
     }
 
     @Test
+    void longAppendsCrossANarrowLinkOnceEachAndOnOneConnection() {
+        far.millisPerAppend = 8_000;
+        far.showsProgress = true;
+        int connections = cluster.connectionsOpened;
+
+        for (int i = 0; i < 6; i++) {
+            assertThat(cluster.append()).isInstanceOf(Response.Appended.class);
+        }
+
+        assertThat(cluster.takePath()).hasSize(6).containsOnly("1");
+        assertThat(cluster.connectionsOpened).isEqualTo(connections);
+    }
+
+    @Test
     void aReadWaitsForAPageThatIsStillArriving() {
         far.millisPerAppend = 0;
         far.saysNothing();

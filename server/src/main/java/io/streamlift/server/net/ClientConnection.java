@@ -57,6 +57,9 @@ final class ClientConnection extends Connection implements ClientLink {
     /** How long a client may hold memory without finishing a frame, or without taking an answer. */
     private static final long STALL_MILLIS = 30_000;
 
+    /** Well within the silence after which a client gives a node up, even if some packets are sent again. */
+    private static final long PROGRESS_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     /** Serving a request takes about as long as this many bytes of events do, however short it is. */
     private static final int REQUEST_WEIGHT_BYTES = 256;
 
@@ -104,6 +107,11 @@ final class ClientConnection extends Connection implements ClientLink {
     private volatile boolean closed;
     private Endpoint.@Nullable Session session;
     private int unfinishedBytes;
+    private long acceptedNanos;
+
+    /** When the unfinished frame began, or its client was last shown that it is arriving. */
+    private long progressShownNanos;
+
     private boolean readProgress = true;
     private boolean writeProgress = true;
 
@@ -138,6 +146,8 @@ final class ClientConnection extends Connection implements ClientLink {
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
         session = node.connect(this);
+        // After the session has started its clock, so that a reading from here is never ahead of that.
+        acceptedNanos = System.nanoTime();
         if (!caller.equals(Caller.UNLIMITED)) {
             gate.holdAfterPause().ifPresent(hold -> context.pipeline().addBefore(context.name(), null, hold));
         }
@@ -215,13 +225,28 @@ final class ClientConnection extends Connection implements ClientLink {
 
     @Override
     void afterRead() {
+        boolean wasUnfinished = unfinishedBytes > 0;
         holdUnfinished(closed ? 0 : frames.heldBytes());
+        if (unfinishedBytes > 0) {
+            showProgress(wasUnfinished);
+        }
         if (unfinishedBytes > FRAME_ALLOWANCE_BYTES) {
             // Each part counts as progress, since evicting by age would let no large frame finish under overload.
             // It counts only after the growth, so that among busy connections the one that asks for more gives way.
             held.identifyAs(slot);
         }
         updateReading();
+    }
+
+    /** Tells the clock to a client whose frame arrives slowly. Its ping is behind that frame, so it would take the node for dead. */
+    private void showProgress(boolean frameHadBegun) {
+        long nowNanos = System.nanoTime();
+        if (!frameHadBegun) {
+            progressShownNanos = nowNanos;
+        } else if (nowNanos - progressShownNanos >= PROGRESS_NANOS && unsentBytes.get() == 0) {
+            progressShownNanos = nowNanos;
+            send(List.of(new Response.Clock(TimeUnit.NANOSECONDS.toMillis(nowNanos - acceptedNanos))));
+        }
     }
 
     @Override

@@ -43,6 +43,7 @@ import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
@@ -330,6 +331,23 @@ class TransportTest {
     }
 
     @Test
+    void aClientHearsFromTheNodeWhileItsFrameArrivesSlowly() throws Exception {
+        port.serve(receiver);
+        byte[] frame = Frames.wrap(new byte[1 << 20]);
+        try (Socket client = greet()) {
+            FutureTask<byte[]> heard = new FutureTask<>(() -> readFrame(client));
+            Thread.ofPlatform().start(heard);
+            for (int part = 0; part < 500 && !heard.isDone(); part++) {
+                client.getOutputStream().write(frame, part * 1_000, 1_000);
+                Thread.sleep(20);
+            }
+
+            assertThat(heard).isDone();
+            assertThat(ClientCodec.decodeResponses(heard.get())).singleElement().isInstanceOf(Response.Clock.class);
+        }
+    }
+
+    @Test
     void aFrameThatIsStillArrivingOutlastsNewerOnesThatHaveStalled() throws Exception {
         port.serve(receiver);
         byte[] frame = Frames.wrap(new byte[Limits.MAX_FRAME_BYTES]);
@@ -356,7 +374,11 @@ class TransportTest {
             receiver.sessionClosed.await();
 
             steady.getOutputStream().write(frame, start, frame.length - start);
-            assertThat(ClientCodec.decodeResponses(readFrame(steady))).isNotEmpty();
+            List<Response> answers;
+            do {
+                answers = ClientCodec.decodeResponses(readFrame(steady));
+                assertThat(answers).isNotEmpty();
+            } while (answers.getFirst() instanceof Response.Clock);
         }
     }
 
