@@ -1,6 +1,8 @@
 package io.streamlift.client.core;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Queue;
 
 /**
  * When to ping a node, and what its silence means. Silence is counted in ticks, not read from the clock: a client that was
@@ -16,18 +18,28 @@ final class FailureDetector {
     /** A busy link is never silent, but its pongs are how a new view is noticed. */
     private static final int TICKS_BETWEEN_PINGS = Dispatcher.ticks(1_000);
 
+    private static final int TICKS_TO_REPEAT_PING = Dispatcher.ticks(300);
     private static final int MAX_TICKS_BETWEEN_RECONNECTS = Dispatcher.ticks(500);
 
     /** So many pongs in a row must be late to show a long way, and not a pause of the node. */
     private static final int ROUND_TRIPS_KEPT = 3;
 
+    /** The very last may reach the node just too late for a short spell between two pauses. */
+    private static final int REPEATS_KEPT = 2;
+
+    private record Repeat(long id, long tick) {}
+
+    private final Queue<Repeat> repeats = new ArrayDeque<>(REPEATS_KEPT);
+
     /** Of this connection's last pings, in a ring. Its greeting stands in for those that have yet to be made. */
     private final int[] roundTripTicks = new int[ROUND_TRIPS_KEPT];
 
-    private long pongs;
+    private int latest;
     private int leastRoundTripTicks;
     private int silentTicks;
     private int ticksSincePing;
+    private long tick;
+    private long pingId;
     private int clocksSincePing;
     private int reconnectGapTicks;
     private boolean pinged;
@@ -36,11 +48,11 @@ final class FailureDetector {
     void tick() {
         silentTicks++;
         ticksSincePing++;
+        tick++;
     }
 
     /** A connection has been begun or closed. */
     void restart() {
-        pongs = 0;
         leastRoundTripTicks = 0;
         pinged = false;
         silentTicks = 0;
@@ -59,20 +71,38 @@ final class FailureDetector {
         clocksSincePing++;
     }
 
-    void ponged() {
-        // A node tells its clock over once a second while a long frame is arriving. A ping behind that has not timed
-        // the path.
-        boolean stoodBehindLongFrame = clocksSincePing > 1 + ticksSincePing / Dispatcher.ticks(1_000);
-        if (pinged && !stoodBehindLongFrame) {
-            roundTripTicks[(int) (pongs++ % ROUND_TRIPS_KEPT)] = ticksSincePing;
-            leastRoundTripTicks = Arrays.stream(roundTripTicks).min().orElseThrow();
+    void ponged(long id) {
+        if (pinged && id >= pingId) {
+            pinged = false;
+            if (!stoodBehindLongFrame()) {
+                latest = (latest + 1) % ROUND_TRIPS_KEPT;
+                setLatestRoundTrip(ticksSincePing);
+            }
         }
-        pinged = false;
+        for (Repeat repeat : repeats) {
+            if (repeat.id() == id) {
+                setLatestRoundTrip((int) Math.min(roundTripTicks[latest], tick - repeat.tick()));
+            }
+        }
+    }
+
+    private void setLatestRoundTrip(int ticks) {
+        roundTripTicks[latest] = ticks;
+        leastRoundTripTicks = Arrays.stream(roundTripTicks).min().orElseThrow();
+    }
+
+    /** A node tells its clock over once a second while a long frame is arriving. A ping behind that has not timed the path. */
+    private boolean stoodBehindLongFrame() {
+        return clocksSincePing > 1 + ticksSincePing / Dispatcher.ticks(1_000);
     }
 
     /** How long a pong may be owed before the node is suspect. */
     long suspectMillis() {
-        return Math.min(CLOSE_MILLIS / 2, Math.max(SUSPECT_MILLIS, roundTripMillis() * 3 / 2));
+        return Math.min(CLOSE_MILLIS / 2, Math.max(SUSPECT_MILLIS, withMargin(roundTripMillis())));
+    }
+
+    private static long withMargin(long roundTripMillis) {
+        return roundTripMillis * 3 / 2;
     }
 
     /** The shortest of the last few, or 0 before the first. */
@@ -93,18 +123,33 @@ final class FailureDetector {
         return pinged ? Math.min(silentTicks, ticksSincePing) * Dispatcher.TICK_MILLIS : 0;
     }
 
-    boolean takeTurnToPing(boolean hasCalls, boolean hasTails) {
-        boolean due = !pinged
-                && ((hasCalls && Math.min(silentTicks, ticksSincePing) >= TICKS_TO_PING_FOR_CALLS)
-                        || (hasTails && silentTicks >= TICKS_TO_PING_FOR_TAILS)
-                        || (usedSincePing && ticksSincePing >= TICKS_BETWEEN_PINGS));
-        if (due) {
-            pinged = true;
-            usedSincePing = false;
-            ticksSincePing = 0;
-            clocksSincePing = 0;
+    /**
+     * After a long round trip, the next ping is repeated until it is answered. A node that was only paused answers the last repeat
+     * at once, and so is not taken for a far one however often it pauses.
+     */
+    boolean isPingDue(boolean hasCalls, boolean hasTails) {
+        if (pinged) {
+            return ticksSincePing % TICKS_TO_REPEAT_PING == 0
+                    && withMargin(roundTripTicks[latest] * Dispatcher.TICK_MILLIS) > SUSPECT_MILLIS;
         }
-        return due;
+        return (hasCalls && Math.min(silentTicks, ticksSincePing) >= TICKS_TO_PING_FOR_CALLS)
+                || (hasTails && silentTicks >= TICKS_TO_PING_FOR_TAILS)
+                || (usedSincePing && ticksSincePing >= TICKS_BETWEEN_PINGS);
+    }
+
+    void pingSent(long id) {
+        if (pinged) {
+            if (repeats.size() == REPEATS_KEPT) {
+                repeats.remove();
+            }
+            repeats.add(new Repeat(id, tick));
+            return;
+        }
+        pinged = true;
+        pingId = id;
+        usedSincePing = false;
+        ticksSincePing = 0;
+        clocksSincePing = 0;
     }
 
     boolean takeTurnToReconnect() {

@@ -69,6 +69,9 @@ final class ScriptedCluster implements Transport {
         boolean cutFromPeers;
         long directLagMillis;
 
+        /** It is paused, and runs only for an instant at each multiple of this. */
+        long runsEveryMillis = 1;
+
         /** If positive, the link to it takes this long for each append, and keeps what is sent after it waiting. */
         long millisPerAppend;
 
@@ -212,7 +215,8 @@ final class ScriptedCluster implements Transport {
         void deliver(List<Response> responses) {
             if (!responses.isEmpty()) {
                 long lagMillis = oneWayMillis + (dialled.equals(node) ? node.directLagMillis : 0);
-                tasks.add(new Task(now + lagMillis, sequence++, () -> inbound.received(responses)));
+                long pausedMillis = Math.floorMod(-now, node.runsEveryMillis);
+                tasks.add(new Task(now + pausedMillis + lagMillis, sequence++, () -> inbound.received(responses)));
             }
         }
     }

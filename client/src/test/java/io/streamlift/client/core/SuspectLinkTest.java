@@ -151,6 +151,21 @@ class SuspectLinkTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {1_500, 4_000, 9_000})
+    void aNodeThatPausesAgainAndAgainIsNotTakenForAFarOne(int pauseMillis) {
+        List.of(1, 2, 3).forEach(id -> cluster.node(id).appends());
+        cluster.append();
+        silent.runsEveryMillis = pauseMillis;
+
+        for (int i = 0; cluster.nowMillis() < 10L * pauseMillis; i++) {
+            long beganMillis = cluster.nowMillis();
+            cluster.await(cluster.startAppend(StreamName.of("s" + i), Request.ANY_POSITION));
+            assertThat(cluster.nowMillis() - beganMillis).isLessThan(1_000);
+            cluster.run(100);
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {3, 10, 60})
     void anIdleClientWhoseNodesHaveAllMovedSoonAsksItsSeeds(int nodes) {
         ScriptedCluster moved = new ScriptedCluster(nodes);
