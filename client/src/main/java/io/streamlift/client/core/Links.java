@@ -148,9 +148,27 @@ final class Links {
 
     /** Whether the stream's every majority has a slow node, so that another leader would serve it no better. */
     boolean areMostMembersSlow(StreamCall call) {
+        return likelyMembersOf(call).majority(this::isSlow);
+    }
+
+    /** Whether the node's round trip is long, and the stream may have a majority that is not known to be even half as far. */
+    boolean isFartherThanMostMembers(int node, StreamCall call) {
+        long farMillis = roundTripMillis(node);
+        return farMillis >= FailureDetector.SUSPECT_MILLIS
+                && call.mayBeServedElsewhere()
+                && likelyMembersOf(call)
+                        .majority(member -> isUsable(member) && 2 * roundTripMillis(member) < farMillis);
+    }
+
+    private long roundTripMillis(int node) {
+        Link link = existing(node);
+        return link == null ? 0 : link.roundTripMillis();
+    }
+
+    private NodeList likelyMembersOf(StreamCall call) {
         NodeList quorum = call.route.quorum();
         // A stream that had one copy may have been given more, most likely on its slot.
-        return (quorum.size() > 1 ? quorum : requireNonNull(view).slotOf(call.stream)).majority(this::isSlow);
+        return quorum.size() > 1 ? quorum : requireNonNull(view).slotOf(call.stream);
     }
 
     private boolean isSlow(int node) {

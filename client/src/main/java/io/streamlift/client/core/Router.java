@@ -64,6 +64,10 @@ final class Router {
         int first = firstChoice(call);
         boolean usable = links.need(first);
         call.awaitsCreation &= usable;
+        if (usable && !call.avoidedFarNode && links.isFartherThanMostMembers(first, call)) {
+            call.avoidedFarNode = true;
+            passOver(call, first);
+        }
         boolean hasTurn = call.vouchedFor || !call.tried.contains(first);
         call.vouchedFor = false;
         if (hasTurn && usable) {

@@ -33,6 +33,9 @@ abstract class StreamCall extends Call {
     /** Whether its home is waiting for the registry to create it. Insisting elsewhere would have it created there. */
     boolean awaitsCreation;
 
+    /** Whether it has asked the near members before a far leader, which may have yielded to them. It does so only once. */
+    boolean avoidedFarNode;
+
     /** How many outsiders have been asked, so that each time it is another. */
     int detours;
 

@@ -103,6 +103,35 @@ class SlowLinkTest {
     }
 
     @Test
+    void nearMembersAreAskedBeforeAFarHome() {
+        lengthenEveryPathToIt();
+        cluster.node(2).appends();
+
+        long beganMillis = cluster.nowMillis();
+        assertThat(cluster.append()).isInstanceOf(Response.Appended.class);
+        assertThat(cluster.nowMillis() - beganMillis).isLessThan(100);
+    }
+
+    @Test
+    void aFarHomeIsStillReadIfTheyNameIt() {
+        lengthenEveryPathToIt();
+        far.answers(request -> new Response.Page(request.id(), 0, ScriptedCluster.events(1)));
+
+        cluster.client.read(STREAM, 0, 1, false, Integer.MAX_VALUE, 2_500, answers::add);
+
+        assertThat(cluster.await(answers)).isInstanceOf(Response.Page.class);
+    }
+
+    private void lengthenEveryPathToIt() {
+        far.millisPerAppend = 0;
+        far.directLagMillis = 2_000;
+        List.of(2, 3).forEach(id -> cluster.node(id).cutFromPeers = true);
+        for (int i = 0; i < 5; i++) {
+            cluster.append();
+        }
+    }
+
+    @Test
     void aReadWaitsForAPageThatIsStillArriving() {
         far.millisPerAppend = 0;
         far.saysNothing();
