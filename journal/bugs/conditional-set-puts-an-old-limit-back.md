@@ -17,7 +17,7 @@ Comparing only the stored limits with those in force would not do. A program cou
 
 A set that expects "no stream" had [the same fault](first-set-of-metadata-lifts-a-limit.md).
 
-**Not covered.** Before `cluster finalize`, the Java client's conditional set can still put an old limit back, as in 70ac8b2b. A fix for that [was undone](java-set-of-metadata-conflicts-for-ever.md).
+The Java client's data need not name the limits. So before `cluster finalize`, its conditional set that changes them must expect a hashed revision after any new epoch, even that of a move. [Its get shows that](java-set-of-metadata-conflicts-for-ever.md).
 
 **Tests.** `StreamMetadataTest.limitsThatAreChangedInAnotherWayMakeARevision` and `MetadataTest.aFirstSetDoesNotPutBackALimitThatHasChangedSinceItsGet`, with the cases after it.
 

@@ -12,7 +12,7 @@ A restored stream with limits gets the receipt too, since a backup does not say 
 A get leaves no trace, so the stale set cannot be told from one that is meant to replace such a limit unseen. Any fix refuses both, though 70ac8b2b accepts the second.
 Judging by the epoch was rejected, since a move raises that too. So was comparing with the prefix's default, which may have changed.
 
-**What is left.** The Java client's get shows only stored revisions, so the same rule would [refuse it for ever](java-set-of-metadata-conflicts-for-ever.md). Two ways around that were worked out and not built.
+**What is left.** The Java client's get finds nothing there, so the same rule would [refuse it for ever](java-set-of-metadata-conflicts-for-ever.md). Two ways around that were worked out and not built.
 Its get could show the interim revision, but it is documented to be empty until a set, and would differ after a restore. The registry could store a real revision, but after a rollout every backup would then fetch, and every restore set, the metadata of millions of streams one by one.
 `first-metadata-set-lifts-a-new-limit` shows it.
 

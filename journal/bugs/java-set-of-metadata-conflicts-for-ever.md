@@ -6,10 +6,10 @@
 
 **Cause.** [An earlier fix](conditional-set-puts-an-old-limit-back.md) took any epoch since the last set for a change of limits, and asked for the interim revision. Only gRPC's get shows that.
 
-**Fix.** That part is undone. A caller is held only to the revisions that its own get shows, which for the Java client are the stored ones.
+**Fix.** The Java client's get shows it too, and one method decides for both the get and the set.
 
-Telling a move from a change of limits would not have been enough. After a real change the get still gives the same revision, so a stale set and a fresh one are the same request.
+**A failed attempt.** The first fix took the check out. That brought back the stale set that deletes events, which is worse than a conflict.
 
-**Test.** `MetadataTest.theJavaClientMayExpectWhatItsGetGaveAfterAMove`. It replaces the case that asked for the conflict.
+**Tests.** `MetadataTest.theJavaClientMayExpectWhatItsGetGaveAfterAMove` and `norDoesItAfterAGetThatFollowedAMove`.
 
-**Cost.** Until `cluster finalize`, the Java client's set replaces a limit that changed after its get, as in 70ac8b2b.
+**Cost.** A get that finds metadata asks the registry three or four times. Until `cluster finalize` its revision may be above 2⁵², and a program that remembers the revision of its last set must get it again after a move.

@@ -4,12 +4,15 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.MetadataReceipt;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamMetadata;
+import io.streamlift.protocol.stream.StreamName;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -92,12 +95,53 @@ public final class MetadataAccess {
         return Math.max(0, nextStored - ((nextStored - interim) & STORED_BITS));
     }
 
-    /** Empty if none has been set, or the stream has been deleted for good. */
+    /**
+     * Empty if none has been set, or the stream has been deleted for good. Before the third cluster version, its position is an
+     * {@linkplain #interimRevision interim revision} once the stream's record has changed since it was set.
+     */
     public CompletableFuture<Optional<StoredEvent>> get() {
-        return ask(null).thenCompose(this::latestOf);
+        Steps steps = new Steps(client);
+        return ask(null)
+                .thenCompose(known -> latestOf(known)
+                        .thenCompose(latest -> latest.isEmpty()
+                                ? completedFuture(latest)
+                                : atRevisionToExpect(steps, known, latest.get()).thenApply(Optional::of)));
     }
 
-    /** Reads the revisions as a stream that keeps only its last event. */
+    private CompletableFuture<StoredEvent> atRevisionToExpect(
+            Steps steps, RegistryReply.Metadata known, StoredEvent latest) {
+        return steps.client()
+                .admin()
+                .send(new AdminRequest.Describe(StreamName.of(stream)), RegistryReply.Records.class)
+                .thenApply(reply -> reply.records().get(0))
+                .thenCompose(record -> steps.client()
+                        .metadata(stream)
+                        .mayHaveMissedNewLimits(known, record.epoch())
+                        .thenApply(mayHave -> mayHave
+                                ? new StoredEvent(
+                                        interimRevision(latest.position() + 1, record.retention()),
+                                        latest.timeMillis(),
+                                        latest.event())
+                                : latest));
+    }
+
+    /**
+     * For metadata whose data need not name the limits. Before the third version a change of them makes no revision, so any epoch since
+     * the last set may have been one. A get and a set both ask this, so a set may always expect what a get has just shown.
+     */
+    CompletableFuture<Boolean> mayHaveMissedNewLimits(RegistryReply.Metadata known, int epoch) {
+        StreamMetadata latest = known.latest();
+        return ask(latest == null ? null : latest.event().id()).thenCompose(reply -> {
+            MetadataReceipt receipt = reply.receipt();
+            return receipt != null && receipt.epoch() >= epoch
+                    ? completedFuture(false)
+                    : client.admin()
+                            .send(new AdminRequest.GetVersions(), RegistryReply.Versions.class)
+                            .thenApply(versions -> versions.versions().cluster() < ClusterVersion.THIRD);
+        });
+    }
+
+    /** Reads the stored revisions as a stream that keeps only its last event. */
     public CompletableFuture<List<StoredEvent>> read(long from, int limit, boolean backward) {
         return ask(null).thenCompose(known -> revisionsIn(known, from, limit, backward));
     }
@@ -142,7 +186,8 @@ public final class MetadataAccess {
 
     /** Puts back what {@link #get} gave, with its time, and with its revision unless the stream is past that. It changes no limit. */
     public CompletableFuture<Long> restore(StoredEvent saved) {
-        var metadata = new StreamMetadata(saved.position(), saved.timeMillis(), saved.event());
+        long revision = isInterimRevision(saved.position()) ? (saved.position() - 1) & STORED_BITS : saved.position();
+        var metadata = new StreamMetadata(revision, saved.timeMillis(), saved.event());
         return new MetadataSet(
                         client,
                         stream,

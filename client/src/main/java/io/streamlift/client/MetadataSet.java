@@ -99,21 +99,20 @@ final class MetadataSet {
             Event last = latest != null
                     ? latest.event()
                     : oldSets.isEmpty() ? null : oldSets.get(0).event();
-            return isOutdated(last, kept.retention())
-                    .thenCompose(isOutdated -> proposeIfExpected(kept, revision + 1, isOutdated));
+            CompletableFuture<Boolean> outdated = showsLimits != null
+                    ? isOutdated(last, kept.retention(), showsLimits)
+                    : revision >= 0 && expected == revision + 1
+                            ? steps.client().metadata(stream).mayHaveMissedNewLimits(known, kept.epoch())
+                            : completedFuture(false);
+            return outdated.thenCompose(isOutdated -> proposeIfExpected(kept, revision + 1, isOutdated));
         });
     }
 
-    /**
-     * Whether the limits have changed since the last revision, or since the stream's creation if it has none. Only a caller that shows
-     * interim revisions is held to that, since no other could learn what to expect instead.
-     */
-    private CompletableFuture<Boolean> isOutdated(@Nullable Event last, Retention limits) {
-        if (showsLimits == null) {
-            return completedFuture(false);
-        }
+    /** Whether the limits have changed since the last revision, or since the stream's creation if it has none. */
+    private CompletableFuture<Boolean> isOutdated(
+            @Nullable Event last, Retention limits, BiPredicate<Event, Retention> shows) {
         if (last != null) {
-            return completedFuture(!showsLimits.test(last, limits));
+            return completedFuture(!shows.test(last, limits));
         }
         return expected != 0 || limits.hasLimitsOf(Retention.EVERYTHING)
                 ? completedFuture(false)

@@ -88,8 +88,8 @@ record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
 
     /** The extent of {@code $$name}, as a stream that keeps its last event. */
     static CompletableFuture<Kept> kept(StreamliftClient client, String stream) {
-        return client.metadata(stream).get().thenApply(latest -> {
-            long next = latest.map(last -> last.position() + 1).orElse(0L);
+        return client.metadata(stream).read(StreamliftClient.END, 1, true).thenApply(latest -> {
+            long next = latest.isEmpty() ? 0 : latest.getFirst().position() + 1;
             return new Kept(Math.max(0, next - 1), next, Retention.EVERYTHING, 1);
         });
     }

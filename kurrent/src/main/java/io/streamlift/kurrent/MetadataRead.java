@@ -87,9 +87,8 @@ record MetadataRead(StreamliftClient client, String stream, long from, int limit
         }
         shown.set(index, corrected);
         // The limits belong to that revision only if no other has been set since.
-        return client.metadata(stream).get().thenCompose(latest -> {
-            long revision = latest.map(StoredEvent::position).orElse(NO_REVISION);
-            if (revision == newest.position()) {
+        return Metadata.kept(client, stream).thenCompose(revisions -> {
+            if (revisions.nextPosition() - 1 == newest.position()) {
                 return completedFuture(shown);
             }
             boolean missedIt = backward ? from == StreamliftClient.END : page.isEmpty();
