@@ -23,6 +23,8 @@ Every rule is needed: each model fails without it. But five of the six held only
 | `generations`, `UNFINISHED` | A restore breaks off, and the application appends below its cut. | Open |
 | `generations`, `LATE_RECOVERY` | A bare position is from a recovery after the backup. Nothing in the backup can show that. | No fix is possible |
 
+Two rules that came later were modelled in the same way, and showed nothing new: the refusal of a peer that has copies to free, and the notice of a truncation.
+
 ## Wrong guesses
 
 - A boot names no closing of a retired node, and a witness stores statements from any sender. That looked like a way for a retired owner to go on acknowledging. It is not, since `PeerOutbox` sends nothing to a retired node.

@@ -1,6 +1,7 @@
 /*
  * What a starting node has heard, held against a vouch (DiskVerification.takeHeard). A stream's last event is on B and C alone when all
  * three members stop. B returns on its true disk or on an old copy, and the operator may vouch for it. C has saved how far it heard B come.
+ * Repair may replace C. B may be retired, but not by force, which the operator is to use only after saving C's copy.
  *
  * C must not boot into a stream that has gone on without the event. A false vouch must be exposed once C has asked to start.
  * A true one must stop nobody. Once C has booted beside the exposed node, it must be able to restart.
@@ -11,7 +12,10 @@
 #ifndef VOUCHES
 #define VOUCHES 2
 #endif
-/* This lifts an assumption of the rule. */
+/* Each of these lifts an assumption of the rule. */
+#ifndef EARLY_RETIREMENT
+#define EARLY_RETIREMENT 0 /* B may be retired before C first asks to start. */
+#endif
 #ifndef UNHEARD
 #define UNHEARD 0 /* A may serve with B though it has been cut off from the registry since before B's boot. */
 #endif
@@ -25,6 +29,8 @@
 #define COUNTS_FROM_THE_LATEST_BOOT 7
 #define KEEPS_ONE_VOUCH 8
 #define JUDGES_EVERY_RESTART 9
+#define LEFT_COPY_IS_IGNORED 10
+#define ANY_RETIREMENT_ADMITS 11
 #ifndef BREAK
 #define BREAK 0
 #endif
@@ -38,19 +44,21 @@
 #define STARTING 1
 #define RUNNING 2
 byte phase[2], boot = 1, position, restarts, vouches;
-bit isOld, goneOn, vouchWasUsed, cAsked, cBooted;
+bit isOld, elected, vouchWasUsed, cAsked, cBooted;
+#define goneOn (elected && isOld)
 
 /* The registry's rows. Of B's vouches only that for the end of boot 1 matters, and a boot of 0 stands for none. */
 typedef Watermark { byte ofBoot; byte at }
 Watermark unproven, vouchedFor;
-bit proven[2], whole[2], askerVouched[2], exposed;
+bit proven[2], whole[2], askerVouched[2], exposed, retired, cIsReplaced, cWasRefused;
 /* Whether the registry has heard A since B's latest boot, and since the one that was vouched for. */
 bit heardSinceBoot, heardSinceVouchedBoot;
 
 #define contradicts \
-  (vouchedFor.ofBoot == 1 && (TRUE_END > vouchedFor.at || BREAK == EQUAL_POSITION_EXPOSES) && BREAK != HEARD_IS_IGNORED)
+  (!retired && vouchedFor.ofBoot == 1 && (TRUE_END > vouchedFor.at || BREAK == EQUAL_POSITION_EXPOSES) && BREAK != HEARD_IS_IGNORED)
 /* B always passes the test, so the majority hangs on A. */
-#define mayHaveGoneOn (BREAK == COUNTS_FROM_THE_LATEST_BOOT -> heardSinceBoot : heardSinceVouchedBoot)
+#define majorityHasRun (BREAK == COUNTS_FROM_THE_LATEST_BOOT -> heardSinceBoot : heardSinceVouchedBoot)
+#define mayHaveGoneOn (cIsReplaced -> BREAK != LEFT_COPY_IS_IGNORED : majorityHasRun)
 #define admittedSinceExposure (cBooted && exposed && BREAK != JUDGES_EVERY_RESTART)
 
 inline standIn(n) {
@@ -95,7 +103,7 @@ inline cover(n) {
 
 #define member(n) \
   :: d_step { phase[n] == STOPPED -> phase[n] = STARTING; printf("> %c asks to start\n", 'A' + n) } \
-  :: d_step { phase[n] == STARTING && !(n == B && exposed) -> issueBoot(n); printf("> %c boots\n", 'A' + n) } \
+  :: d_step { phase[n] == STARTING && !(n == B && (exposed || retired)) -> issueBoot(n); printf("> %c boots\n", 'A' + n) } \
   :: d_step { mayRestart(n) -> restarts++; phase[n] = STOPPED; whole[n] = false; printf("> %c loses power\n", 'A' + n) } \
   :: d_step { mayRestart(n) -> restarts++; phase[n] = STOPPED; whole[n] = true; printf("> %c's process ends\n", 'A' + n) }
 
@@ -107,15 +115,18 @@ init {
   member(A) member(B)
   :: d_step { phase[A] == RUNNING && !heardSinceBoot -> hearA(); printf("> A's heartbeat arrives\n") }
   :: d_step { vouches < VOUCHES -> vouches++; cover(A); cover(B); printf("> the operator vouches\n") }
-  :: d_step { phase[A] == RUNNING && phase[B] == RUNNING && proven[A] && proven[B] && !goneOn && !cAsked && (heardSinceBoot || UNHEARD) ->
-       goneOn = isOld; printf("> A and B elect a leader\n") }
+  :: d_step { phase[A] == RUNNING && phase[B] == RUNNING && proven[A] && proven[B] && !elected && !cAsked && (heardSinceBoot || UNHEARD) ->
+       elected = true; printf("> A and B elect a leader\n") }
+  :: d_step { elected && !cBooted && !cIsReplaced -> cIsReplaced = true; printf("> repair replaces C\n") }
+  :: d_step { !retired && (cAsked || EARLY_RETIREMENT) && (!cWasRefused || BREAK == ANY_RETIREMENT_ADMITS) ->
+       retired = true; printf("> B is retired\n") }
   :: d_step { !cBooted || exposed ->
        cAsked = true;
        if
        :: contradicts && mayHaveGoneOn && !admittedSinceExposure && BREAK != ONLY_STOPS_THE_OLD_DISK ->
-            printf("> C is refused\n"); assert(isOld && !cBooted)
+            cWasRefused = true; printf("> C is refused\n"); assert(isOld && !cBooted)
        :: else -> cBooted = true; printf("> C boots\n"); assert(!goneOn)
        fi;
-       exposed = exposed || (contradicts && BREAK != ONLY_REFUSES_THE_START); assert(exposed == (isOld && vouchWasUsed)) }
+       exposed = exposed || (contradicts && BREAK != ONLY_REFUSES_THE_START); assert(retired || exposed == (isOld && vouchWasUsed)) }
   od
 }
