@@ -10,8 +10,12 @@
 
 **Wrong guess.** The first test of the second vouch passed without the fix. It vouched ten seconds after the start, when the two nodes had already proven each other, and such a vouch is not recorded.
 
-**Tests.** `FalseVouchTest`: `itIsKeptApartThoughTheOldDiskHasRestartedSinceItsPartnerStopped` and the three after it.
+**Tests.** `FalseVouchTest`: `itIsKeptApartThoughTheOldDiskHasRestartedSinceItsPartnerStopped` and the two after it.
 
 **Cost.** About 15 bytes in a node's row for each of its last 64 vouches, from the third cluster version. After a false vouch, the peer is also refused if the other two have run only one after the other, since the registry cannot tell that from a cut. A true vouch costs nothing.
 
-**What remains.** A peer that stays away through over 64 vouches cannot contradict the first. The cases in `PutBackIssues` are unchanged.
+**A repair hid it too.** The same outside test kept the peer away until repair had replaced it. No record listed it any more, so it was let in, and freed the only copy of the five events. It is now also refused if it has any copy to free.
+That alone was not enough in the simulator: the old disk's machine restarted, joined as a new node and so retired its old id, which let the peer in. While a peer is kept out, only `--force` now retires that id (`RetirementCheck.requireNoRefusedPeer`).
+The tests are `orThoughRepairHasReplacedIt` and `onlyForceRetiresTheOldDiskWhileThatKeepsThePeerOut`.
+
+**What remains.** A peer that stays away through over 64 vouches cannot contradict the first. One that first returns after the old disk's id has been retired is let in with no warning, and frees the copies that have left it (`PutBackIssues`). The retirement is what ends a refusal, so refusing that peer would need a new command. The earlier cases in `PutBackIssues` are unchanged.

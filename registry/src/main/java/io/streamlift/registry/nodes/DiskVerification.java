@@ -159,6 +159,7 @@ final class DiskVerification {
                         Stream.concat(peer.disk.owed.stream(), Stream.of(new OwedTestimony(0, NodeList.EMPTY, old))));
             }
             if (!admittedSinceExposure && mayHaveGoneOnWithout(node, peer, vouch.bootedMillis())) {
+                nodes.edit(peer.id()).disk.refusedPeers = peer.disk.refusedPeers.union(NodeList.of(node.id()));
                 refusal = "the vouch for node '" + peer.name() + "' was false: its disk ended at position "
                         + vouched.position() + ", and this node saw it reach " + heard.position()
                         + ". Streams that the two share may have gone on without acknowledged events that this directory has."
@@ -170,6 +171,10 @@ final class DiskVerification {
     }
 
     private boolean mayHaveGoneOnWithout(NodeEntry away, NodeEntry vouched, long sinceMillis) {
+        if (away.toDrop > 0) {
+            // A stream that has left it no longer shows whom it was shared with, and the node would free its copy.
+            return true;
+        }
         IntPredicate hasRunSince = id -> id != away.id() && nodes.get(id).heardMillis >= sinceMillis;
         return tables.census.sum(shape -> shape.lists(away.id())
                         && shape.lists(vouched.id())

@@ -2,6 +2,7 @@ package io.streamlift.registry.nodes;
 
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.RegistryReply.Probe;
+import io.streamlift.registry.command.Rejection;
 import io.streamlift.registry.table.Departure;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
@@ -42,6 +43,17 @@ public final class RetirementCheck {
                 .mapToLong(Departure::probe)
                 .findAny()
                 .orElse(NOT_PROBED);
+    }
+
+    /** A retirement lets those peers start, and they may then free the only copies of acknowledged events. So that takes force. */
+    public void requireNoRefusedPeer(NodeEntry node) {
+        int peer = node.disk.refusedPeers.first(id -> !nodes.get(id).isRetired());
+        if (peer != NodeList.NOBODY) {
+            throw new Rejection("the vouch for node '" + node.name() + "' was false, and the directory of node '"
+                    + nodes.get(peer).name() + "' may have the only copies of acknowledged events. Save those with"
+                    + " `streamlift backup salvage`, and then run `streamlift node retire " + node.name()
+                    + " --force`");
+        }
     }
 
     /** Notes that the asker has been told to try again, and probes the node's peers if it was the first time. */

@@ -57,6 +57,7 @@ final class ClusterCommands {
         String asker = "ticket " + firstTicket;
         SoleCopies dependents = new SoleCopies(tables, node, departures.probeFor(node, asker), request.force());
         if (!request.force()) {
+            departures.requireNoRefusedPeer(node);
             requireHarmless(node, dependents);
         }
         // One who accepts any loss at all needs no exact count.

@@ -61,6 +61,9 @@ public final class DiskEvidence {
     /** What {@link #unproven} was each time that a vouch stood in for the peers, oldest first. */
     public List<VouchedDisk> vouchedFor = List.of();
 
+    /** The peers that have shown one of those vouches to be false, and may not start until this node is retired. */
+    public NodeList refusedPeers = NodeList.EMPTY;
+
     public boolean isOwedTestimonyBy(int witness) {
         return owed.stream().anyMatch(each -> each.witnesses().contains(witness));
     }
@@ -84,6 +87,7 @@ public final class DiskEvidence {
         unprovenPeers = NodeList.read(in);
         unproven = in.bool() ? DiskWatermark.read(in) : null;
         vouchedFor = in.list(VouchedDisk::read);
+        refusedPeers = NodeList.read(in);
     }
 
     void writeThirdVersionFields(WireWriter out) {
@@ -98,6 +102,7 @@ public final class DiskEvidence {
         unprovenPeers.write(out);
         writeOptional(unproven, out);
         out.list(vouchedFor, VouchedDisk::write);
+        refusedPeers.write(out);
     }
 
     private static void writeOptional(@Nullable DiskWatermark disk, WireWriter out) {

@@ -4,12 +4,22 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.sim.cluster.Backup;
+import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** Five events are on b and c alone. After a power cut the operator vouches for a and b, and then c returns. */
@@ -19,6 +29,7 @@ class FalseVouchTest {
     private final SimNode b = cluster.node("b");
     private final SimNode c = cluster.node("c");
     private final SimStream stream = cluster.createStreamOn("b");
+    private Consumer<String> store = stream::appendAndAwaitAck;
 
     @Test
     void aPeerThatKnowsTheVouchToBeFalseStopsTheOldDiskAndKeepsItsCopy() {
@@ -85,6 +96,41 @@ class FalseVouchTest {
     }
 
     @Test
+    void orThoughRepairHasReplacedIt() {
+        vouchFalselyAndRepair();
+        startInTurn(c);
+        cluster.runFor(ofSeconds(90));
+
+        requireBothCopiesKeptApart();
+    }
+
+    /** As under a supervisor. The old disk is set aside, and its machine asks to join as a new node. */
+    @Test
+    void onlyForceRetiresTheOldDiskWhileThatKeepsThePeerOut() {
+        vouchFalselyAndRepair();
+        startInTurn(c, b, c);
+        cluster.runFor(ofSeconds(90));
+        requireBothCopiesKeptApart();
+        assertThat(b.askToRetire(false)).isInstanceOf(RegistryReply.Rejected.class);
+
+        b.retireKeepingDisk();
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(c.isServing()).isTrue();
+    }
+
+    @Test
+    void afterATrueVouchAndARepairItFreesItsCopy() {
+        vouchAndElect(false, ofSeconds(6));
+        replaceCByRepair();
+        startInTurn(c);
+        cluster.runFor(ofSeconds(90));
+
+        assertThat(cluster.registry().toDrop(c.id())).isEmpty();
+        cluster.healAndVerify();
+    }
+
+    @Test
     void afterTwoTrueVouchesItRejoins() {
         vouchAndElect(false, ofSeconds(6));
         cutThePowerAndVouchAgain();
@@ -123,7 +169,7 @@ class FalseVouchTest {
         a.crash();
         Backup old = b.backUp();
         for (int event = 1; event <= 5; event++) {
-            stream.appendAndAwaitAck("event " + event);
+            store.accept("event " + event);
         }
         cluster.runFor(untilThePowerCut);
         cluster.nodes().forEach(SimNode::crash);
@@ -131,6 +177,36 @@ class FalseVouchTest {
             b.restore(old);
         }
         cluster.registry().start();
+    }
+
+    boolean keepsItsCopyIfTheOldDiskIsRetiredFirst() {
+        vouchFalselyAndRepair();
+        b.crash();
+        b.retireKeepingDisk();
+        startInTurn(c);
+        cluster.runFor(ofSeconds(90));
+        return c.canRead(stream, 5);
+    }
+
+    /** The five events bypass the recorded history, whose check would rightly fail the repair for going on without them. */
+    private void vouchFalselyAndRepair() {
+        store = text -> {
+            byte[] data = text.getBytes(StandardCharsets.UTF_8);
+            var events = EventBlock.of(List.of(new Event(UUID.nameUUIDFromBytes(data), "", new byte[0], data, false)));
+            var answer = new CompletableFuture<Response>();
+            b.door()
+                    .connect(answer::complete)
+                    .accept(List.of(new Request.Append(1, stream.name(), 0, true, Request.ANY_POSITION, events)));
+            assertThat(cluster.await(answer)).isInstanceOf(Response.Appended.class);
+        };
+        vouchAndElect(true, ofSeconds(6));
+        replaceCByRepair();
+    }
+
+    private void replaceCByRepair() {
+        startInTurn(cluster.addNode("d", Hardware.ordinary("zone", 1)));
+        cluster.registry().administer(new AdminRequest.SetGracePeriod(15_000));
+        cluster.runUntil(() -> !stream.record().lists(c.id()));
     }
 
     private void stopACleanly() {

@@ -44,6 +44,13 @@ class PutBackIssues {
     }
 
     @Test
+    void aPeerKeepsItsCopyThoughTheDiskThatWasFalselyVouchedForHasBeenRetired() {
+        assertThat(new FalseVouchTest().keepsItsCopyIfTheOldDiskIsRetiredFirst())
+                .as("the copy is kept")
+                .isTrue();
+    }
+
+    @Test
     void soIsADiskThatWasVouchedFor() {
         var scenario = new FalseVouchTest();
 
