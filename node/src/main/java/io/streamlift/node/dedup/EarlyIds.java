@@ -93,7 +93,8 @@ public final class EarlyIds implements Role {
 
     private void gather() {
         gatheredMillis = shard.nowMillis();
-        IdLoader loader = new IdLoader(shard, replica, replica.log().committed().position(), complete);
+        IdLoader loader =
+                new IdLoader(shard, replica, replica.log().committed().position(), complete, RecentImport.NONE);
         Runnable completed = () -> {
             complete = loader;
             running = null;

@@ -7,6 +7,7 @@ import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.GoneIds;
@@ -44,14 +45,27 @@ public final class RetryDetector {
         return ids;
     }
 
-    /** Gathers the recent ids. Returns null if some must first be read from storage. */
-    public @Nullable RecentIds load(Consumer<String> failed) {
-        if (loader != null) {
-            return null;
+    /** Gathers the ids that the append must be checked against. Returns null if some must first be read from storage. */
+    public @Nullable RecentIds idsFor(Request.Append append, Consumer<String> failed) {
+        // An append that names the end as its position cannot have been stored before it.
+        boolean needsImport =
+                !append.isImport() && append.expected() != replica.log().last().position();
+        if (ids != null && ids.lacksImport) {
+            ids.lacksImport = RecentImport.of(shard, replica).exists();
+            if (ids.lacksImport && needsImport) {
+                forget();
+            }
         }
-        IdLoader earlier = early == null ? null : early.take();
+        return ids != null || loader != null
+                ? ids
+                : load(needsImport ? RecentImport.of(shard, replica) : RecentImport.NONE, failed);
+    }
+
+    private @Nullable RecentIds load(RecentImport imported, Consumer<String> failed) {
+        IdLoader taken = early == null ? null : early.take();
+        IdLoader earlier = imported.exists() ? null : taken;
         shard.stats.add(Stat.IDS_LOADED_EARLY, earlier == null ? 0 : 1);
-        IdLoader begun = new IdLoader(shard, replica, replica.log().last().position(), earlier);
+        IdLoader begun = new IdLoader(shard, replica, replica.log().last().position(), earlier, imported);
         early = null;
         if (begun.isComplete()) {
             ids = begun.ids();
@@ -82,6 +96,7 @@ public final class RetryDetector {
     public static boolean isSurelyNew(ShardContext shard, StreamRecord record, RecentIds known, EventBlock events) {
         return !shard.upgrade.mayHoldAppends(record.recovery())
                 && !mayRepeatUnrestored(shard, record, events)
+                && !known.lacksImport
                 && known.find(events) == RecentIds.ABSENT
                 && known.suspects(events).isEmpty();
     }
