@@ -2,6 +2,7 @@ package io.streamlift.backup;
 
 import static io.streamlift.client.BlockingClient.await;
 
+import io.streamlift.backup.StreamRestore.Origin;
 import io.streamlift.backup.format.BackupException;
 import io.streamlift.backup.format.Generation;
 import io.streamlift.backup.format.Manifest;
@@ -13,6 +14,7 @@ import io.streamlift.backup.run.Progress;
 import io.streamlift.backup.run.Workers;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ForcedRecovery;
@@ -26,7 +28,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +72,9 @@ public final class Restore {
 
     private final AtomicBoolean hasCut = new AtomicBoolean();
 
+    /** The time of day until which a retry may come that no record can recognise. */
+    private final AtomicLong retriesEndMillis = new AtomicLong();
+
     /** Set once the backup has turned out to be another cluster's. */
     private @Nullable String markedPrefix;
 
@@ -101,12 +109,29 @@ public final class Restore {
                                     STREAMS_READ_AHEAD, saved -> targetOf(saved, recoveryOf(saved, events, isFinal))))
                             .flatMap(Optional::stream)
                             .gather(Gatherers.windowFixed(AdminRequest.CreateStreams.MAX_STREAMS))
-                            .forEach(batch -> start(events, batch, workers)));
+                            .forEach(batch -> start(events, batch, originOf(isFinal), workers)));
         }
         // Last, or a tail that waits within the saved events of its stream would be told "lost".
         Predicate<StreamName> isSaved = generation.listsInTurn();
         cutEmptyStreams(
                 generation.part(), listed -> listed.record().recovery().epoch() == 0 && isSaved.test(listed.stream()));
+        awaitEndOfRetries();
+    }
+
+    /** The record of a stream that was recovered by force has no room for the ids of gone events. */
+    private void awaitEndOfRetries() {
+        long dueNanos = System.nanoTime()
+                + TimeUnit.MILLISECONDS.toNanos(Math.max(0, retriesEndMillis.get() - System.currentTimeMillis()));
+        while (dueNanos - System.nanoTime() > 0) {
+            LockSupport.parkNanos(dueNanos - System.nanoTime());
+        }
+    }
+
+    private Origin originOf(boolean isFinal) {
+        if (isRenaming()) {
+            return Origin.ANOTHER_NAME;
+        }
+        return isFinal ? Origin.COMPLETE_SALVAGE : markedPrefix != null ? Origin.ANOTHER_CLUSTER : Origin.THIS_CLUSTER;
     }
 
     /** Whether a subscriber of some stream may have been given events that are not restored. */
@@ -203,23 +228,27 @@ public final class Restore {
         }
     }
 
-    private void start(SavedEvents events, List<Target> batch, Workers workers) {
+    private void start(SavedEvents events, List<Target> batch, Origin origin, Workers workers) {
         Set<StreamName> existing = await(
                 client.admin().createStreams(batch.stream().map(Target::wanted).toList()));
         for (Target target : batch) {
-            workers.start(() -> restore(events, target, existing.contains(target.wanted.stream())));
+            workers.start(() -> restore(events, target, origin, existing.contains(target.wanted.stream())));
         }
     }
 
-    private void restore(SavedEvents events, Target target, boolean existed) {
+    private void restore(SavedEvents events, Target target, Origin origin, boolean existed) {
         try {
-            new StreamRestore(
+            GoneIds unrecorded = new StreamRestore(
                             target.saved,
                             target.wanted,
                             new PacedStream(client, target.wanted.stream(), pacer),
                             existed,
+                            origin,
                             progress)
-                    .run(events, markedPrefix != null);
+                    .run(events);
+            if (unrecorded.isCurrentAt(System.currentTimeMillis())) {
+                retriesEndMillis.accumulateAndGet(unrecorded.seenMillis() + Limits.ID_MEMORY_MILLIS, Math::max);
+            }
             target.saved.requireUpToDate();
             progress.streamDone();
         } catch (StreamliftException e) {

@@ -9,24 +9,48 @@ import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.GoneIds;
 import io.streamlift.protocol.stream.ImportedBirths;
 import io.streamlift.protocol.stream.StreamMetadata;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 
 /**
  * Restores one stream, whose record exists by now. If the stream was there before, its factor, limits, deletions, metadata and events are
  * all compared with the backup's before anything is changed. Throws {@link BackupException} unless it ends up with all that was saved.
  */
 final class StreamRestore {
+    /** Where the saved stream comes from, which says what its subscribers may have seen. */
+    enum Origin {
+        THIS_CLUSTER,
+        ANOTHER_CLUSTER,
+        COMPLETE_SALVAGE,
+        ANOTHER_NAME
+    }
+
     private final SavedStream saved;
     private final NewStream wanted;
     private final PacedStream stream;
     private final boolean existed;
     private final Response.Surveyed state;
     private final TargetStream target;
+    private final Origin origin;
+
+    /** The record as it was last surveyed. */
+    private StreamRecord seen;
+
+    private boolean isCutSettled;
     private boolean metadataSettled;
 
-    StreamRestore(SavedStream saved, NewStream wanted, PacedStream stream, boolean existed, Progress progress) {
+    StreamRestore(
+            SavedStream saved,
+            NewStream wanted,
+            PacedStream stream,
+            boolean existed,
+            Origin origin,
+            Progress progress) {
+        this.origin = origin;
         this.saved = saved;
         this.wanted = wanted;
         this.stream = stream;
@@ -34,6 +58,7 @@ final class StreamRestore {
         long first = wanted.retention().firstPosition();
         // Its nodes store the record only once they are asked for the stream, and must not depend on the registry.
         state = existed || saved.extents().isEmpty() ? stream.survey() : TargetStream.emptyAt(first);
+        seen = state.record();
         target = new TargetStream(stream, state, progress);
     }
 
@@ -45,52 +70,122 @@ final class StreamRestore {
                 : kept;
     }
 
-    void run(SavedEvents events, boolean isFromAnotherCluster) {
-        ForcedRecovery last = state.record().recovery();
-        boolean isCutFirst = state.nextPosition() == 0 && saved.nextPosition() > 0 && last.epoch() <= 1;
+    /** Returns the ids of gone events that the record has no room for. */
+    GoneIds run(SavedEvents events) {
         if (existed) {
             requireSameRecord();
-            if (isCutFirst) {
-                recordRestore();
+            if (state.nextPosition() == 0
+                    && saved.nextPosition() > 0
+                    && lastRecovery().epoch() <= 1) {
+                recordInPlace();
             }
         }
-        RestoredBirths restoredBirths = new RestoredBirths(saved.births(), System.currentTimeMillis());
-        events.read(saved, (position, piece) -> {
-            ImportedBirths births = restoredBirths.next(position, piece);
-            int present = target.compare(position, piece, births);
-            if (present < piece.count()) {
-                settleMetadata();
-                target.put(position + present, piece.slice(present, piece.count()), births.from(present));
-            }
-        });
+        copyEvents(events);
         if (state.nextPosition() > saved.nextPosition() && !saved.extents().isEmpty()) {
             require(target.sharesEvents(), "and keeps none of the saved events");
         }
         settleMetadata();
+        lowerCut();
         if (saved.hasOnlyExpired() && state.nextPosition() < saved.firstPosition()) {
             stream.store(saved.firstPosition() - 1, EventBlock.expiredStandIn(), ImportedBirths.NONE);
         }
-        if (existed
-                && isFromAnotherCluster
-                && !isCutFirst
-                && (last.unconfirmedCut() > wanted.recovery().unconfirmedCut() || lacksGoneIds(last))
-                && state.nextPosition() <= saved.nextPosition()) {
-            recordRestore();
+        if (origin == Origin.THIS_CLUSTER || state.nextPosition() > saved.nextPosition()) {
+            return GoneIds.NONE;
         }
+        // Under a prefix that an earlier restore has marked, a stream that brings no recovery is created with a cut at
+        // 0.
+        if (!existed && origin == Origin.COMPLETE_SALVAGE && wanted.recovery().epoch() == 0) {
+            seen = stream.survey().record();
+        } else if (!existed) {
+            return GoneIds.NONE;
+        }
+        if (origin != Origin.ANOTHER_NAME) {
+            record(this::raised);
+        }
+        record(this::withGoneIds);
+        GoneIds gone = wanted.recovery().goneIds();
+        return lastRecovery().epoch() == 0 || lastRecovery().isRestore() ? GoneIds.NONE : gone;
     }
 
-    private boolean lacksGoneIds(ForcedRecovery last) {
-        var gone = wanted.recovery().goneIds();
-        return !gone.isEmpty() && !gone.equals(last.goneIds());
+    private void copyEvents(SavedEvents events) {
+        RestoredBirths restoredBirths = new RestoredBirths(saved.births(), System.currentTimeMillis());
+        AtomicBoolean isReading = new AtomicBoolean(true);
+        try {
+            events.read(saved, (position, piece) -> {
+                isReading.set(false);
+                ImportedBirths births = restoredBirths.next(position, piece);
+                int present = target.compare(position, piece, births);
+                if (present < piece.count()) {
+                    settleMetadata();
+                    lowerCut();
+                    target.put(position + present, piece.slice(present, piece.count()), births.from(present));
+                }
+                isReading.set(true);
+            });
+        } catch (BackupException e) {
+            // Damage cuts the stream short, and the positions beyond will go to other events.
+            if (isReading.get()) {
+                lowerCut();
+            }
+            throw e;
+        }
     }
 
     /** For a stream that an early tail has created, or an earlier restore that gave no cuts or whose reset has been confirmed. */
-    private void recordRestore() {
-        Response.Surveyed seen = state;
-        while (wanted.recovery().epoch() != 0
-                && !stream.recordRestore(seen.record(), wanted.recovery().restoredInPlace())) {
-            seen = stream.survey();
+    private void lowerCut() {
+        if (existed
+                && !isCutSettled
+                && origin == Origin.ANOTHER_CLUSTER
+                && lastRecovery().unconfirmedCut() > wanted.recovery().unconfirmedCut()
+                && state.nextPosition() <= saved.nextPosition()) {
+            recordInPlace();
         }
+    }
+
+    private void recordInPlace() {
+        isCutSettled = true;
+        if (wanted.recovery().epoch() != 0) {
+            record(_ -> wanted.recovery().restoredInPlace());
+        }
+    }
+
+    /** What an earlier restore would have recorded, had it been of this backup. The stream must have all the saved events. */
+    private ForcedRecovery raised(ForcedRecovery last) {
+        ForcedRecovery own = wanted.recovery();
+        int savedEpoch = saved.recovery().epoch();
+        long end = own.epoch() > savedEpoch ? Math.min(own.cut(), saved.nextPosition()) : saved.nextPosition();
+        if (!last.isRestore() || last.cut() > end || savedEpoch >= last.epoch() || savedEpoch < last.earlierEpoch()) {
+            return last;
+        }
+        return saved.recovery()
+                .thenRestored(last.epoch(), end, own.goneIds().isEmpty() ? last.goneIds() : own.goneIds())
+                .withCuts(end, own.unconfirmedCut());
+    }
+
+    private ForcedRecovery withGoneIds(ForcedRecovery last) {
+        GoneIds gone = wanted.recovery().goneIds();
+        if (gone.isEmpty() || (last.epoch() > 0 && !last.isRestore())) {
+            return last;
+        }
+        return last.epoch() == 0
+                ? last.thenRestored(1, ForcedRecovery.NO_CUT, gone)
+                : last.thenRestored(last.epoch(), last.source(), gone).withCuts(last.cut(), last.unconfirmedCut());
+    }
+
+    /** Has the record take the restore that is worked out from its last recovery, unless that is the same. */
+    private void record(UnaryOperator<ForcedRecovery> restoreAfter) {
+        for (boolean isTaken = false; !isTaken; ) {
+            ForcedRecovery restore = restoreAfter.apply(lastRecovery());
+            if (restore.equals(lastRecovery())) {
+                return;
+            }
+            isTaken = stream.recordRestore(seen, restore);
+            seen = stream.survey().record();
+        }
+    }
+
+    private ForcedRecovery lastRecovery() {
+        return seen.recovery();
     }
 
     private void requireSameRecord() {
@@ -114,6 +209,14 @@ final class StreamRestore {
                         || record.recovery().cut() == ForcedRecovery.NO_CUT
                         || record.recovery().cut() <= Math.max(state.nextPosition(), saved.nextPosition()),
                 "from an unfinished restore of a later backup");
+        // Its record would let a tail pass over events that a recovery between the two backups has changed.
+        ForcedRecovery last = record.recovery();
+        boolean isUnfinished =
+                last.isRestore() && last.cut() != ForcedRecovery.NO_CUT && state.nextPosition() < last.cut();
+        int savedEpoch = saved.recovery().epoch();
+        require(
+                !isUnfinished || last.epoch() == 1 || savedEpoch == last.epoch() || savedEpoch == last.earlierEpoch(),
+                "from an unfinished restore of a backup with other recoveries");
         require(record.factor() >= wanted.factor(), "at factor " + record.factor() + " instead of " + wanted.factor());
     }
 

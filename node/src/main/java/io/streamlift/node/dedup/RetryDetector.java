@@ -8,6 +8,7 @@ import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.GoneIds;
@@ -101,10 +102,15 @@ public final class RetryDetector {
                 && known.suspects(events).isEmpty();
     }
 
-    /** Whether the append may be the retry of one whose events had gone before the backup that the stream was restored from. */
+    /** Whether the append may be the retry of one whose events had gone before a backup that the stream was restored from. */
     public static boolean mayRepeatUnrestored(ShardContext shard, StreamRecord record, EventBlock events) {
-        GoneIds gone = record.recovery().goneIds();
-        return !gone.isEmpty() && gone.isCurrentAt(shard.host.wallMillis()) && gone.mayHold(events);
+        for (ForcedRecovery each = record.recovery(); each != null; each = each.earlier()) {
+            GoneIds gone = each.goneIds();
+            if (!gone.isEmpty() && gone.isCurrentAt(shard.host.wallMillis()) && gone.mayHold(events)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** As {@link IdSearch#result}, or {@link #PENDING} or {@link #REFUSED}. The ids must have been gathered. */

@@ -82,9 +82,17 @@ public record ForcedRecovery(
         return NONE.thenRestored(1, unconfirmedCut, goneIds());
     }
 
-    /** What a record remembers once it has taken such a restore. A later recovery stays, since copies go by it, but awaits a reset again. A restore takes the new ids too. */
+    /** Whether both are restores of one epoch. The stream began in that epoch, so its copies continue either. */
+    public boolean mayGiveWayTo(ForcedRecovery restore) {
+        return isRestore() && restore.isRestore() && restore.epoch == epoch;
+    }
+
+    /**
+     * What a record remembers once it has taken a restore {@linkplain #restoredInPlace in place}, or one that it {@link #mayGiveWayTo}.
+     * A later recovery stays, since copies go by it, but awaits a reset again. A later restore takes the new ids too.
+     */
     public ForcedRecovery taking(ForcedRecovery restore) {
-        if (epoch <= 1) {
+        if (epoch <= 1 || mayGiveWayTo(restore)) {
             return restore;
         }
         Rank newEnd = isRestore() && !restore.goneIds().isEmpty() ? restore.end : end;
@@ -98,6 +106,11 @@ public record ForcedRecovery(
 
     public GoneIds goneIds() {
         return end.sizeBytes() == GoneIds.BYTES ? GoneIds.ofBytes(end.bytes()) : GoneIds.NONE;
+    }
+
+    /** That of the recovery before this one, or 0. */
+    public int earlierEpoch() {
+        return earlier == null ? 0 : earlier.epoch;
     }
 
     public ForcedRecovery withCuts(long newCut, long newUnconfirmedCut) {

@@ -217,16 +217,17 @@ final class RecoveryCommands {
     RegistryReply recordRestore(AdminRequest.RecordRestore request) {
         requireThirdVersion();
         ForcedRecovery restore = request.restore();
-        require(
-                restore.equals(restore.restoredInPlace()),
-                "a stream that exists takes only a restore of its first epoch");
         Row row = tables.records.current(request.stream());
         StreamRecord record = row.record();
         require(record.exists(), "stream '" + request.stream() + "' does not exist");
+        if (record.epoch() != request.epoch()) {
+            return new Records(List.of(record));
+        }
+        require(
+                restore.equals(restore.restoredInPlace()) || record.recovery().mayGiveWayTo(restore),
+                "a stream that exists takes only a restore of its first epoch");
         ForcedRecovery next = record.recovery().taking(restore);
-        return record.epoch() != request.epoch() || record.recovery().equals(next)
-                ? new Records(List.of(record))
-                : remember(request.stream(), row, next);
+        return record.recovery().equals(next) ? new Records(List.of(record)) : remember(request.stream(), row, next);
     }
 
     private void requireThirdVersion() {

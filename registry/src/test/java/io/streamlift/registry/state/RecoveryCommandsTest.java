@@ -16,6 +16,7 @@ import io.streamlift.protocol.registry.NodeRequest.CheckedRecovery;
 import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Records;
+import io.streamlift.protocol.stream.GoneIds;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
@@ -266,6 +267,26 @@ class RecoveryCommandsTest {
         ForcedRecovery forced = scene.record(STREAM).recovery();
         scene.ask(new AdminRequest.RecordRestore(STREAM, 4, ForcedRecovery.UNSAVED));
         assertThat(scene.record(STREAM).recovery()).isEqualTo(forced.withCuts(forced.cut(), 0));
+    }
+
+    @Test
+    void aRestoreGivesWayOnlyToOneOfItsOwnEpochAndAForcedRecoveryToNone() {
+        ForcedRecovery first = ForcedRecovery.NONE.thenRestored(9, 2, GoneIds.NONE);
+        ForcedRecovery later = ForcedRecovery.NONE.thenRestored(9, 5, GoneIds.NONE);
+        StreamName restored = StreamName.of("restored");
+        scene.ask(new AdminRequest.CreateStreams(List.of(new NewStream(restored, 1, Retention.EVERYTHING, first))));
+        scene.ask(new AdminRequest.RecordRestore(restored, 9, later));
+        scene.ask(new AdminRequest.RecordRestore(restored, 9, first));
+        assertThat(scene.record(restored).recovery()).isEqualTo(later);
+
+        scene.create(1, "s");
+        scene.retireStopped(1);
+        scene.ask(new CheckedRecovery(new Recover(STREAM, 1, "n2", 7, 0), 0, 3, 4));
+        ForcedRecovery other = ForcedRecovery.NONE.thenRestored(2, 5, GoneIds.NONE);
+        assertThat(scene.rejection(new AdminRequest.RecordRestore(restored, 10, other)))
+                .contains("takes only");
+        assertThat(scene.rejection(new AdminRequest.RecordRestore(STREAM, 2, other)))
+                .contains("takes only");
     }
 
     @Test

@@ -10,14 +10,21 @@ import io.streamlift.client.AppendResult;
 import io.streamlift.client.ClientOptions;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.ForcedRecovery;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.registry.NewStream;
+import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.GoneIds;
+import io.streamlift.protocol.stream.StreamName;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -185,6 +192,135 @@ class AfterRestoreTest {
     }
 
     @Test
+    void aLaterGenerationMovesTheCutOfTailsThatNameAnEpoch() throws Exception {
+        int epoch;
+        try (TestCluster old = new TestCluster("recovered-before-standby", 2)) {
+            fill(old, "s", 2, 10);
+            old.cli("backup create " + dir).succeeded();
+            recoverOnTheFirstNode(old);
+            epoch = recoveryEpoch(old);
+            fill(old, "s", 3, 10);
+            old.cli("backup create " + dir).succeeded();
+        }
+        try (TestCluster standby = new TestCluster("standby-of-recovered", 1)) {
+            standby.cli("backup restore " + dir + " --generation 1").succeeded();
+            standby.cli("backup restore " + dir + " --factor 1").succeeded();
+            fill(standby, "s", 3, 10);
+
+            for (String last : List.of("4@" + epoch, "1")) {
+                assertThat(resume(standby, last)).as(last).startsWith("id: ");
+            }
+            assertThat(resume(standby, "5@" + epoch)).isEqualTo("410");
+            assertThat(resume(standby, "2")).as("beyond the recovery's cut").isEqualTo("410");
+            assertThat(resume(standby, "3@" + (epoch + 1)))
+                    .as("from a later recovery")
+                    .isEqualTo("410");
+        }
+    }
+
+    @Test
+    void anUnfinishedRestoreIsNotContinuedFromABackupWithOtherRecoveries() throws Exception {
+        try (TestCluster old = new TestCluster("before-unfinished-restore", 1)) {
+            fill(old, "s", 1, 10);
+            old.cli("backup create " + dir).succeeded();
+        }
+        try (TestCluster fresh = new TestCluster("unfinished-restore", 1)) {
+            var later = new ForcedRecovery(2, 7).thenRestored(1_000, 1, GoneIds.NONE);
+            fresh.client
+                    .admin()
+                    .createStreams(List.of(new NewStream(StreamName.of("s"), 1, Retention.EVERYTHING, later)))
+                    .join();
+
+            fresh.cli("backup restore " + dir).failedSaying("with other recoveries");
+        }
+    }
+
+    @Test
+    void aLaterGenerationThatDamageCutsShortGivesCutsAgain() throws Exception {
+        try (TestCluster old = new TestCluster("before-damaged-standby", 1)) {
+            for (int generation = 1; generation <= 2; generation++) {
+                fill(old, "s", 2, 10);
+                old.cli("backup create " + dir).succeeded();
+            }
+        }
+        Files.delete(dir.resolve("part-1-of-1/000002/000000.data"));
+        try (TestCluster standby = new TestCluster("damaged-standby", 1)) {
+            standby.cli("backup restore " + dir + " --generation 1").succeeded();
+            standby.cli("stream confirm-reset --all").succeeded();
+            standby.cli("backup restore " + dir).failedSaying("is missing");
+            fill(standby, "s", 3, 10);
+
+            assertThat(resume(standby, "3")).isEqualTo("410");
+        }
+    }
+
+    @Test
+    void aCompleteSalvageOnTopOfARestoreLiftsItsCutsAndPassesOnItsIds() throws Exception {
+        var expired = TestCluster.oneEvent();
+        try (TestCluster old = new TestCluster("before-backup-and-salvage", 1)) {
+            fill(old, "s", 2, 10);
+            old.client.retention("brief").limit(1_000, 0).join();
+            old.cli("backup create " + dir).succeeded();
+            List.of("s", "newer").forEach(name -> fill(old, name, 3, 10));
+            appendAndAwaitExpiry(old, "brief", expired);
+            LocalProcess node = old.local.process("node-1");
+            node.stop();
+            Cli.run("backup salvage " + salvaged + " " + node.dataDir()).succeeded();
+        }
+        try (TestCluster fresh = new TestCluster("after-backup-and-salvage", 1)) {
+            fresh.cli("backup restore " + dir).succeeded();
+            fresh.cli("backup restore " + salvaged).succeeded();
+
+            SoftAssertions softly = new SoftAssertions();
+            softly.assertThat(resume(fresh, "3")).startsWith("id: 4");
+            softly.assertThat(
+                            fresh.blocking.describe("newer").record().recovery().awaitsReset())
+                    .isFalse();
+            softly.assertThat(endAfterRetry(fresh, "brief", expired)).isEqualTo(1);
+            softly.assertAll();
+        }
+    }
+
+    @Test
+    void aRetryBringsNothingBackThoughTheRestoredStreamIsRecoveredByForce() throws Exception {
+        var deleted = TestCluster.oneEvent();
+        try (TestCluster old = new TestCluster("before-restore-recovery-and-retry", 1)) {
+            old.blocking.append("s", deleted);
+            fill(old, "s", 1, 10);
+            old.client.retention("s").truncateBefore(1).join();
+            old.cli("backup create " + dir).succeeded();
+        }
+        try (TestCluster fresh = new TestCluster("restore-recovery-and-retry", 2)) {
+            fresh.cli("backup restore " + dir).succeeded();
+            recoverOnTheFirstNode(fresh);
+
+            assertThat(endAfterRetry(fresh, "s", deleted)).isEqualTo(2);
+        }
+    }
+
+    /** The old node's clock is slow, so that only the end of the four minutes is left to wait. */
+    @Test
+    void aRestoreOntoARecoveredStreamEndsOnlyOnceItsGoneEventsCannotBeRetried() throws Exception {
+        try (TestCluster old = new TestCluster("before-recovered-standby", 1);
+                TestCluster standby = new TestCluster("recovered-standby", 2)) {
+            LocalProcess node = old.local.process("node-1");
+            old.local.faults().setClockOffset(node, 10_000 - Limits.ID_MEMORY_MILLIS);
+            old.client.retention("s").limit(1_000, 0).join();
+            old.cli("backup create " + dir).succeeded();
+            standby.cli("backup restore " + dir).succeeded();
+            recoverOnTheFirstNode(standby);
+            long beforeMillis = System.currentTimeMillis();
+            appendAndAwaitExpiry(old, "s", TestCluster.oneEvent());
+            node.stop();
+            Cli.run("backup salvage " + salvaged + " " + node.dataDir()).succeeded();
+
+            standby.cli("backup restore " + salvaged).succeeded();
+
+            assertThat(System.currentTimeMillis() - beforeMillis).isGreaterThan(9_900);
+        }
+    }
+
+    @Test
     void aSalvageGetsCutsInASecondClusterSinceTheFirstMayHaveGoneOn() throws Exception {
         try (TestCluster old = new TestCluster("before-two-restores", 1)) {
             fill(old, "s", 1, 10);
@@ -313,6 +449,28 @@ class AfterRestoreTest {
                         .isEqualTo(3);
             }
         }
+    }
+
+    private static void recoverOnTheFirstNode(TestCluster cluster) throws Exception {
+        cluster.wave("", 2);
+        cluster.local.process("node-2").stop();
+        cluster.cli("node retire node-2 --force --accept-data-loss").succeeded();
+        cluster.cli("stream recover s --accept-data-loss --allow-empty").succeeded();
+    }
+
+    private static void appendAndAwaitExpiry(TestCluster cluster, String name, List<Event> events) throws Exception {
+        cluster.blocking.append(name, events);
+        TestCluster.eventually(
+                "the event expires",
+                () -> cluster.client.retention(name).get().join().firstPosition() == 1);
+    }
+
+    private static long endAfterRetry(TestCluster cluster, String name, List<Event> events) {
+        try (StreamliftClient hasty = StreamliftClient.connect(
+                ClientOptions.of(cluster.local.addresses()).withDeadline(Duration.ofSeconds(3)))) {
+            hasty.append(name, events).join();
+        }
+        return cluster.client.retention(name).get().join().nextPosition();
     }
 
     private static int recoveryEpoch(TestCluster cluster) {
