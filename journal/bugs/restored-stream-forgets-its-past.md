@@ -17,4 +17,4 @@
 
 **Found in the fix.** An outside test showed that a complete salvage got no cut though damage had cut it short. It now does. It also showed that a tail which comes before the restore creates the stream, with no cut. That has [a fix of its own](restore-cuts-only-what-it-creates.md).
 
-**What remains.** A later generation that is restored on top does not raise the cut, so tails between the two ends are told "lost" needlessly.
+**Later.** A later generation that is restored on top [now raises the cut](later-restore-keeps-the-first-cut.md).

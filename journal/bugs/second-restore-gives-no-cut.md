@@ -14,5 +14,4 @@
 
 **Found in the fix.** An outside test showed that the later generation's [ids of gone events](retry-after-a-restore-revives-an-event.md) were dropped, so a retry brought an expired event back. The record now takes them too.
 
-**What remains.** A tail that names an epoch still goes by the first restore's cut, and may be told "lost" needlessly. Raising that is right only if the old cluster had no recovery between the generations, and was not built.
-A stream that was recovered by force since its first restore has no room for the ids, and a complete salvage that is restored on top passes none on.
+**Later.** [The rest of the first restore outlived the second too](later-restore-keeps-the-first-cut.md).

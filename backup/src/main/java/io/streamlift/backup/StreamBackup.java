@@ -100,7 +100,12 @@ final class StreamBackup {
         SavedStream unread = SavedStream.of(listed.stream(), factor, listed.record())
                 .withProblem(reason)
                 .withGoneIds(GoneIds.UNKNOWN);
-        set(earlier == null ? unread : unread.withHistoryOf(earlier.best()));
+        SavedStream entry = earlier == null ? unread : unread.withHistoryOf(earlier.best());
+        // If no more has been deleted since, that entry's ids are all that a retry could bring back.
+        if (earlier != null && entry.firstPosition() == earlier.best().firstPosition()) {
+            entry = entry.withGoneIds(earlier.best().goneIds());
+        }
+        set(entry);
         if (full) {
             // An extent that is damaged stays where it is, and a check names it.
             var _ = copyExtentsInto(segment);

@@ -2,6 +2,7 @@ package io.streamlift.node.recovery;
 
 import io.streamlift.node.clock.ClockHistory;
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.ClockReport;
 import io.streamlift.protocol.stream.EventBlock;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record ExpiryDoubt(long endExclusive, long lastsMillis) {
     public static final ExpiryDoubt NONE = new ExpiryDoubt(0, 0);
 
-    /** The copy has lost its events' ages, so they would count from the recovery. */
+    /** The copy's events have lost their ages or grow no older, so they would count from the recovery. */
     public static final long UNTIL_RECOVERED = Long.MAX_VALUE;
 
     /** A node that takes a copy may count its events as this much younger. */
@@ -52,6 +53,9 @@ public record ExpiryDoubt(long endExclusive, long lastsMillis) {
             CopyNotes notes = source.notes();
             ClockReport.Aged report = clocks.of(notes);
             ClockHistory clock = report == null ? null : CopyNotes.resumed(report, wallMillis);
+            ClockHistory later = report == null || notes.node() != NodeList.NOBODY
+                    ? null
+                    : CopyNotes.resumed(new ClockReport.Aged(report.report(), report.ageMillis() + 1), wallMillis + 1);
             long end = share.stretch().end().position();
             long position =
                     Math.max(share.stretch().from(), Math.max(plan.firstPosition(), notes.expiredBelow(retention)));
@@ -67,6 +71,16 @@ public record ExpiryDoubt(long endExclusive, long lastsMillis) {
                                             retention,
                                             clock.resumedMillis()
                                                     - clock.birthOf(notes.births(), position, events, offset));
+                    // A directory's clock is never reported again, so what it stored after the last report stays as
+                    // young.
+                    if (leftMillis > 0
+                            && clock != null
+                            && later != null
+                            && !(events.isUndated(offset) && followsAnother)
+                            && later.birthOf(notes.births(), position, events, offset)
+                                    > clock.birthOf(notes.births(), position, events, offset)) {
+                        leftMillis = UNTIL_RECOVERED;
+                    }
                     followsAnother = true;
                     if (leftMillis == 0) {
                         // An old event hides all before it.

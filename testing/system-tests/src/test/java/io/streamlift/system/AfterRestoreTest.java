@@ -304,19 +304,41 @@ class AfterRestoreTest {
         try (TestCluster old = new TestCluster("before-recovered-standby", 1);
                 TestCluster standby = new TestCluster("recovered-standby", 2)) {
             LocalProcess node = old.local.process("node-1");
-            old.local.faults().setClockOffset(node, 10_000 - Limits.ID_MEMORY_MILLIS);
-            old.client.retention("s").limit(1_000, 0).join();
+            old.local.faults().setClockOffset(node, 15_000 - Limits.ID_MEMORY_MILLIS);
+            Thread.sleep(1_000);
+            fill(old, "s", 2, 10);
+            long storedMillis = old.blocking.read("s", 0, 1).getFirst().timeMillis();
+            old.client.retention("s").truncateBefore(1).join();
             old.cli("backup create " + dir).succeeded();
             standby.cli("backup restore " + dir).succeeded();
             recoverOnTheFirstNode(standby);
-            long beforeMillis = System.currentTimeMillis();
-            appendAndAwaitExpiry(old, "s", TestCluster.oneEvent());
             node.stop();
             Cli.run("backup salvage " + salvaged + " " + node.dataDir()).succeeded();
 
             standby.cli("backup restore " + salvaged).succeeded();
 
-            assertThat(System.currentTimeMillis() - beforeMillis).isGreaterThan(9_900);
+            assertThat(System.currentTimeMillis() - storedMillis).isGreaterThanOrEqualTo(Limits.ID_MEMORY_MILLIS);
+        }
+    }
+
+    @Test
+    void aStreamThatTheLastGenerationCouldNotReadHoldsOnlyTrueRetries() throws Exception {
+        var deleted = TestCluster.oneEvent();
+        try (TestCluster cluster = new TestCluster("unread-before-restore", 2)) {
+            cluster.blocking.append("s", deleted);
+            cluster.wave("", 1, "node-2");
+            cluster.client.retention("s").truncateBefore(1).join();
+            cluster.cli("backup create " + dir).succeeded();
+            cluster.local.process("node-2").stop();
+            cluster.cli("node retire node-2 --force --accept-data-loss").succeeded();
+            assertThat(cluster.cli("backup create " + dir).exitCode()).isEqualTo(1);
+            assertThat(cluster.cli("backup restore " + dir + " --prefix s --as new")
+                            .exitCode())
+                    .isEqualTo(1);
+
+            assertThat(endAfterRetry(cluster, "new", deleted)).isEqualTo(1);
+            assertThat(cluster.blocking.append("new", TestCluster.oneEvent()))
+                    .isEqualTo(new AppendResult.Appended(1, 2));
         }
     }
 
@@ -455,7 +477,7 @@ class AfterRestoreTest {
         cluster.wave("", 2);
         cluster.local.process("node-2").stop();
         cluster.cli("node retire node-2 --force --accept-data-loss").succeeded();
-        cluster.cli("stream recover s --accept-data-loss --allow-empty").succeeded();
+        cluster.cli("stream recover s --accept-data-loss").succeeded();
     }
 
     private static void appendAndAwaitExpiry(TestCluster cluster, String name, List<Event> events) throws Exception {

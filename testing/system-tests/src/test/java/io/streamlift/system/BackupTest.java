@@ -105,6 +105,30 @@ class BackupTest {
     }
 
     @Test
+    void theFirstReleasesMetadataKeepsItsDataAndTheRevisionThatNewLimitsGaveIt() throws Exception {
+        fill(source, "leapt/s", 1, 10);
+        source.client
+                .transfer(StreamName.of("leapt/s$$"))
+                .importEvents(0, EventBlock.timed(Events.json("$metadata", "{\"a\":1}"), 1_000))
+                .join();
+        source.client.retention("leapt/s").limit(0, 3).join();
+        var saved = source.client.metadata("leapt/s").get().join().orElseThrow();
+        assertThat(saved.position()).isEqualTo(1_000_000_000);
+
+        source.cli("backup create " + dir + " --prefix leapt/").succeeded();
+        target.cli("backup restore " + dir).succeeded();
+        target.cli("backup restore " + dir).succeeded();
+
+        var metadata = target.client.metadata("leapt/s");
+        assertThat(metadata.get().join().orElseThrow())
+                .usingRecursiveComparison()
+                .isEqualTo(saved);
+        assertThat(metadata.set(1_000_000_001, Events.json("$metadata", "{}"), 0, 0, 3)
+                        .join())
+                .isEqualTo(1_000_000_001);
+    }
+
+    @Test
     void aLaterGenerationCopiesOnlyWhatIsNewAndKeepsDeletions() throws Exception {
         TestCluster.names("inc/", 4).forEach(stream -> fill(source, stream, 10, 50));
         Map<String, List<String>> first = under(source, "inc/");

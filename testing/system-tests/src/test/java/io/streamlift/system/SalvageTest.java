@@ -11,7 +11,9 @@ import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StoredEvent;
+import io.streamlift.protocol.stream.StreamName;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -140,6 +142,36 @@ class SalvageTest {
 
             assertThat(cluster.blocking.read("hidden", 0, 10)).hasSize(1);
             assertThat(cluster.readAll("shown")).hasSize(2);
+        }
+    }
+
+    /** A slow clock makes the copy count the event as younger than its stamp says, as lost time would. */
+    @Test
+    void aRecoveryWaitsUntilItsCopyHidesAnEventThatMayHaveExpired() throws Exception {
+        try (TestCluster cluster = new TestCluster("salvage-expiry", 3)) {
+            cluster.client.retention("s").limit(3_600_000, 0).join();
+            cluster.wave("", 3);
+            for (int node = 1; node <= 3; node++) {
+                cluster.local.faults().setClockOffset(cluster.local.process("node-" + node), -60_000);
+            }
+            Thread.sleep(1_000);
+            long timeMillis = System.currentTimeMillis() - 3_600_000 - 45_000;
+            cluster.client
+                    .transfer(StreamName.of("s"))
+                    .importEvents(0, EventBlock.timed(TestCluster.oneEvent().getFirst(), timeMillis))
+                    .join();
+            Thread.sleep(2_000);
+            List<String> lost = List.of("node-2", "node-3");
+            for (String node : lost) {
+                cluster.local.process(node).stop();
+            }
+            lost.forEach(node -> cluster.cli("node retire " + node + " --force --accept-data-loss")
+                    .succeeded());
+
+            cluster.cli("stream recover s --accept-data-loss").succeeded();
+
+            assertThat(cluster.client.retention("s").get().join().firstPosition())
+                    .isEqualTo(1);
         }
     }
 

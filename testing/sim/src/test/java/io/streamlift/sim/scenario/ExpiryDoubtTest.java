@@ -3,6 +3,7 @@ package io.streamlift.sim.scenario;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.core.RetentionChange;
@@ -10,6 +11,7 @@ import io.streamlift.node.recovery.ExpiryDoubt;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.sim.cluster.OldDisk;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
@@ -78,6 +80,19 @@ class ExpiryDoubtTest {
         assertThat(stream.readAll()).isEmpty();
     }
 
+    @Test
+    void waitingDoesNotAgeAnEventThatADirectoryStoredAfterTheLastReportOfItsClock() {
+        appendOneThatExpires();
+        cluster.nodes().forEach(SimNode::crash);
+        cluster.runFor(ofMinutes(11));
+        cluster.nodes().forEach(SimNode::retire);
+        cluster.nodes().forEach(SimNode::start);
+        cluster.runFor(ofSeconds(30));
+        OldDisk.Copy copy = requireNonNull(stream.oldDisks().getFirst().copyOf(stream, 1));
+
+        assertThat(doubt(List.of(copy))).isEqualTo(new ExpiryDoubt(1, ExpiryDoubt.UNTIL_RECOVERED));
+    }
+
     private void expireAndLoseTheOthers(Duration standstill) {
         appendOneThatExpires();
         cluster.runFor(ofMinutes(5));
@@ -119,9 +134,13 @@ class ExpiryDoubtTest {
     }
 
     private ExpiryDoubt doubt() {
+        return doubt(List.of());
+    }
+
+    private ExpiryDoubt doubt(List<OldDisk.Copy> directories) {
         long now = new Clock(cluster.world(), new Dice(1)).wallMillis();
         return ExpiryDoubt.of(
-                stream.planRecovery(List.of()),
+                stream.planRecovery(directories),
                 false,
                 now,
                 now,
