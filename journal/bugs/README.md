@@ -490,3 +490,11 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Three gaps in the evidence against old disks](three-gaps-in-the-evidence-of-old-disks.md)
 - [A truncation that ended "unknown" took effect only when its leader returned](truncation-waits-for-its-dead-leader.md)
 - [A written stream did not move beside two slow members](two-slow-members-stop-a-move.md)
+- [A large append of the Java client never crossed a narrow link](append-never-crosses-a-narrow-link.md)
+- [Calls stayed on one far node](calls-stay-on-one-far-node.md)
+- [A restore on top of another kept the first one's cut](later-restore-keeps-the-first-cut.md)
+- [A member was ready before it could vote](member-is-ready-before-it-can-vote.md)
+- [A node that paused again and again passed for a far one](pausing-node-passes-for-a-far-one.md)
+- [A recovery waited for an event that grew no older](recovery-waits-for-an-event-that-does-not-age.md)
+- [A retry after a second restore brought a gone event back](retry-after-a-second-restore.md)
+- [A restored stream that its backup could not read took no appends for four minutes](unread-stream-holds-new-appends.md)
