@@ -15,4 +15,4 @@ The backlog then made its call the largest holder, and an outside test had it ev
 
 **Tests.** `StalledStreamTest.aBacklogOutlastsAShortOutageWholeAndInOrder` and `aCallIsNotEvictedForWhatItHasPinned`.
 
-**Cost.** A backlog beyond that memory delays the same client's other appends until its deadlines pass. One ordered channel and bounded memory leave only a choice between that and dropping.
+**Cost.** A backlog beyond that memory delays the same client's other appends until its deadlines pass. One ordered channel and bounded memory leave only a choice between that and dropping. `grpc-appends-wait-for-a-dead-node` shows it.

@@ -9,7 +9,7 @@
 **Fix.** A reader that takes over 3 s for a batch counts as slow, until it has caught up or has quickly taken 32 MiB. Slow readers have queues of their own, and two fifths of the memory.
 Two designs were dropped before they were built. Promoting a reader for one quick batch would promote all, since a socket's buffers take the first few at once. Letting a quick reader keep its room fails when its next batch is larger.
 
-**What cannot be fixed.** Nothing tells a slow reader from a fast one until it has been sent a batch. So a tail that arrives with a crowd of slow ones waits while those ahead of it are tried, once each.
+**What cannot be fixed.** Nothing tells a slow reader from a fast one until it has been sent a batch. So a tail that arrives with a crowd of slow ones waits while those ahead of it are tried, once each. `far-tail-waits-after-slow-readers` shows it.
 
 **Found in the fix.** At first that bound always held. An outside test showed a live reader that never caught up after 12 slow seconds, while most of the memory was free. It now holds only for 30 s after another reader has waited, so a fast newcomer may wait for one slow batch (`noReaderWaitsForHavingBeenSlowWhileThereIsRoomForAll`).
 

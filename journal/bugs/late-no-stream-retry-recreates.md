@@ -19,4 +19,10 @@ Answering "unknown" once any life is forgotten was considered and rejected: a pr
 To tell every old id from a new one takes some bits for each life, so no state of bounded size can, and this state is rewritten at each seal.
 What the first release freed is gone. A backup could carry the digests, but not those of lives that began after it, so retries must end before a restore in any case, and that was not built.
 
-**Test.** `NoStreamRetryTest`.
+**A failed attempt.** That "unknown" was later built, as one condition in `NoStreamAppend`. After 516 lives it stopped the old append. It also stopped a new writer with a new id, and no retry could end that.
+Reading, finding no stream and creating it is how stock clients work, so this traded a fault of very late retries for one of plain use, and was undone.
+
+No bounded state can do better. Streams with enough different pasts outnumber its values, so two share one. Some append created the first and never reached the second, and the node must give both the same answer to it.
+Keeping a digest of every life outside the replica's state would be exact. It needs a new kind of stored data that every copy, move and backup carries and no deletion frees, and was not built.
+
+**Tests.** `NoStreamRetryTest`, which now has that new writer too. `RetentionIssues` shows what is left.

@@ -7,4 +7,4 @@ In each, the restarted node's 7,500 subscriptions fell to none about six seconds
 
 **Fix.** A relay that has answered waits until a direct greeting that is on its way is overdue, which is 0.7 s after the dial. It does not wait if the node was last reached through a relay. The test is unchanged.
 
-**What is left.** When a real cut heals, the change of path still reopens all of that node's tails at once.
+**What is left.** When a real cut heals, the change of path still reopens all of that node's tails at once. `ClientIssues` shows it.

@@ -10,6 +10,7 @@ import io.streamlift.client.AppendResult;
 import io.streamlift.client.Kept;
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.kurrent.Streams.Outcome;
+import io.streamlift.node.log.Creations;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
@@ -88,6 +89,15 @@ class NoStreamRetryTest {
 
         assertThat(expectingNoStream(lives.get(1))).as("a retry ends unknown").isCompletedExceptionally();
         assertThat(expectingNoStream(stream.prepare(500, "new"))).isCompletedWithValue(new Outcome(true, 501));
+    }
+
+    @Test
+    void aNewWriterCreatesTheStreamThoughSomeOfItsLivesAreForgotten() {
+        long lives = Creations.MAX_KEPT + 4;
+        LongStream.range(0, lives).forEach(this::createAndDelete);
+        cluster.runFor(ofMinutes(6));
+
+        assertThat(expectingNoStream(stream.prepare(lives, "new"))).isCompletedWithValue(new Outcome(true, lives + 1));
     }
 
     /** A truncation leaves what the first release did after a deletion: a life whose first append nobody has noted. */

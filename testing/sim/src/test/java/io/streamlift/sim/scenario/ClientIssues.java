@@ -1,0 +1,86 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimTail;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import io.streamlift.sim.known.ExpectedToFail;
+import io.streamlift.sim.world.Wire;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** What a client suffers though every node is sound. */
+@ExtendWith(ExpectedToFail.class)
+class ClientIssues {
+    private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b");
+    private final SimNode owner = cluster.node("a");
+    private final SimStream stream = cluster.createStreamOn("a");
+    private final SimStream crowded = cluster.createStreamOn("a");
+
+    @Test
+    void noDeliveryWaitsBehindIdleTailsWhenItsClientLeavesARelay() {
+        Wire direct = cluster.client().endpoint().to(owner.endpoint());
+        direct.cut(Wire.Cut.DROPS);
+        crowded.appendAndAwaitAck("first");
+        IntStream.range(0, 20_000).forEach(_ -> crowded.subscribe(1));
+        SimTail tail = stream.subscribe(0);
+        cluster.runFor(ofSeconds(10));
+        assumeTrue(deliversPromptly(tail), "on the relay");
+
+        direct.mend();
+        // With this round trip the client reopens about 10,000 tails a second.
+        direct.lagBy(ofMillis(100));
+
+        assertThat(deliversPromptly(tail))
+                .as("every delivery comes within a second")
+                .isTrue();
+    }
+
+    @Test
+    void aCallersOnlyAppendIsNotRefusedForAnothersFlood() {
+        crowded.appendAndAwaitAck("first");
+        stream.appendAndAwaitAck("first");
+        List<Response> answers = new ArrayList<>();
+
+        owner.door().connectAs("greedy", _ -> {}, _ -> {}).accept(appendsTo(crowded, 10_000));
+        owner.door().connectAs("modest", answers::add, _ -> {}).accept(appendsTo(stream, 1));
+        cluster.runUntil(() -> !answers.isEmpty());
+
+        assertThat(answers.getFirst()).isInstanceOf(Response.Appended.class);
+    }
+
+    /** Appends for ten seconds, and says whether each event reached the tail within one. */
+    private boolean deliversPromptly(SimTail tail) {
+        long first = tail.nextPosition();
+        boolean prompt = true;
+        for (int sent = 1; sent <= 100; sent++) {
+            var _ = stream.append("x");
+            cluster.runFor(ofMillis(100));
+            prompt &= tail.nextPosition() > first + sent - 10;
+        }
+        return prompt;
+    }
+
+    private static List<Request> appendsTo(SimStream to, int count) {
+        return IntStream.rangeClosed(1, count)
+                .<Request>mapToObj(id -> new Request.Append(
+                        id,
+                        to.name(),
+                        0,
+                        false,
+                        Request.ANY_POSITION,
+                        EventBlock.of(to.prepare(Request.ANY_POSITION, "x").events())))
+                .toList();
+    }
+}
