@@ -570,7 +570,9 @@ class Stream:
                 self.hold((8, 134), -added(placed.setdefault(m, e), m) <= e["rev"] - placed[m]["rev"] <= added(e, m), "one set of metadata has two revisions", e, placed[m])
         for e in answers:
             if e["r"] == "conflict":
-                self.hold((6, 134), e["exp"] not in (None, e["rev"] + 1) and e["m"] not in placed, "a set of metadata was told of a conflict that is not true", e)
+                # A stream that has only limits names the revision at which a get shows those.
+                by_limits = e.get("limits_alone") and e["exp"] == 0 and any(d["t"] == "change" and d["t0"] < e["t1"] for d in self.limits)
+                self.hold((6, 134), (by_limits or e["exp"] not in (None, e["rev"] + 1)) and e["m"] not in placed, "a set of metadata was told of a conflict that is not true", e)
 
     def check_copies(self):
         """A stream as a restored backup or an export has it. Its times are those of the command that saved it."""

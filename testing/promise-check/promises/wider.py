@@ -74,7 +74,7 @@ class WiderLoad(Load):
             entry |= {"rev": int(revision) if int(revision) < UNSET_REVISION else -1} | ({} if wanted else {"got": json.loads(text).get("m")})
             self.revision[stream] = max(self.revision[stream], entry["rev"] + 1)
         elif word == "conflict":
-            entry["rev"] = int(rest) - 1 if int(rest) < UNSET_REVISION else -1
+            entry |= {"rev": int(rest) - 1} if int(rest) < UNSET_REVISION else {"rev": -1, "limits_alone": True}
             self.revision[stream] = max(self.revision[stream], entry["rev"] + 1)
         else:
             entry["why"] = rest[:200]
