@@ -6,22 +6,14 @@
 
 **Cause.** A leader remembered only the ids of imported events whose own times were recent.
 
-**First attempt.** It also remembered the last 16 events of each request. That missed earlier ones, and a leader that loaded its ids again forgot these too.
+**Fix, in part.** It also remembers the appends that hold the last 16 events of each request, whatever their times. A restore of a live backup no longer has the problem, since it [keeps measured ages](restore-expires-young-events.md).
 
-| option | why not, or why |
-|---|---|
-| Refuse appends with no position for four minutes after an import | Every migration would wait, even for a stream of one event. |
-| Remember the last four minutes of the history, by its own times | A clock that was set right in between hides the young events before the step. |
-| Load the ids of all that a replica was given lately | A move looks the same, so every stream of a wave would read its history. |
-| Hold every id as it is imported | A large import would take the memory of live streams, though few of its streams are written at once. |
-| **Note the import in the marks of births, and read its ids when an append needs them** | Marks already are durable and travel with every copy. |
+**What remains.** Earlier ids are not remembered, and a leader that loads its ids again, as after a restart, forgets these too. Every replica knows when old events arrived, and could load the last ids from that. But an import cannot be told from a move there, so every stream of a wave would read its history at its next append.
 
-**Fix.** A mark says that its events were imported by their own times. For four minutes (`RecentImport`), an append that does not name the stream's end as its position first has the leader load all their ids, into filters. No replica frees them meanwhile.
-A restore of a live backup mostly needs none of this, since it [keeps measured ages](restore-expires-young-events.md).
+**Test.** `ExportImportTest.aRetryIsRecognisedThoughASlowClockStampedItsImportedEvent`.
 
-**A slip.** `Births.with` dropped the note when it lowered a mark's time, which multiplied the marks and delayed expiry. The existing test of falling times caught it.
+**Cost.** About 512 bytes for each request of an import, for four minutes.
 
-**Tests.** In `ImportTest`: `aRetryIsRecognisedThoughASlowClockStampedItsImportedEvent`, across a restart, a failover and a move, and the three after it.
-
-**Cost.** The first such append after an import waits while what was imported in the last four to eight minutes is read. After more ids than the filters hold, about 9 million for each 512 MiB of heap, that stream's appends search the disk, and may time out until the four minutes end. Neither was timed.
-A node that takes a copy in that time counts four minutes anew. The note is one bit of a mark, and waits for the third cluster version; until then only the first attempt applies.
+**A second attempt, undone.** A flag in the marks of births said that events had just been imported. For four minutes, an append that named no position first had the leader load all their ids into filters. That recognised every retry, also across a restart, a failover and a move.
+An outside test of it imported 6 million events on a heap of 256 MiB. Every append of over eight events was then refused for 240 s, and single ones ran at four a second, where all had taken 20 ms. With four streams of 2 million events, 39 of 43 appends to three of them ended "unknown". By reading, an ordinary restore would have met the same.
+That freezes streams in plain use, which is worse than the bug. Loading only as many ids as fit would bring the bug back for large imports, and keep a new format for little gain.

@@ -26,7 +26,6 @@ public final class Ages {
      * has many, such an event is {@linkplain EventBlock#flagUndated flagged} instead, unless it is so young that it may be retried.
      *
      * @param marksHeld by the stream so far
-     * @param byTimes whether to mark them as {@linkplain Births.Mark#imported imported}
      */
     public static Births ofImport(
             long firstPosition,
@@ -34,13 +33,12 @@ public final class Ages {
             ImportedBirths births,
             long wallMillis,
             int marksHeld,
-            boolean mayFlag,
-            boolean byTimes) {
+            boolean mayFlag) {
         Births ages = Births.NONE;
         for (int i = 0, offset = 0; i < events.count(); i++, offset = events.after(offset)) {
             long birth = births.millis().get(i);
             long age = Math.max(0, wallMillis - birth);
-            Births.Mark mark = ages.markForCopy(firstPosition + i, events.timeMillis(offset), age, 0, 0, byTimes);
+            Births.Mark mark = ages.markForCopy(firstPosition + i, events.timeMillis(offset), age, 0, 0);
             if (mark == null) {
                 continue;
             }
@@ -48,7 +46,6 @@ public final class Ages {
                     birth == births.before(i) && events.timeMillis(offset) < birth && age > Limits.ID_MEMORY_MILLIS;
             if (needsNoDate && mayFlag && marksHeld + ages.marks().size() >= MANY_MARKS) {
                 events.flagUndated(offset);
-                ages = byTimes ? withUndatedImport(ages, firstPosition + i) : ages;
             } else {
                 ages = ages.with(mark, 0, 0);
             }
@@ -63,10 +60,7 @@ public final class Ages {
             EventBlock events = run.events();
             long position = run.firstPosition();
             for (int offset = 0; offset < events.sizeBytes(); offset = events.after(offset), position++) {
-                boolean imported = births.covers(position)
-                        && history.importedBy(births.markAt(position)) >= nowMillis - Limits.ID_MEMORY_MILLIS;
                 if (events.isUndated(offset)) {
-                    ages = imported ? withUndatedImport(ages, position) : ages;
                     continue;
                 }
                 long age = nowMillis - history.birthOf(births, position, events, offset);
@@ -74,22 +68,11 @@ public final class Ages {
                 if (age < NEW_MILLIS && boot != UNMARKED && ages.marks().isEmpty()) {
                     return ages;
                 }
-                Births.Mark mark = ages.markForCopy(position, events.timeMillis(offset), age, boot, 0, imported);
+                Births.Mark mark = ages.markForCopy(position, events.timeMillis(offset), age, boot, 0);
                 ages = mark == null ? ages : ages.with(mark, 0, 0);
             }
         }
         return ages;
-    }
-
-    /** An undated event has no age to send, so it needs a mark only if the last does not say that it is imported. */
-    private static Births withUndatedImport(Births ages, long position) {
-        Births.Mark mark = ages.markForUndated(position, 0, 0, true);
-        return mark == null ? ages : ages.with(mark, 0, 0);
-    }
-
-    /** Whether that event had only just been imported when the ages were sent. */
-    public static boolean isImported(Births ages, long position) {
-        return ages.covers(position) && ages.markAt(position).imported();
     }
 
     /** Whether the sender of the ages has no mark for that event, which the first release therefore wrote. */

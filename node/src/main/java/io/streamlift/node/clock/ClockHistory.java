@@ -63,11 +63,6 @@ public record ClockHistory(long originMillis, long resumedMillis, List<Downtime>
         return adjusted(births, position, births.of(position, stampMillis), stampMillis);
     }
 
-    /** The reading by which the mark's imported events had been stored here, or the lowest if it has none. */
-    public long importedBy(Births.Mark mark) {
-        return mark.imported() ? adjusted(mark, mark.copiedByMillis()) : Long.MIN_VALUE;
-    }
-
     /** The reading at the node's first boot under a later release, which may have come long after the registry's upgrade. */
     private long startedMillis() {
         return !downtimes.isEmpty() && downtimes.getFirst().reportedMillis() == originMillis
@@ -80,10 +75,7 @@ public record ClockHistory(long originMillis, long resumedMillis, List<Downtime>
         if (markedMillis == Births.UNKNOWN) {
             return Math.min(stampMillis, startedMillis());
         }
-        return adjusted(births.markAt(position), markedMillis);
-    }
-
-    private long adjusted(Births.Mark mark, long markedMillis) {
+        Births.Mark mark = births.markAt(position);
         long birth = markedMillis;
         for (Downtime downtime : downtimes) {
             if (mark.boot() < downtime.boot()

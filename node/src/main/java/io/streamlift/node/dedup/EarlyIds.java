@@ -93,8 +93,7 @@ public final class EarlyIds implements Role {
 
     private void gather() {
         gatheredMillis = shard.nowMillis();
-        IdLoader loader =
-                new IdLoader(shard, replica, replica.log().committed().position(), complete, RecentImport.NONE);
+        IdLoader loader = new IdLoader(shard, replica, replica.log().committed().position(), complete);
         Runnable completed = () -> {
             complete = loader;
             running = null;

@@ -44,9 +44,6 @@ public final class RecentIds implements RowRole {
     private long previousBytes;
     private long latestTimeMillis;
 
-    /** Whether it may lack ids of a {@link RecentImport}. Those are read only once an append needs them. */
-    boolean lacksImport;
-
     /**
      * Starts with none.
      *
@@ -89,8 +86,8 @@ public final class RecentIds implements RowRole {
 
     /**
      * Remembers those of an import's events that are young enough for their writers to retry them. They count as one append,
-     * since an import may bring millions of small ones at once. The last few are remembered whatever their times, so that a short
-     * import need not be read again.
+     * since an import may bring millions of small ones at once. The last few are remembered whatever their times, which a slow
+     * clock may have given them.
      *
      * @param ages their births on a clock that reads 0 now
      */
@@ -101,7 +98,6 @@ public final class RecentIds implements RowRole {
             if (i >= events.count() - LAST_IMPORTED_EVENTS
                     || (!events.isUndated(offset)
                             && ages.of(position + i, events.timeMillis(offset)) >= -Limits.ID_MEMORY_MILLIS)) {
-                lacksImport |= appendStart > 0;
                 addAppend(SealedIds.of(position, events), appendStart, events.count(), expiryMillis, false);
                 return;
             }
@@ -118,12 +114,6 @@ public final class RecentIds implements RowRole {
                 end = start;
             }
         }
-    }
-
-    /** Remembers imported events that were read from the log. They may be a whole history, so they get no more than a filter. */
-    void addImported(SealedIds ids, long endPosition, long expiryMillis) {
-        int end = (int) Math.min(ids.count(), endPosition - ids.firstPosition());
-        add(ids, 0, end, expiryMillis, false, end <= SMALL_APPEND_EVENTS);
     }
 
     /** The position from which all the append's ids are stored, in order. Else {@link #ABSENT} or {@link #OVERLAPPING}. */
@@ -193,15 +183,10 @@ public final class RecentIds implements RowRole {
     }
 
     private void addAppend(SealedIds ids, int start, int end, long expiryMillis, boolean stored) {
+        long[] halves = ids.halves();
         int count = end - start;
         boolean verbatim = count <= SMALL_APPEND_EVENTS
                 || sizeBytes() + (long) count * IdGeneration.ENTRY_BYTES <= budget.verbatimBytes();
-        add(ids, start, end, expiryMillis, stored, verbatim);
-    }
-
-    private void add(SealedIds ids, int start, int end, long expiryMillis, boolean stored, boolean verbatim) {
-        long[] halves = ids.halves();
-        int count = end - start;
         IdGeneration generation = generationFor(verbatim ? count : 3, expiryMillis);
         for (int i = start; i < end; i += verbatim ? 1 : count - 1) {
             generation.add(halves[2 * i], halves[2 * i + 1], ids.firstPosition() + i);

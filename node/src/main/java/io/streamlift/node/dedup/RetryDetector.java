@@ -7,7 +7,6 @@ import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.client.ErrorCode;
-import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
@@ -46,27 +45,14 @@ public final class RetryDetector {
         return ids;
     }
 
-    /** Gathers the ids that the append must be checked against. Returns null if some must first be read from storage. */
-    public @Nullable RecentIds idsFor(Request.Append append, Consumer<String> failed) {
-        // An append that names the end as its position cannot have been stored before it.
-        boolean needsImport =
-                !append.isImport() && append.expected() != replica.log().last().position();
-        if (ids != null && ids.lacksImport) {
-            ids.lacksImport = RecentImport.of(shard, replica).exists();
-            if (ids.lacksImport && needsImport) {
-                forget();
-            }
+    /** Gathers the recent ids. Returns null if some must first be read from storage. */
+    public @Nullable RecentIds load(Consumer<String> failed) {
+        if (loader != null) {
+            return null;
         }
-        return ids != null || loader != null
-                ? ids
-                : load(needsImport ? RecentImport.of(shard, replica) : RecentImport.NONE, failed);
-    }
-
-    private @Nullable RecentIds load(RecentImport imported, Consumer<String> failed) {
-        IdLoader taken = early == null ? null : early.take();
-        IdLoader earlier = imported.exists() ? null : taken;
+        IdLoader earlier = early == null ? null : early.take();
         shard.stats.add(Stat.IDS_LOADED_EARLY, earlier == null ? 0 : 1);
-        IdLoader begun = new IdLoader(shard, replica, replica.log().last().position(), earlier, imported);
+        IdLoader begun = new IdLoader(shard, replica, replica.log().last().position(), earlier);
         early = null;
         if (begun.isComplete()) {
             ids = begun.ids();
@@ -97,7 +83,6 @@ public final class RetryDetector {
     public static boolean isSurelyNew(ShardContext shard, StreamRecord record, RecentIds known, EventBlock events) {
         return !shard.upgrade.mayHoldAppends(record.recovery())
                 && !mayRepeatUnrestored(shard, record, events)
-                && !known.lacksImport
                 && known.find(events) == RecentIds.ABSENT
                 && known.suspects(events).isEmpty();
     }

@@ -33,7 +33,7 @@ class BirthsTest {
     void eventsThatComeLateNowAndThenLeaveTheEarlierOnesStoredLongAgo() {
         for (int i = 0; i < 100; i++) {
             long now = 60_000L * (i + 1);
-            births = births.with(requireNonNull(births.markForCopy(i, DAY + now, 200, 1, now, false)), 0, 0);
+            births = births.with(requireNonNull(births.markForCopy(i, DAY + now, 200, 1, now)), 0, 0);
         }
 
         assertThat(births.marks()).hasSize(2);
@@ -95,7 +95,7 @@ class BirthsTest {
     void aLongCopyKeepsOneMarkThatSaysWhenItEnded() {
         for (int i = 0; i < 1_000; i++) {
             long now = 1_000_000 + 100L * i;
-            take(births.markForCopy(i, DAY + i, now - i, 1, now, false), DAY + i, i);
+            take(births.markForCopy(i, DAY + i, now - i, 1, now), DAY + i, i);
             assertThat(births.markAt(i).copiedByMillis()).isGreaterThanOrEqualTo(now);
         }
 

@@ -24,13 +24,11 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Streams that a restore creates at a position above 0, and fills with events that keep their own times. */
 class ImportTest {
@@ -188,69 +186,6 @@ class ImportTest {
                         answer -> assertThat(answer.firstPosition()).isEqualTo(FIRST + 1 + count));
     }
 
-    @ParameterizedTest
-    @CsvSource({
-        "20, nothing", "20, restart", "20, failover", "20, move",
-        "30000, nothing", "30000, restart", "30000, failover", "30000, move"
-    })
-    void aRetryIsRecognisedThoughASlowClockStampedItsImportedEvent(int count, String meanwhile) {
-        var cluster = SimulatedCluster.of(1, "a", "b", "c");
-        long now = timeOfDay(cluster);
-        create(cluster, meanwhile.equals("move") ? 1 : 3, Retention.UNLIMITED);
-        importAll(cluster, count, id -> id < count / 2 ? now - 5 * HOUR : now - HOUR);
-
-        undergo(cluster, meanwhile);
-        cluster.runFor(Duration.ofSeconds(60));
-        assertThat(appendAt(cluster, FIRST + count, event(count, 0))).isEqualTo(FIRST + count);
-        cluster.runFor(Duration.ofSeconds(10));
-
-        for (int id : List.of(1, 0, count / 2, count - 1, count, count + 1)) {
-            assertThat(appendAt(cluster, Request.ANY_POSITION, event(id, 0))).isEqualTo(FIRST + id);
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"nothing", "failover", "move"})
-    void aRetryIsRecognisedThoughAllThatWasImportedLatelyIsUndated(String meanwhile) {
-        var cluster = SimulatedCluster.of(1, "a", "b", "c");
-        long start = timeOfDay(cluster) - HOUR;
-        create(cluster, meanwhile.equals("move") ? 1 : 3, Retention.UNLIMITED);
-        importAll(cluster, 100, id -> id % 2 == 0 ? start + id : id);
-        cluster.runFor(Duration.ofMinutes(10));
-        importAt(cluster, FIRST + 100, appendOf(100, 1, 1));
-
-        undergo(cluster, meanwhile);
-
-        assertThat(appendAt(cluster, Request.ANY_POSITION, appendOf(100, 1, 0))).isEqualTo(FIRST + 100);
-    }
-
-    @Test
-    void importedEventsThatAreDeletedAreFreedOnlyOnceTheyCannotBeRetried() {
-        var cluster = SimulatedCluster.of(1, "a", "b", "c");
-        create(cluster, 3, Retention.UNLIMITED);
-        importAll(cluster, 100, _ -> 1);
-        retain(cluster, new RetentionChange(FIRST + 100, null, false));
-        cluster.runFor(Duration.ofSeconds(100));
-        undergo(cluster, "restart");
-
-        assertThat(appendAt(cluster, Request.ANY_POSITION, event(7, 0))).isEqualTo(FIRST + 7);
-
-        cluster.runFor(Duration.ofMinutes(15));
-        assertThat(importAt(cluster, FIRST + 7, event(7, 1)).toString()).contains(Response.Failure.PLACE_IS_GONE);
-    }
-
-    @Test
-    void aMoveDoesNotMakeTheIdsOfAnOldImportRecent() {
-        var cluster = SimulatedCluster.of(1, "a", "b", "c");
-        create(cluster, 1, Retention.UNLIMITED);
-        importAll(cluster, 100, _ -> 1);
-        cluster.runFor(Duration.ofMinutes(5));
-
-        undergo(cluster, "move");
-
-        assertThat(appendAt(cluster, Request.ANY_POSITION, event(7, 0))).isEqualTo(FIRST + 100);
-    }
-
     @Test
     void anImportNeedsAPositionAndTimes() {
         var cluster = SimulatedCluster.of(1, "a");
@@ -277,42 +212,6 @@ class ImportTest {
     private static Response appendAnywhere(SimulatedCluster cluster, EventBlock events) {
         return cluster.client()
                 .callUnchecked((core, to) -> core.append(STREAM, Request.ANY_POSITION, events, TIMEOUT_MILLIS, to));
-    }
-
-    /** Returns the position that the answer names. */
-    private static long appendAt(SimulatedCluster cluster, long expected, EventBlock events) {
-        Response answer =
-                cluster.client().callUnchecked((core, to) -> core.append(STREAM, expected, events, TIMEOUT_MILLIS, to));
-        assertThat(answer).isInstanceOf(Response.Appended.class);
-        return ((Response.Appended) answer).firstPosition();
-    }
-
-    private static void importAll(SimulatedCluster cluster, int count, LongUnaryOperator timeOfId) {
-        for (int from = 0; from < count; from += 1_000) {
-            List<EventBlock> events = LongStream.range(from, Math.min(count, from + 1_000))
-                    .mapToObj(id -> event(id, timeOfId.applyAsLong(id)))
-                    .toList();
-            assertThat(importAt(cluster, FIRST + from, EventBlock.concat(events)))
-                    .isInstanceOf(Response.Appended.class);
-        }
-    }
-
-    private static void undergo(SimulatedCluster cluster, String what) {
-        SimNode first = cluster.machineOf(
-                retain(cluster, RetentionChange.NONE).record().quorum().get(0));
-        switch (what) {
-            case "restart" -> {
-                cluster.nodes().forEach(SimNode::kill);
-                cluster.nodes().forEach(SimNode::start);
-            }
-            case "move" -> {
-                cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 3));
-                cluster.runFor(Duration.ofSeconds(30));
-                first.crash();
-            }
-            case "failover" -> first.crash();
-            default -> {}
-        }
     }
 
     private static EventBlock appendOf(long firstId, int count, long timeMillis) {
