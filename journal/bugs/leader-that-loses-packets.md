@@ -20,7 +20,7 @@ With real processes and 30% loss, 14 requests broke the review's bound in eleven
 Rare stalls on every link can fall on one node by chance: in 24 simulated runs of 70 s with loss everywhere, a leader gave its stream away once for that reason.
 
 **Still open.** In the first seconds of loss, one client's connection can hang before the node has seen enough stalls. The client replaces it after 2 s, and a lost greeting costs a second more: two requests took 3.2 and 3.4 s, and that is their likely cause.
-Replacing it sooner would send a briefly paused node its appends twice, which `SuspectLinkTest` forbids.
+Replacing it sooner would send a briefly paused node its appends twice, which `SuspectLinkTest` forbids. The simulator does not show it: in 40 runs of the first ten seconds of loss, no append was seen to take 3 s.
 
 The review also dropped every packet of over 1,000 bytes. A connection then hangs at its first large message. If that is a client's, while the peers' small acknowledgements get through,
 the leader has no stalls, and the client is sent back to it until a new connection works. Requests took up to 3.3 s. To the nodes this looks like one client's bad link, which must depose nobody, and a follower does not forward requests.

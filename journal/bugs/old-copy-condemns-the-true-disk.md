@@ -20,6 +20,9 @@ By reading, it loses events in two ways. Two members of a stream can each run on
 
 **What remains.** A copy that has reported a write still makes the true disk old. Each disk may then have acknowledged events that the other lacks, so the streams are recovered from both.
 
+**Why that is still open.** This is by reading, and nothing more was built. The true disk has every event of its streams at factor 1, so a fix is not impossible. But it lacks what the copy acknowledged, promised and witnessed, and the reported position is what let others stop covering for that: a peer that the copy has fenced is not compared with at the next start, and a stream may have been moved onto the copy.
+A safe fix must therefore give the disk a new id for everything but those streams. That is the forced retirement and the recovery, done with no command, and the recovery would have to learn to judge a directory by the testimony from before the copy's boot.
+
 **Tests.** `TrueDiskAfterCopyTest`, and `witnesses.pml`, which now has two different old copies. `FrozenStreamIssues.theTrueDiskServesAfterAnOldCopyHasAcknowledgedAWrite` is expected to fail.
 
 **Cost.** None in speed or formats. It waits for the third cluster version.
