@@ -19,3 +19,5 @@ That alone was not enough in the simulator: the old disk's machine restarted, jo
 The tests are `orThoughRepairHasReplacedIt` and `onlyForceRetiresTheOldDiskWhileThatKeepsThePeerOut`.
 
 **What remains.** A peer that stays away through over 64 vouches cannot contradict the first. One that first returns after the old disk's id has been retired is let in with no warning, and frees the copies that have left it (`PutBackIssues`). The retirement is what ends a refusal, so refusing that peer would need a new command. The earlier cases in `PutBackIssues` are unchanged.
+
+**Found in the fix.** An outside test had the old disk return alone, so that it served nothing. The first peer to expose it then counted as its majority, and the second was refused. The registry now remembers who has contradicted a vouch, and does not count those (`FalseVouchTest.soDoesASecondPeerThatKnowsIt`, and `vouches.pml` with `A_KNOWS`).

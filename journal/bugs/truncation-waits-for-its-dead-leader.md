@@ -19,3 +19,5 @@
 **Cost.** One message and one journal record for each follower and truncation, from the third cluster version. A follower that restarts with the doubt cannot serve that stream until it has reached the registry, as was so of the leader.
 
 **What remains.** The truncation can land after a read for as long as the registry does not answer the members (`RetentionIssues`). Only the registry knows the outcome, so the one way to prevent that is to stop reading the stream while it is down. The old delay also remains if the notice is lost together with the leader.
+
+**Found in the fix.** An outside test slowed the registry's flushes to 900 ms. The other members then shut out 10 of 30 truncations of a sound leader. They now leave the change to a proposer that is alive for 15 s (`ChangeInDoubtTest.aTruncationThatIsOnlySlowIsLeftToItsLiveLeader`).

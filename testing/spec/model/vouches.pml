@@ -12,6 +12,9 @@
 #ifndef VOUCHES
 #define VOUCHES 2
 #endif
+#ifndef A_KNOWS
+#define A_KNOWS 0 /* A has heard as much of B as C has, so it elects nobody with an old B. */
+#endif
 /* Each of these lifts an assumption of the rule. */
 #ifndef EARLY_RETIREMENT
 #define EARLY_RETIREMENT 0 /* B may be retired before C first asks to start. */
@@ -31,6 +34,7 @@
 #define JUDGES_EVERY_RESTART 9
 #define LEFT_COPY_IS_IGNORED 10
 #define ANY_RETIREMENT_ADMITS 11
+#define COUNTS_A_CONTRADICTOR 12
 #ifndef BREAK
 #define BREAK 0
 #endif
@@ -50,7 +54,7 @@ bit isOld, elected, vouchWasUsed, cAsked, cBooted;
 /* The registry's rows. Of B's vouches only that for the end of boot 1 matters, and a boot of 0 stands for none. */
 typedef Watermark { byte ofBoot; byte at }
 Watermark unproven, vouchedFor;
-bit proven[2], whole[2], askerVouched[2], exposed, retired, cIsReplaced, cWasRefused;
+bit proven[2], whole[2], askerVouched[2], exposed, retired, cIsReplaced, cWasRefused, aContradicted;
 /* Whether the registry has heard A since B's latest boot, and since the one that was vouched for. */
 bit heardSinceBoot, heardSinceVouchedBoot;
 
@@ -58,7 +62,7 @@ bit heardSinceBoot, heardSinceVouchedBoot;
   (!retired && vouchedFor.ofBoot == 1 && (TRUE_END > vouchedFor.at || BREAK == EQUAL_POSITION_EXPOSES) && BREAK != HEARD_IS_IGNORED)
 /* B always passes the test, so the majority hangs on A. */
 #define majorityHasRun (BREAK == COUNTS_FROM_THE_LATEST_BOOT -> heardSinceBoot : heardSinceVouchedBoot)
-#define mayHaveGoneOn (cIsReplaced -> BREAK != LEFT_COPY_IS_IGNORED : majorityHasRun)
+#define mayHaveGoneOn (cIsReplaced -> BREAK != LEFT_COPY_IS_IGNORED : majorityHasRun && (!aContradicted || BREAK == COUNTS_A_CONTRADICTOR))
 #define admittedSinceExposure (cBooted && exposed && BREAK != JUDGES_EVERY_RESTART)
 
 inline standIn(n) {
@@ -80,7 +84,7 @@ inline issueBoot(n) {
        :: else
        fi;
        boot++; position++; heardSinceBoot = false
-  :: else -> hearA()
+  :: else -> hearA(); aContradicted = aContradicted || (A_KNOWS && contradicts); exposed = exposed || aContradicted
   fi;
   phase[n] = RUNNING; proven[n] = proven[n] && whole[n];
   if
@@ -115,7 +119,7 @@ init {
   member(A) member(B)
   :: d_step { phase[A] == RUNNING && !heardSinceBoot -> hearA(); printf("> A's heartbeat arrives\n") }
   :: d_step { vouches < VOUCHES -> vouches++; cover(A); cover(B); printf("> the operator vouches\n") }
-  :: d_step { phase[A] == RUNNING && phase[B] == RUNNING && proven[A] && proven[B] && !elected && !cAsked && (heardSinceBoot || UNHEARD) ->
+  :: d_step { phase[A] == RUNNING && phase[B] == RUNNING && proven[A] && proven[B] && !elected && !cAsked && !(A_KNOWS && isOld) && (heardSinceBoot || UNHEARD) ->
        elected = true; printf("> A and B elect a leader\n") }
   :: d_step { elected && !cBooted && !cIsReplaced -> cIsReplaced = true; printf("> repair replaces C\n") }
   :: d_step { !retired && (cAsked || EARLY_RETIREMENT) && (!cWasRefused || BREAK == ANY_RETIREMENT_ADMITS) ->
@@ -124,7 +128,7 @@ init {
        cAsked = true;
        if
        :: contradicts && mayHaveGoneOn && !admittedSinceExposure && BREAK != ONLY_STOPS_THE_OLD_DISK ->
-            cWasRefused = true; printf("> C is refused\n"); assert(isOld && !cBooted)
+            cWasRefused = true; printf("> C is refused\n"); assert(isOld && !cBooted && !aContradicted)
        :: else -> cBooted = true; printf("> C boots\n"); assert(!goneOn)
        fi;
        exposed = exposed || (contradicts && BREAK != ONLY_REFUSES_THE_START); assert(retired || exposed == (isOld && vouchWasUsed)) }

@@ -27,6 +27,9 @@ public final class RetentionProposals {
     /** No request lives longer. */
     private static final long ANNOUNCED_MILLIS = 1_500;
 
+    /** A slow registry may keep a live proposer waiting, whose change the other members would then shut out. */
+    private static final long LEFT_TO_LIVE_PROPOSER_MILLIS = 15_000;
+
     /** A change that this node's disk holds up for as long as a request lives is given up, and never sent. */
     private static final long FLUSH_MILLIS = 1_500;
 
@@ -83,19 +86,27 @@ public final class RetentionProposals {
     }
 
     /** Takes another member's word that it has proposed a change of that epoch. */
-    public void heardOf(Replica replica, int epoch) {
+    public void heardOf(Replica replica, int epoch, int proposer) {
         if (replica.record().epoch() != epoch
                 || !replica.record().quorum().contains(shard.self())
                 || replica.state().isRecordInDoubt()) {
             return;
         }
         shard.replicas.propose(replica);
-        replica.leftToProposerUntilMillis = shard.nowMillis() + ANNOUNCED_MILLIS;
-        StreamName stream = replica.stream();
+        replica.leftToProposerUntilMillis = shard.nowMillis() + LEFT_TO_LIVE_PROPOSER_MILLIS;
+        watch(replica.stream(), epoch, proposer);
+    }
+
+    private void watch(StreamName stream, int epoch, int proposer) {
         shard.host.schedule(ANNOUNCED_MILLIS, () -> {
             // One that has been evicted is listed as unsettled.
             Replica loaded = shard.cache.peek(stream);
-            if (loaded != null && loaded.record().epoch() == epoch) {
+            if (loaded == null || loaded.record().epoch() != epoch) {
+                return;
+            }
+            if (shard.peers.isAlive(proposer) && shard.nowMillis() < loaded.leftToProposerUntilMillis) {
+                watch(stream, epoch, proposer);
+            } else {
                 settle(loaded);
             }
         });

@@ -158,6 +158,7 @@ final class DiskVerification {
                         peer,
                         Stream.concat(peer.disk.owed.stream(), Stream.of(new OwedTestimony(0, NodeList.EMPTY, old))));
             }
+            nodes.edit(peer.id()).disk.contradictedBy = peer.disk.contradictedBy.union(NodeList.of(node.id()));
             if (!admittedSinceExposure && mayHaveGoneOnWithout(node, peer, vouch.bootedMillis())) {
                 nodes.edit(peer.id()).disk.refusedPeers = peer.disk.refusedPeers.union(NodeList.of(node.id()));
                 refusal = "the vouch for node '" + peer.name() + "' was false: its disk ended at position "
@@ -175,7 +176,8 @@ final class DiskVerification {
             // A stream that has left it no longer shows whom it was shared with, and the node would free its copy.
             return true;
         }
-        IntPredicate hasRunSince = id -> id != away.id() && nodes.get(id).heardMillis >= sinceMillis;
+        IntPredicate hasRunSince =
+                id -> !vouched.disk.contradictedBy.contains(id) && nodes.get(id).heardMillis >= sinceMillis;
         return tables.census.sum(shape -> shape.lists(away.id())
                         && shape.lists(vouched.id())
                         && shape.quorum().majority(hasRunSince))

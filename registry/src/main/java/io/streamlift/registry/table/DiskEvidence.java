@@ -61,7 +61,10 @@ public final class DiskEvidence {
     /** What {@link #unproven} was each time that a vouch stood in for the peers, oldest first. */
     public List<VouchedDisk> vouchedFor = List.of();
 
-    /** The peers that have shown one of those vouches to be false, and may not start until this node is retired. */
+    /** The peers that have shown one of those vouches to be false. They knew better, so they have served nothing with this disk. */
+    public NodeList contradictedBy = NodeList.EMPTY;
+
+    /** Those of them that may not start until this node is retired. */
     public NodeList refusedPeers = NodeList.EMPTY;
 
     public boolean isOwedTestimonyBy(int witness) {
@@ -87,6 +90,7 @@ public final class DiskEvidence {
         unprovenPeers = NodeList.read(in);
         unproven = in.bool() ? DiskWatermark.read(in) : null;
         vouchedFor = in.list(VouchedDisk::read);
+        contradictedBy = NodeList.read(in);
         refusedPeers = NodeList.read(in);
     }
 
@@ -102,6 +106,7 @@ public final class DiskEvidence {
         unprovenPeers.write(out);
         writeOptional(unproven, out);
         out.list(vouchedFor, VouchedDisk::write);
+        contradictedBy.write(out);
         refusedPeers.write(out);
     }
 

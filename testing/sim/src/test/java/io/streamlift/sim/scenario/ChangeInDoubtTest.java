@@ -190,6 +190,21 @@ class ChangeInDoubtTest {
     }
 
     @Test
+    void aTruncationThatIsOnlySlowIsLeftToItsLiveLeader() {
+        Wire toRegistry = a.endpoint().to(cluster.registry().endpoint());
+        toRegistry.cut(Wire.Cut.HOLDS);
+        int epoch = stream.record().epoch();
+        deleter.retain(stream, Request.ANY_POSITION, Kind.TRUNCATE.change(), _ -> {});
+        cluster.runFor(ofMillis(200));
+        cluster.nodes().forEach(node -> cluster.cut(deleter.endpoint(), node.endpoint()));
+        cluster.runFor(ofSeconds(2));
+
+        assertThat(stream.record().epoch()).isEqualTo(epoch);
+        toRegistry.mend();
+        cluster.healAndVerify();
+    }
+
+    @Test
     void aTruncationThatIsHeldUpOnItsWayToTheRegistryIsShutOutByTheOtherMembers() {
         a.endpoint().to(cluster.registry().endpoint()).cut(Wire.Cut.HOLDS);
         long changes = a.stats().getOrDefault("retention_changes_total", 0L);

@@ -66,6 +66,28 @@ class FalseVouchTest {
     }
 
     @Test
+    void soDoesASecondPeerThatKnowsIt() {
+        b.useDefaultOptions();
+        stream.moveAndAwaitSettled("b", "c", "a");
+        cluster.runFor(ofSeconds(3));
+        cluster.registry().stop();
+        Backup old = b.backUp();
+        stream.appendAndAwaitAck("on all three");
+        cluster.runFor(ofSeconds(6));
+        cluster.nodes().forEach(SimNode::crash);
+        b.restore(old);
+        cluster.registry().start();
+        startInTurn(b);
+        var _ = cluster.vouching().vouch();
+        cluster.runFor(ofSeconds(3));
+
+        startInTurn(a, c);
+
+        assertThat(b.isServing()).isFalse();
+        assertThat(List.of(a, c)).allMatch(SimNode::isServing);
+    }
+
+    @Test
     void itIsKeptApartThoughTheOldDiskHasRestartedSinceItsPartnerStopped() {
         vouchAndElect(true, ofSeconds(6));
         List.of(a, b).forEach(SimNode::stop);
