@@ -17,3 +17,5 @@ With a second connection for tails, the first would still be evicted, and its ap
 
 **Cost.** A refused page was read for nothing. With no sets, crowds of 20 and 100 readers took about as long as before over HTTP and gRPC, in one run each on 256 MiB and 1 GiB.
 A hundred such gRPC reads at once still exceed the memory for gRPC on the smaller heap, and most of those calls are evicted, as before.
+
+**Found in the fix.** Beside 108 readers of large pages on a heap of 128 MiB, an outside test had 6 of 14 reads of one event refused. Pages of up to 2 KiB are now always sent.

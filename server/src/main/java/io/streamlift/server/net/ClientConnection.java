@@ -57,6 +57,9 @@ final class ClientConnection extends Connection implements ClientLink {
     /** How long a client may hold memory without finishing a frame, or without taking an answer. */
     private static final long STALL_MILLIS = 30_000;
 
+    /** Refusing a page this small would save little, and would let large reads starve small ones. */
+    private static final int SMALL_PAGE_BYTES = 2 << 10;
+
     /** Well within the silence after which a client gives a node up, even if some packets are sent again. */
     private static final long PROGRESS_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -329,7 +332,8 @@ final class ClientConnection extends Connection implements ClientLink {
             if (responses.get(i) instanceof Response.Page page) {
                 long aheadBytes = unsentBytes.get() + pageBytes;
                 int bytes = page.events().sizeBytes();
-                if (aheadBytes < UNWRITABLE_WHEN_TIGHT_BYTES
+                if (bytes <= SMALL_PAGE_BYTES
+                        || aheadBytes < UNWRITABLE_WHEN_TIGHT_BYTES
                         || aheadBytes + bytes <= Limits.PAGE_BYTES
                         || memory.hasSpareRoomFor(pageBytes + bytes)) {
                     pageBytes += bytes;

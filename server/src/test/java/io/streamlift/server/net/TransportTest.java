@@ -301,7 +301,10 @@ class TransportTest {
             sets.open(() -> {}).pin(1 << 20);
         }
 
-        assertThat(answersToABurstOfPages(60))
+        List<Response> answers = answersToABurstOfPages(60);
+
+        assertThat(answers.subList(60, answers.size())).as("the small ones").allMatch(Response.Page.class::isInstance);
+        assertThat(answers.subList(0, 60))
                 .anyMatch(Response.Page.class::isInstance)
                 .filteredOn(Response.Failure.class::isInstance)
                 .extracting("code")
@@ -313,17 +316,20 @@ class TransportTest {
         assertThat(answersToABurstOfPages(40)).allMatch(Response.Page.class::isInstance);
     }
 
+    /** That many large pages, and then a thousand small ones. */
     private List<Response> answersToABurstOfPages(int pages) throws Exception {
         port.serve(receiver);
         EventBlock events = EventBlock.of(List.of(new Event(CLUSTER, "", new byte[0], new byte[500_000], false)));
+        EventBlock small = EventBlock.of(List.of(new Event(CLUSTER, "", new byte[0], new byte[1_000], false)));
+        int all = pages + 1_000;
         List<Response> answers = new ArrayList<>();
         try (Socket client = greet()) {
             receiver.clients
                     .take()
-                    .send(IntStream.range(0, pages)
-                            .<Response>mapToObj(id -> new Response.Page(id + 1, 0, events))
+                    .send(IntStream.range(0, all)
+                            .<Response>mapToObj(id -> new Response.Page(id + 1, 0, id < pages ? events : small))
                             .toList());
-            while (answers.size() < pages) {
+            while (answers.size() < all) {
                 answers.addAll(ClientCodec.decodeResponses(readFrame(client)));
             }
         }
