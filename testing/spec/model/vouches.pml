@@ -1,7 +1,7 @@
 /*
  * What a starting node has heard, held against a vouch (DiskVerification.takeHeard). A stream's last event is on B and C alone when all
  * three members stop. B returns on its true disk or on an old copy, and the operator may vouch for it. C has saved how far it heard B come.
- * Repair may replace C. B may be retired, but not by force, which the operator is to use only after saving C's copy.
+ * Repair may replace C. B may be retired, also by force once C has been refused and its copy saved. The stream then waits for a recovery.
  *
  * C must not boot into a stream that has gone on without the event. A false vouch must be exposed once C has asked to start.
  * A true one must stop nobody. Once C has booted beside the exposed node, it must be able to restart.
@@ -35,6 +35,7 @@
 #define LEFT_COPY_IS_IGNORED 10
 #define ANY_RETIREMENT_ADMITS 11
 #define COUNTS_A_CONTRADICTOR 12
+#define VOUCH_COVERS_A_REFUSED_PEER 13
 #ifndef BREAK
 #define BREAK 0
 #endif
@@ -54,7 +55,7 @@ bit isOld, elected, vouchWasUsed, cAsked, cBooted;
 /* The registry's rows. Of B's vouches only that for the end of boot 1 matters, and a boot of 0 stands for none. */
 typedef Watermark { byte ofBoot; byte at }
 Watermark unproven, vouchedFor;
-bit proven[2], whole[2], askerVouched[2], exposed, retired, cIsReplaced, cWasRefused, aContradicted;
+bit proven[2], whole[2], askerVouched[2], exposed, retired, cIsReplaced, cWasRefused, aContradicted, forced;
 /* Whether the registry has heard A since B's latest boot, and since the one that was vouched for. */
 bit heardSinceBoot, heardSinceVouchedBoot;
 
@@ -124,7 +125,9 @@ init {
   :: d_step { elected && !cBooted && !cIsReplaced -> cIsReplaced = true; printf("> repair replaces C\n") }
   :: d_step { !retired && (cAsked || EARLY_RETIREMENT) && (!cWasRefused || BREAK == ANY_RETIREMENT_ADMITS) ->
        retired = true; printf("> B is retired\n") }
-  :: d_step { !cBooted || exposed ->
+  :: d_step { !retired && cWasRefused -> retired = true; forced = true; printf("> B is retired by force, and C boots to wait for it\n") }
+  :: d_step { forced && !cIsReplaced && BREAK == VOUCH_COVERS_A_REFUSED_PEER -> printf("> a vouch ends that wait\n"); assert(!goneOn) }
+  :: d_step { !forced && (!cBooted || exposed) ->
        cAsked = true;
        if
        :: contradicts && mayHaveGoneOn && !admittedSinceExposure && BREAK != ONLY_STOPS_THE_OLD_DISK ->

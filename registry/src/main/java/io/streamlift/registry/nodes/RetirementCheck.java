@@ -110,7 +110,9 @@ public final class RetirementCheck {
     /** The operator's word for those peers' disks is as good as that of the retired nodes which they were waiting for. */
     void vouchedFor(List<NodeEntry> peers) {
         for (NodeEntry retired : nodes.all()) {
-            NodeList left = retired.unvouched.filter(id -> !peers.contains(nodes.get(id)));
+            // A refused peer has a sound disk, but its streams may have gone on without what it holds.
+            NodeList left = retired.unvouched.filter(
+                    id -> !peers.contains(nodes.get(id)) || retired.disk.refusedPeers.contains(id));
             if (retired.disk.vouchCanStandIn && left.size() < retired.unvouched.size()) {
                 nodes.setUnvouched(retired.id(), left);
             }

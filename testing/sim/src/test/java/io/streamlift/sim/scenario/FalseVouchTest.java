@@ -45,6 +45,20 @@ class FalseVouchTest {
     }
 
     @Test
+    void aTrueVouchAfterThatDoesNotJoinTheTwoHistories() {
+        vouchAndReturn(true, ofSeconds(6));
+        b.retireKeepingDisk();
+        cluster.runFor(ofSeconds(20));
+
+        var _ = cluster.vouching().vouch();
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(cluster.registry().view().needsRecovery(stream.record())).isTrue();
+        assertThat(List.of(a, c)).allMatch(SimNode::isServing);
+        assertThat(c.canRead(stream, 5)).isTrue();
+    }
+
+    @Test
     void itStartsAtOnceIfNoStreamHadAMajorityWithoutIt() {
         cutThePower(true, ofSeconds(6));
         b.start();
