@@ -18,6 +18,10 @@ These are suspected, or were seen and not followed up.
 - By reading: after `cluster finalize`, a stale set of the Java client may put back limits that were changed before it.
 - With one link cut, `node list` counted 324 streams at factor 2 as waiting, while those under load served.
 - An append that waits after a restore can end with the false reason "no leader was reached". By reading, a redirect overwrites the true one.
+- Election timeouts of the registry seem to stay 16 times as long after an outage. Two later failovers took 13 and 17 s.
+- A round trip that wavers around 400 ms makes leaders bounce: 20 handovers in 16 s, with no failure.
+- A leader that is cut off from the registry uses up three or four epochs for each truncation, which may keep restarting a move.
+- By calculation, a large append over TLS does not cross a link of under 200 kbit/s.
 
 Five leads were closed with no change. Revision 1,000,000,000 survives a backup. By reading, a merge adds at most one finding. A get of a tombstoned stream's metadata finds none, as 70ac8b2b documents. A recovery refuses a node that still has a left copy, which it must not overwrite. A restore exits with 1 beside a stream that is down, since that one may be empty and need a cut.
 
