@@ -11,3 +11,5 @@
 **Tests.** `FalseVouchTest.aTrueVouchAfterThatDoesNotJoinTheTwoHistories`, and `vouches.pml` with `VOUCH_COVERS_A_REFUSED_PEER`.
 
 **Cost.** All streams that the two shared must be recovered, also those that took no event meanwhile. A replica's report may still suggest the vouch.
+
+The outside script still reports a failure, since it expects the vouch to bring the stream back. No node halts in it now, and reads name `stream recover`.
