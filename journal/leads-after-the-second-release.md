@@ -15,7 +15,6 @@ These are suspected, or were seen and not followed up.
 - By reading: a seed behind a forwarded port is never used as a relay.
 - By reading: `RetiredDisks.witnessedPosition` ignores an unverified boot's testimony, so a recovery may not call an old copy old. A recovery labels all events with the last ballot, so a partial copy could outrank a longer one in a second recovery. `Startup.takeOver` sends no list of what the node has heard.
 - A position that names epoch 1, such as `4@1`, passes the cut of a restore in place. No client was seen to be given one.
-- By reading: after `cluster finalize`, a stale set of the Java client may put back limits that were changed before it.
 - With one link cut, `node list` counted 324 streams at factor 2 as waiting, while those under load served.
 - An append that waits after a restore can end with the false reason "no leader was reached". By reading, a redirect overwrites the true one.
 - Election timeouts of the registry seem to stay 16 times as long after an outage. Two later failovers took 13 and 17 s.

@@ -14,3 +14,5 @@ An empty frame would have been a plainer sign, but the released protocol says th
 **Tests.** `TransportTest.aClientHearsFromTheNodeWhileItsFrameArrivesSlowly` and `SlowLinkTest.longAppendsCrossANarrowLinkOnceEachAndOnOneConnection`. Each append of the outside test now takes 8.4 s.
 
 **Cost.** Up to ten small frames a second during such an upload. With TLS the node sees only whole records of 16 KiB, so a link below about 200 kbit/s still looks silent.
+
+**Found in the fix, and open.** An outside test narrowed only the path to one node. Before the fix the client took a relay, and its slowest append took 1.9 s. Now it stays, and at 200 kbit/s every append ends "unknown". The fix was kept, since without it a client with a narrow uplink can never store a large append. Trying one relay after a second or two would cover both. That was not tried, and the case has no test.

@@ -14,3 +14,5 @@ From 8 s after the fault, none of 319 appends failed, where all had.
 **Tests.** `SlowLinkTest.nearMembersAreAskedBeforeAFarHome` and the case after it.
 
 **Cost.** A call that only the far node can serve takes one more short round trip, and perhaps a question to the registry.
+
+**Found in the fix, and open.** An outside test paused the registry beside a far node with streams at factor 1. Five or six of 50 HTTP appends timed out, against none before, probably because the near nodes ask the registry. The fix was kept, since every replicated append failed without it. The case has no test.

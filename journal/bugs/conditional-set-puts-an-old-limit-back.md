@@ -22,3 +22,5 @@ The Java client's data need not name the limits. So before `cluster finalize`, i
 **Tests.** `StreamMetadataTest.limitsThatAreChangedInAnotherWayMakeARevision` and `MetadataTest.aFirstSetDoesNotPutBackALimitThatHasChangedSinceItsGet`, with the cases after it.
 
 **Cost.** The registry looks for metadata at each change of limits. The new revisions begin with the third cluster version, and a program that remembers its last revision then meets a conflict after such a change.
+
+**Open.** An outside test raised a limit after a Java get, and finalized the cluster before the set. The set was made, and 9 of 11 events went. No fix was tried, and the case has no test.
