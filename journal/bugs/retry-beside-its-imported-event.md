@@ -13,3 +13,7 @@
 **Test.** `ExportImportTest.aRetryIsRecognisedThoughASlowClockStampedItsImportedEvent`.
 
 **Cost.** About 512 bytes for each request of an import, for four minutes.
+
+**A second attempt, undone.** A flag in the marks of births said that events had just been imported. For four minutes, an append that named no position first had the leader load all their ids into filters. That recognised every retry, also across a restart, a failover and a move.
+An outside test of it imported 6 million events on a heap of 256 MiB. Every append of over eight events was then refused for 240 s, and single ones ran at four a second, where all had taken 20 ms. With four streams of 2 million events, 39 of 43 appends to three of them ended "unknown". By reading, an ordinary restore would have met the same.
+That freezes streams in plain use, which is worse than the bug. Loading only as many ids as fit would bring the bug back for large imports, and keep a new format for little gain.

@@ -43,6 +43,7 @@ import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
@@ -300,7 +301,10 @@ class TransportTest {
             sets.open(() -> {}).pin(1 << 20);
         }
 
-        assertThat(answersToABurstOfPages(60))
+        List<Response> answers = answersToABurstOfPages(60);
+
+        assertThat(answers.subList(60, answers.size())).as("the small ones").allMatch(Response.Page.class::isInstance);
+        assertThat(answers.subList(0, 60))
                 .anyMatch(Response.Page.class::isInstance)
                 .filteredOn(Response.Failure.class::isInstance)
                 .extracting("code")
@@ -312,21 +316,41 @@ class TransportTest {
         assertThat(answersToABurstOfPages(40)).allMatch(Response.Page.class::isInstance);
     }
 
+    /** That many large pages, and then a thousand small ones. */
     private List<Response> answersToABurstOfPages(int pages) throws Exception {
         port.serve(receiver);
         EventBlock events = EventBlock.of(List.of(new Event(CLUSTER, "", new byte[0], new byte[500_000], false)));
+        EventBlock small = EventBlock.of(List.of(new Event(CLUSTER, "", new byte[0], new byte[1_000], false)));
+        int all = pages + 1_000;
         List<Response> answers = new ArrayList<>();
         try (Socket client = greet()) {
             receiver.clients
                     .take()
-                    .send(IntStream.range(0, pages)
-                            .<Response>mapToObj(id -> new Response.Page(id + 1, 0, events))
+                    .send(IntStream.range(0, all)
+                            .<Response>mapToObj(id -> new Response.Page(id + 1, 0, id < pages ? events : small))
                             .toList());
-            while (answers.size() < pages) {
+            while (answers.size() < all) {
                 answers.addAll(ClientCodec.decodeResponses(readFrame(client)));
             }
         }
         return answers;
+    }
+
+    @Test
+    void aClientHearsFromTheNodeWhileItsFrameArrivesSlowly() throws Exception {
+        port.serve(receiver);
+        byte[] frame = Frames.wrap(new byte[1 << 20]);
+        try (Socket client = greet()) {
+            FutureTask<byte[]> heard = new FutureTask<>(() -> readFrame(client));
+            Thread.ofPlatform().start(heard);
+            for (int part = 0; part < 500 && !heard.isDone(); part++) {
+                client.getOutputStream().write(frame, part * 1_000, 1_000);
+                Thread.sleep(20);
+            }
+
+            assertThat(heard).isDone();
+            assertThat(ClientCodec.decodeResponses(heard.get())).singleElement().isInstanceOf(Response.Clock.class);
+        }
     }
 
     @Test
@@ -356,7 +380,11 @@ class TransportTest {
             receiver.sessionClosed.await();
 
             steady.getOutputStream().write(frame, start, frame.length - start);
-            assertThat(ClientCodec.decodeResponses(readFrame(steady))).isNotEmpty();
+            List<Response> answers;
+            do {
+                answers = ClientCodec.decodeResponses(readFrame(steady));
+                assertThat(answers).isNotEmpty();
+            } while (answers.getFirst() instanceof Response.Clock);
         }
     }
 
