@@ -95,3 +95,19 @@ These lost lines between ebf0b75f and 43512cb1. Changes that only follow a signa
 | `RestoreIssues`, deleted | It was expected to fail. `AfterRestoreTest` has its cases, with real processes. |
 | `grpc-reads-end-idle-tails`, deleted | It was expected to fail. **Its successor in `TransportTest` is narrower:** it shows that pages are refused and their client stays, but has no real tails or gRPC readers. |
 | `RetentionIssues` | Its case of a slow clock's import went with a fix, and came back when that was undone. |
+
+## The bugs that are still open, worst first
+
+This section is the developers'. [The known issues](../docs/known-issues.md) list all of them with their tests, and [the leads](leads-after-the-second-release.md) have what is only suspected.
+
+1. Registry members that still run 70ac8b2b can elect one that it let diverge, which loses streams. No later build can prevent that.
+2. After a false vouch, the only true copy is freed if repair replaces its node and the old disk's node is retired before it returns. A false vouch can also leave copies that differ.
+3. A machine that is put back with its memory can forget what it acknowledged.
+4. The Java client's conditional set of metadata can replace a limit that it has not seen, and so delete events: at a stream's first set, or across `cluster finalize`.
+5. A truncation or an append that ended "unknown" can take effect late.
+6. A retry can be stored beside its imported event, or create a deleted stream anew. A fix for each was built and undone.
+7. A tail can resume unwarned after a restore that broke off, or be told "lost" falsely.
+8. Streams, moves and the registry wait in the cases that the known issues name. Two of those, on narrow and on far paths, came with the last fixes.
+9. The failures above whose causes were not found.
+
+Two further ranges of seeds ran during the fixes: 910001 to 920000 on ebf0b75f, and 920001 to 925000 on a later commit. Seed 910653 led to [a fix](bugs/a-few-waiting-calls-are-refused.md). In 917185 and 920536 an append ended "unknown" during a wave on very slow disks, which is open.
