@@ -45,6 +45,11 @@ public final class Membership {
         return clusterVersion >= ClusterVersion.THIRD;
     }
 
+    /** Whether every server follows the rules that came after the third release. A file must also wait for the identity's flush. */
+    public boolean hasFourthVersion() {
+        return clusterVersion >= ClusterVersion.FOURTH;
+    }
+
     public void offerClusterVersion(int version) {
         clusterVersion = Math.max(clusterVersion, version);
     }

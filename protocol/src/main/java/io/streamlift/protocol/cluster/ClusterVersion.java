@@ -14,11 +14,14 @@ public final class ClusterVersion {
     /** The second release, 70ac8b2b. It is the first that a cluster can leave by a rolling upgrade. */
     public static final int SECOND = 2;
 
-    /** Holds every rule, message and format that differs from those of the second release. */
+    /** The third release, 8f5231ee. */
     public static final int THIRD = 3;
 
+    /** Holds every rule, message and format that differs from those of the third release. */
+    public static final int FOURTH = 4;
+
     /** The newest that this build knows. A new cluster begins with it. */
-    public static final int CURRENT = THIRD;
+    public static final int CURRENT = FOURTH;
 
     public static final VersionRange SERVED = VersionRange.ofBuild(CURRENT);
 

@@ -81,6 +81,11 @@ public final class Globals {
         return clusterVersion >= ClusterVersion.THIRD;
     }
 
+    /** Whether the rules that came after the third release apply. */
+    public boolean hasFourthVersion() {
+        return clusterVersion >= ClusterVersion.FOURTH;
+    }
+
     private void read(WireReader in) {
         int format = in.u8();
         if (format != FORMAT) {
