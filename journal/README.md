@@ -97,6 +97,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Retention for a prefix](retention-by-prefix.md)
 - [Sharing a port's connections and memory among callers](port-budgets.md)
 - [The console: where the cluster's append p99 comes from](console.md)
+- [One gateway under HTTP and gRPC](gateway.md)
 
 ## Checking
 

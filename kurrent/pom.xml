@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>io.streamlift</groupId>
-      <artifactId>streamlift-client</artifactId>
+      <artifactId>streamlift-gateway</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

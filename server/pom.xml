@@ -44,7 +44,7 @@
     </dependency>
     <dependency>
       <groupId>io.streamlift</groupId>
-      <artifactId>streamlift-client</artifactId>
+      <artifactId>streamlift-gateway</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -89,12 +90,7 @@ public final class StreamliftClient implements AutoCloseable {
         return start(options, Map.of());
     }
 
-    /** For a node's own use. It reaches that node at the first seed, since its advertised address may work only from outside. */
-    public static StreamliftClient connectInside(String advertised, ClientOptions options) {
-        return start(options, Map.of(advertised, options.seeds().get(0)));
-    }
-
-    private static StreamliftClient start(ClientOptions options, Map<String, String> localAddresses) {
+    static StreamliftClient start(ClientOptions options, Map<String, String> localAddresses) {
         List<Lane> lanes = IntStream.range(0, options.connectionsPerNode())
                 .mapToObj(index -> new Lane(options, localAddresses, index))
                 .toList();
@@ -358,12 +354,11 @@ public final class StreamliftClient implements AutoCloseable {
                         answer -> Answers.expect(Response.Inspected.class, answer)));
     }
 
-    /** Asks the node of that id for its tokens. Nodes use it among themselves. See {@link Request.SyncTokens}. */
-    public CompletableFuture<Response.TokensSynced> syncTokens(int node, int from, long version, int votersEpoch) {
+    <T extends Response> CompletableFuture<T> askNode(int node, LongFunction<Request> question, Class<T> kind) {
         return viewThat(view -> view.node(node) != null)
                 .thenCompose(view -> call(
-                        (core, timeout, to) -> core.syncTokens(node, from, version, votersEpoch, timeout, to),
-                        answer -> Answers.expect(Response.TokensSynced.class, answer)));
+                        (core, timeout, to) -> core.askNode(node, question, timeout, to),
+                        answer -> Answers.expect(kind, answer)));
     }
 
     /** Fetches the nodes and the slot table, as some node has them now. Needs no registry. */
@@ -417,21 +412,11 @@ public final class StreamliftClient implements AutoCloseable {
         return new StreamliftClient(lanes, unfinishedSearches, options, true, consent, user);
     }
 
-    /**
-     * This client, with the same connections, for a server that makes changes on behalf of its own callers. No attempt
-     * at an append, a change of retention or an admin request is sent without the consent.
-     */
-    public StreamliftClient withConsent(Consent given) {
+    StreamliftClient withConsent(Consent given) {
         return new StreamliftClient(lanes, unfinishedSearches, options, waitsForRoom, given, user);
     }
 
-    /**
-     * This client, with the same connections, for a server that subscribes on behalf of its own callers. Nodes give each
-     * caller its own share of their room for subscriptions, if this client is the cluster's admin.
-     *
-     * @param caller is told from others by its hash code
-     */
-    public StreamliftClient onBehalfOf(Object caller) {
+    StreamliftClient onBehalfOf(Object caller) {
         return new StreamliftClient(lanes, unfinishedSearches, options, waitsForRoom, consent, caller.hashCode());
     }
 

@@ -64,7 +64,7 @@ class SocketsTest {
                 ServerSocket silent = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
             node.advertised = "127.0.0.1:" + silent.getLocalPort();
             try (StreamliftClient client =
-                    StreamliftClient.connectInside(node.advertised, ClientOptions.of(node.address()))) {
+                    ClientHooks.connectInside(node.advertised, ClientOptions.of(node.address()))) {
                 assertThat(client.append("s", 0, ONE_EVENT).join()).isEqualTo(new AppendResult.Appended(0, 1));
             }
         }

@@ -5,13 +5,12 @@ import io.streamlift.kurrent.grpc.Call;
 import io.streamlift.kurrent.grpc.CallException;
 import io.streamlift.kurrent.grpc.Receiver;
 import java.util.ArrayDeque;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a call's messages until its caller is known, and then passes them to its method. */
+/** Keeps a call's messages until the gateway has admitted it, and then passes them to its method. */
 final class Admission implements Receiver {
     private static final int MESSAGE_OVERHEAD_BYTES = 64;
 
@@ -23,20 +22,11 @@ final class Admission implements Receiver {
     private boolean sentAll;
     private @Nullable Receiver method;
 
-    Admission(
-            Call call,
-            int maxMessageBytes,
-            CompletableFuture<Optional<Pass>> caller,
-            Function<Optional<Pass>, Receiver> start) {
+    /** {@code start} is given what the gateway has decided, on the call's thread. */
+    <T> Admission(Call call, int maxMessageBytes, CompletableFuture<T> decision, Function<T, Receiver> start) {
         this.call = call;
         this.maxMessageBytes = maxMessageBytes;
-        CompletableFuture<Optional<Pass>> identified = caller.exceptionally(unsure -> {
-            throw Problem.refused(String.valueOf(Problem.cause(unsure).getMessage()));
-        });
-        Problem.orElse(call, identified, pass -> {
-            pass.ifPresent(this::watch);
-            handOver(start.apply(pass));
-        });
+        Problem.orElse(call, decision, decided -> handOver(start.apply(decided)));
     }
 
     @Override
@@ -60,12 +50,6 @@ final class Admission implements Receiver {
         if (method != null) {
             method.sentAll();
         }
-    }
-
-    private void watch(Pass pass) {
-        call.whenGone(pass.onLostAccess(
-                () -> call.thread().execute(() -> call.fail(Problem.unidentified())),
-                reason -> call.thread().execute(() -> call.fail(Problem.unknown(reason)))));
     }
 
     private void handOver(Receiver started) {

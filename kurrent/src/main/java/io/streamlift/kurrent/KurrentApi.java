@@ -1,9 +1,12 @@
 package io.streamlift.kurrent;
 
 import io.netty.channel.ChannelPipeline;
-import io.streamlift.client.StreamliftClient;
-import io.streamlift.client.sharing.SharedTails;
-import io.streamlift.client.sharing.TailMemory;
+import io.streamlift.gateway.Gateway;
+import io.streamlift.gateway.access.Authenticator;
+import io.streamlift.gateway.access.Caller;
+import io.streamlift.gateway.access.Denial;
+import io.streamlift.gateway.sharing.SharedTails;
+import io.streamlift.gateway.sharing.TailMemory;
 import io.streamlift.kurrent.grpc.Call;
 import io.streamlift.kurrent.grpc.CallException;
 import io.streamlift.kurrent.grpc.GrpcServer;
@@ -20,11 +23,10 @@ import io.streamlift.protocol.cluster.ClusterView;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** The methods that a node serves. */
@@ -34,42 +36,30 @@ public final class KurrentApi {
 
     private static final String STREAMS = "/event_store.client.streams.Streams/";
 
-    private static final List<String> APPENDS = List.of(STREAMS + "Append", STREAMS + "BatchAppend");
+    private static final List<String> APPENDS = List.of("Append", "BatchAppend");
 
     /** What stock clients allow themselves, so that an append that is too large is told so in its own terms. */
     private static final int APPEND_MESSAGE_BYTES = 17 << 20;
 
-    /** Starts serving a call, for a caller that may be unknown. */
+    /** Starts serving a call, whose token may be empty. */
     private interface Method {
-        Receiver start(Call call, Optional<Pass> pass);
+        Receiver start(Call call, String token);
     }
 
-    private final Doorkeeper doorkeeper;
-    private final Supplier<StreamliftClient> client;
-    private final BooleanSupplier serving;
+    private final Gateway gateway;
     private final Map<String, Method> methods = new TreeMap<>();
     private final SharedTails tails;
     private final GrpcServer server;
 
     /**
      * @param url at which clients reach this node, as the registry has it
-     * @param client gives a client of this node's cluster; asked only while the node serves
+     * @param gateway while it does not serve, calls are answered UNAVAILABLE, which sends clients to another node
      * @param view gives this node's own, at once; asked only while the node serves
-     * @param serving while it is false calls are answered UNAVAILABLE, which sends clients to another node
      */
-    public KurrentApi(
-            String url,
-            Doorkeeper doorkeeper,
-            Supplier<StreamliftClient> client,
-            Supplier<ClusterView> view,
-            BooleanSupplier serving,
-            TailMemory tailMemory,
-            HeapPlan heap) {
+    public KurrentApi(String url, Gateway gateway, Supplier<ClusterView> view, TailMemory tailMemory, HeapPlan heap) {
         server = new GrpcServer(this::start, heap);
         tails = new SharedTails(tailMemory);
-        this.doorkeeper = doorkeeper;
-        this.client = client;
-        this.serving = serving;
+        this.gateway = gateway;
         serveStreams("Append", AppendCall::new);
         serveStreams("BatchAppend", BatchAppendCall::new);
         serveStreams("Delete", (call, streams) -> DeleteCall.start(call, streams, false));
@@ -79,15 +69,13 @@ public final class KurrentApi {
                 (call, streams) ->
                         new OneMessage<>(ReadRequest.parser(), request -> read(call, streams, request.getQuery())));
         // Clients send no credentials with these two.
-        methods.put(
-                "/event_store.client.gossip.Gossip/Read",
-                (call, pass) -> new OneMessage<>(Nothing.parser(), _ -> {
-                    call.requireGoodChoice();
-                    call.finish(Gossip.members(view.get(), url, pass.isPresent()));
-                }));
-        methods.put(
+        serveAnyone("/event_store.client.gossip.Gossip/Read", (call, isKnown) -> {
+            call.requireGoodChoice();
+            call.finish(Gossip.members(view.get(), url, isKnown));
+        });
+        serveAnyone(
                 "/event_store.client.server_features.ServerFeatures/GetSupportedMethods",
-                (call, _) -> new OneMessage<>(Nothing.parser(), _ -> call.finish(features())));
+                (call, _) -> call.finish(features()));
     }
 
     /** Takes over a connection whose next bytes are HTTP/2's preface, with its share of the port's connections. */
@@ -108,9 +96,32 @@ public final class KurrentApi {
     }
 
     private void serveStreams(String name, BiFunction<Call, Streams, Receiver> method) {
-        methods.put(STREAMS + name, (call, pass) -> {
-            Streams streams = new Streams(client.get(), pass.orElseThrow(Problem::unidentified));
-            return method.apply(call, streams.within(call.timeout()));
+        int maxMessageBytes = APPENDS.contains(name) ? APPEND_MESSAGE_BYTES : Receiver.SMALL_MESSAGE_BYTES;
+        methods.put(STREAMS + name, (call, token) -> {
+            CompletableFuture<Gateway.Pass> admitted = gateway.admit(token);
+            var _ = admitted.thenAccept(pass -> call.identify(pass.caller()::identity));
+            return new Admission(call, maxMessageBytes, admitted, pass -> {
+                endOnLostAccess(call, pass.caller());
+                return method.apply(call, new Streams(pass.client(), pass.caller()).within(call.timeout()));
+            });
+        });
+    }
+
+    /** {@code answer} is told whether the cluster knows the caller. */
+    private void serveAnyone(String path, BiConsumer<Call, Boolean> answer) {
+        methods.put(path, (call, token) -> {
+            gateway.requireServing();
+            CompletableFuture<Boolean> isKnown = gateway.identify(token).handle((_, failure) -> {
+                if (failure != null && Denial.in(failure).kind() != Denial.Kind.UNIDENTIFIED) {
+                    throw Denial.in(failure);
+                }
+                return failure == null;
+            });
+            return new Admission(
+                    call,
+                    Receiver.SMALL_MESSAGE_BYTES,
+                    isKnown,
+                    known -> new OneMessage<>(Nothing.parser(), _ -> answer.accept(call, known)));
         });
     }
 
@@ -119,15 +130,19 @@ public final class KurrentApi {
         if (method == null) {
             throw Problem.unsupported(call.path());
         }
-        if (!serving.getAsBoolean()) {
-            throw new CallException(Status.UNAVAILABLE, "this node is starting or stopping");
+        try {
+            return method.start(call, Authenticator.tokenIn(call.header("authorization")));
+        } catch (Denial notServing) {
+            throw new CallException(Status.UNAVAILABLE, notServing.reason());
         }
-        CompletableFuture<Optional<Pass>> caller = doorkeeper.identify(call.header("authorization"));
-        if (call.path().startsWith(STREAMS)) {
-            var _ = caller.thenAccept(pass -> pass.ifPresent(known -> call.identify(known::identity)));
-        }
-        int maxMessageBytes = APPENDS.contains(call.path()) ? APPEND_MESSAGE_BYTES : Receiver.SMALL_MESSAGE_BYTES;
-        return new Admission(call, maxMessageBytes, caller, pass -> method.start(call, pass));
+    }
+
+    private static void endOnLostAccess(Call call, Caller caller) {
+        call.whenGone(caller.onLostAccess(denial -> call.thread()
+                .execute(() -> call.fail(
+                        denial.kind() == Denial.Kind.UNSURE
+                                ? Problem.unknown(denial.reason())
+                                : Problem.unidentified()))));
     }
 
     private void read(Call call, Streams streams, ReadRequest.Query query) {

@@ -2,6 +2,7 @@ package io.streamlift.kurrent;
 
 import com.google.protobuf.MessageLite;
 import io.streamlift.client.StreamliftException;
+import io.streamlift.gateway.access.Denial;
 import io.streamlift.kurrent.grpc.Call;
 import io.streamlift.kurrent.grpc.CallException;
 import io.streamlift.kurrent.grpc.Status;
@@ -111,6 +112,7 @@ final class Problem extends CallException {
     static Problem about(String stream, Throwable thrown) {
         return switch (cause(thrown)) {
             case Problem problem -> problem;
+            case Denial denial -> translate(denial);
             case StreamliftException failure -> translate(stream, failure);
             case Throwable other -> {
                 CallException ending = CallException.of(other);
@@ -168,6 +170,14 @@ final class Problem extends CallException {
 
     private static Problem denied(Status status, String message) {
         return new Problem(status, message, Map.of("exception", "access-denied"), "AccessDenied", Wire.NOTHING);
+    }
+
+    private static Problem translate(Denial denial) {
+        return switch (denial.kind()) {
+            case UNIDENTIFIED -> unidentified();
+            case FORBIDDEN -> forbidden(denial.reason());
+            case UNSURE, REFUSED -> refused(denial.reason());
+        };
     }
 
     private static Problem translate(String stream, StreamliftException failure) {

@@ -33,7 +33,7 @@ final class ReadCall {
 
     ReadCall(Call call, Streams streams, Source source, ReadRequest.Query query) {
         this.call = call;
-        this.streams = new Streams(streams.client().withMaxReadBytes(ONE_PAGE_BYTES), streams.pass());
+        this.streams = new Streams(streams.client().withMaxReadBytes(ONE_PAGE_BYTES), streams.caller());
         this.source = source;
         this.backward = query.getBackward();
         this.endsWithLastPosition = query.getControl().getCompatibility() != 0;

@@ -6,6 +6,7 @@ import io.streamlift.client.AppendResult;
 import io.streamlift.client.Kept;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
+import io.streamlift.gateway.access.Caller;
 import io.streamlift.kurrent.grpc.Call;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.client.ErrorCode;
@@ -22,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
  * KurrentDB's rules for a stream, in terms of the Java client's requests, for one caller. To KurrentDB a stream whose
  * events have all been deleted does not exist, though its numbering goes on.
  */
-record Streams(StreamliftClient client, Pass pass) {
+record Streams(StreamliftClient client, Caller caller) {
     /** For a caller that sets no deadline, or a longer one. */
     static final Duration MAX_PATIENCE = Duration.ofSeconds(60);
 
@@ -38,7 +39,7 @@ record Streams(StreamliftClient client, Pass pass) {
      * twentieth is left for the answer to travel, since ours says more than the caller's own timeout would.
      */
     Streams within(Optional<Duration> timeout) {
-        return new Streams(client.withDeadline(patience(timeout)), pass);
+        return new Streams(client.withDeadline(patience(timeout)), caller);
     }
 
     static Duration patience(Optional<Duration> timeout) {
@@ -60,11 +61,12 @@ record Streams(StreamliftClient client, Pass pass) {
 
     /** No step of the change, which began to arrive at the first time, is attempted after the second, or once the caller has given up. */
     Streams forChangeIn(Call call, long begunNanos, long dueNanos) {
-        return new Streams(client.withConsent(call.consentUntil(begunNanos, dueNanos)), pass);
+        return new Streams(
+                call.requester(begunNanos).until(caller::hasLostAccess).forChangeUntil(client, dueNanos), caller);
     }
 
     void require(Right right, String stream) {
-        if (!pass.allows(right, stream)) {
+        if (!caller.may(right, stream)) {
             throw Problem.forbidden(
                     "the token has no " + right.name().toLowerCase(Locale.ROOT) + " right on '" + stream + "'");
         }

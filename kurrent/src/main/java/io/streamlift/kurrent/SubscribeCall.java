@@ -2,11 +2,11 @@ package io.streamlift.kurrent;
 
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
-import io.streamlift.client.sharing.SharedBatch;
-import io.streamlift.client.sharing.SharedTails;
-import io.streamlift.client.sharing.TailListener;
-import io.streamlift.client.sharing.TailReader;
-import io.streamlift.client.sharing.TailStart;
+import io.streamlift.gateway.sharing.SharedBatch;
+import io.streamlift.gateway.sharing.SharedTails;
+import io.streamlift.gateway.sharing.TailListener;
+import io.streamlift.gateway.sharing.TailReader;
+import io.streamlift.gateway.sharing.TailStart;
 import io.streamlift.kurrent.grpc.Call;
 import io.streamlift.kurrent.schema.ReadRequest;
 import io.streamlift.protocol.access.Right;
@@ -46,7 +46,7 @@ final class SubscribeCall implements TailListener {
         reader = tails.newReader(
                 streams.client(),
                 Streams.patience(call.timeout()),
-                streams.pass().identity(call.remoteAddress()),
+                streams.caller().identity(call.remoteAddress()),
                 MAX_BACKLOG_BYTES,
                 call::evict);
         call.onProgress(reader::progressed);
@@ -59,7 +59,7 @@ final class SubscribeCall implements TailListener {
     void start(ReadRequest.Start start) {
         long from = Source.subscribedFrom(start);
         fromEnd = from == StreamliftClient.END;
-        boolean create = streams.pass().allows(Right.APPEND, source.stream());
+        boolean create = streams.caller().may(Right.APPEND, source.stream());
         call.whenGone(reader.follow(source.stream(), TailStart.at(from), create, this)::close);
     }
 

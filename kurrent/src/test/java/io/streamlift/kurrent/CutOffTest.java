@@ -2,7 +2,7 @@ package io.streamlift.kurrent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.streamlift.kurrent.grpc.CutOff;
+import io.streamlift.gateway.CutOff;
 import io.streamlift.kurrent.schema.BatchPart;
 import io.streamlift.kurrent.schema.NewEvent;
 import io.streamlift.kurrent.schema.ReadRequest;

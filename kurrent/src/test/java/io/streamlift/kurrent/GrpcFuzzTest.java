@@ -1,7 +1,6 @@
 package io.streamlift.kurrent;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
@@ -15,7 +14,9 @@ import io.netty.channel.DefaultChannelId;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.local.LocalServerChannel;
 import io.streamlift.client.StreamliftClient;
-import io.streamlift.client.sharing.TailMemory;
+import io.streamlift.gateway.Gateway;
+import io.streamlift.gateway.access.Authenticator;
+import io.streamlift.gateway.sharing.TailMemory;
 import io.streamlift.kurrent.schema.AppendPart;
 import io.streamlift.kurrent.schema.BatchPart;
 import io.streamlift.kurrent.schema.Name;
@@ -23,16 +24,12 @@ import io.streamlift.kurrent.schema.NewEvent;
 import io.streamlift.kurrent.schema.ReadRequest;
 import io.streamlift.kurrent.schema.Target;
 import io.streamlift.kurrent.schema.Time;
-import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.budget.HeapPlan;
-import java.net.SocketAddress;
 import java.util.List;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -133,36 +130,18 @@ class GrpcFuzzTest {
         assertThat(answerTo(call("BatchAppend", body), () -> true)).contains("Duplicate");
     }
 
-    private static String answerTo(byte[] frames, BooleanSupplier allowed) {
-        return answerTo(frames, allowed, CLIENT);
+    private static String answerTo(byte[] frames, BooleanSupplier serving) {
+        return answerTo(frames, serving, CLIENT);
     }
 
     /** All that is sent back within a second, by the channel's own clock. */
-    static String answerTo(byte[] frames, BooleanSupplier allowed, StreamliftClient client, ChannelHandler... ahead) {
-        Pass pass = new Pass() {
-            @Override
-            public boolean allows(Right right, String stream) {
-                return allowed.getAsBoolean();
-            }
-
-            @Override
-            public Object identity(SocketAddress from) {
-                return this;
-            }
-
-            @Override
-            public Runnable onLostAccess(Runnable revoked, Consumer<String> unsure) {
-                return () -> {};
-            }
-        };
+    static String answerTo(byte[] frames, BooleanSupplier serving, StreamliftClient client, ChannelHandler... ahead) {
         KurrentApi api = new KurrentApi(
                 "http://a:1",
-                _ -> completedFuture(Optional.of(pass)),
-                () -> client,
+                new Gateway(Authenticator.open(), () -> client, serving),
                 () -> {
                     throw new AssertionError("no test asks for gossip");
                 },
-                () -> true,
                 new TailMemory(32 << 20),
                 HeapPlan.ofThisProcess());
         // Netty tells a server from a client by the parent.

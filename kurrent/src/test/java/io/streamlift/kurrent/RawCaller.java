@@ -1,7 +1,6 @@
 package io.streamlift.kurrent;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -10,8 +9,10 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.streamlift.client.sharing.TailMemory;
-import io.streamlift.kurrent.grpc.CutOff;
+import io.streamlift.gateway.CutOff;
+import io.streamlift.gateway.Gateway;
+import io.streamlift.gateway.access.Authenticator;
+import io.streamlift.gateway.sharing.TailMemory;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.budget.HeapPlan;
 import io.streamlift.protocol.cluster.ClusterView;
@@ -30,7 +31,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -73,10 +73,8 @@ final class RawCaller implements AutoCloseable {
         this(
                 new KurrentApi(
                         "http://a:1",
-                        _ -> completedFuture(Optional.of(node)),
-                        () -> node.streams().client(),
+                        new Gateway(Authenticator.open(), () -> node.streams().client(), () -> true),
                         () -> VIEW,
-                        () -> true,
                         new TailMemory(32 << 20),
                         HeapPlan.ofThisProcess())::adopt,
                 cutOff);

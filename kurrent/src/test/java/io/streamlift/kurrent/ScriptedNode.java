@@ -1,7 +1,7 @@
 package io.streamlift.kurrent;
 
 import io.streamlift.client.StreamliftClient;
-import io.streamlift.protocol.access.Right;
+import io.streamlift.gateway.access.Caller;
 import io.streamlift.protocol.client.ClientCodec;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
@@ -18,16 +18,14 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** A cluster of one node whose answers about streams are the test's, and a client of it with every right. */
-final class ScriptedNode implements AutoCloseable, Pass {
+final class ScriptedNode implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"));
     private final String address = "127.0.0.1:" + listener.getLocalPort();
     private final ClusterView view = new ClusterView(
@@ -55,22 +53,7 @@ final class ScriptedNode implements AutoCloseable, Pass {
     }
 
     Streams streams() {
-        return new Streams(client, this);
-    }
-
-    @Override
-    public boolean allows(Right right, String stream) {
-        return true;
-    }
-
-    @Override
-    public Object identity(SocketAddress from) {
-        return this;
-    }
-
-    @Override
-    public Runnable onLostAccess(Runnable revoked, Consumer<String> unsure) {
-        return () -> {};
+        return new Streams(client, Caller.UNLIMITED);
     }
 
     @Override

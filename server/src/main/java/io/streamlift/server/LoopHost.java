@@ -1,12 +1,12 @@
 package io.streamlift.server;
 
+import io.streamlift.gateway.access.Authenticator;
 import io.streamlift.node.host.Host;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.link.RegistryLink;
-import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.loop.Loop;
 import io.streamlift.server.net.HistoryLinks;
 import io.streamlift.server.net.PeerLinks;

@@ -2,12 +2,17 @@ package io.streamlift.server;
 
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.ResourceLeakDetector;
+import io.streamlift.client.ClientHooks;
 import io.streamlift.client.ClientOptions;
 import io.streamlift.client.Credentials;
 import io.streamlift.client.StreamliftClient;
-import io.streamlift.client.sharing.TailMemory;
+import io.streamlift.gateway.CutOff;
+import io.streamlift.gateway.Gateway;
+import io.streamlift.gateway.StandstillCheck;
+import io.streamlift.gateway.access.Authenticator;
+import io.streamlift.gateway.access.ClientTokenPeers;
+import io.streamlift.gateway.sharing.TailMemory;
 import io.streamlift.kurrent.KurrentApi;
-import io.streamlift.kurrent.grpc.CutOff;
 import io.streamlift.node.ClientSession;
 import io.streamlift.node.Node;
 import io.streamlift.node.host.ClientLink;
@@ -25,9 +30,7 @@ import io.streamlift.protocol.tls.Role;
 import io.streamlift.registry.link.MembersFile;
 import io.streamlift.registry.link.RegistryLink;
 import io.streamlift.registry.wire.RegistryTls;
-import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.access.CertificateWatch;
-import io.streamlift.server.access.GrpcDoorkeeper;
 import io.streamlift.server.fault.FaultSwitch;
 import io.streamlift.server.http.HttpApi;
 import io.streamlift.server.loop.Halt;
@@ -157,19 +160,12 @@ public final class NodeServer {
         acceptor.repeat(IdleGc.CHECK_MILLIS, ebb::check);
         HeapSizer.of(options.loops()).ifPresent(plateau -> acceptor.repeat(HeapSizer.CHECK_MILLIS, plateau::level));
         TailMemory tailMemory = new TailMemory(heap.tailEventBytes());
-        kurrent = new KurrentApi(
-                options.advertisedHttp(),
-                new GrpcDoorkeeper(gate),
-                this::ownClient,
-                node::view,
-                this::isServing,
-                tailMemory,
-                heap);
+        Gateway gateway = new Gateway(gate, this::ownClient, this::isServing);
+        kurrent = new KurrentApi(options.advertisedHttp(), gateway, node::view, tailMemory, heap);
         http = new HttpApi(
                 Addresses.resolve(options.http()),
                 gate,
-                this::ownClient,
-                this::isServing,
+                gateway,
                 this::stats,
                 new StandstillCheck(this::hasStoodStillSince, System::nanoTime, System::currentTimeMillis),
                 tailMemory,
@@ -303,7 +299,7 @@ public final class NodeServer {
             InetSocketAddress bound = port.address();
             InetAddress host =
                     bound.getAddress().isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : bound.getAddress();
-            ownClient = StreamliftClient.connectInside(
+            ownClient = ClientHooks.connectInside(
                     options.advertised(),
                     ClientOptions.of(host.getHostAddress() + ":" + bound.getPort())
                             // As much as the budgets of HTTP and gRPC together, which tell callers apart.

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -179,11 +180,9 @@ public final class ClientCore {
                 to));
     }
 
-    /** Answers that node's {@code TokensSynced}, or {@code Failure}. */
-    public void syncTokens(
-            int node, int from, long version, int votersEpoch, long timeoutMillis, Consumer<Response> to) {
-        dispatcher.dispatch(new NodeCall(
-                node, id -> new Request.SyncTokens(id, from, version, votersEpoch), deadline(timeoutMillis), to));
+    /** Answers as that node answers the request, which is made from its id, or {@code Failure}. */
+    public void askNode(int node, LongFunction<Request> question, long timeoutMillis, Consumer<Response> to) {
+        dispatcher.dispatch(new NodeCall(node, question, deadline(timeoutMillis), to));
     }
 
     /** Answers some node's {@code View}, or {@code Failure}. */

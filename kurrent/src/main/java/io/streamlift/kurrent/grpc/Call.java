@@ -6,7 +6,9 @@ import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2StreamChannelOption;
-import io.streamlift.client.core.Consent;
+import io.streamlift.gateway.CutOff;
+import io.streamlift.gateway.InputWatch;
+import io.streamlift.gateway.Requester;
 import io.streamlift.protocol.budget.Budget;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
@@ -93,16 +95,14 @@ public final class Call {
         arrivedNanos = watch.arrivedNanos();
     }
 
-    /** Lets a change be attempted until that time, and only while the caller is known to be waiting for it. */
-    public Consent consentUntil(long changeBegunNanos, long dueNanos) {
-        return Standstills.guard(stream.parent(), changeBegunNanos, () -> {
-            // In this order, since the thread becomes alert only after it has seen what ended the call.
-            boolean alert = watch.isAlert();
-            if (ended || stream.closeFuture().isDone() || System.nanoTime() - dueNanos >= 0) {
-                return Consent.Answer.WITHDRAWN;
-            }
-            return alert ? Consent.Answer.GIVEN : Consent.Answer.NOT_KNOWN;
-        });
+    /** Whoever waits for a change in this call, which began to arrive at that time. */
+    public Requester requester(long changeBegunNanos) {
+        return Requester.on(
+                stream.parent(),
+                watch,
+                changeBegunNanos,
+                arrivedNanos,
+                () -> ended || stream.closeFuture().isDone());
     }
 
     /** Charges the call and its connection to the identity that the function gives for the caller's address. */

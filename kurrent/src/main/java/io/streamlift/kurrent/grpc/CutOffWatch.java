@@ -3,6 +3,7 @@ package io.streamlift.kurrent.grpc;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerAdapter;
 import io.netty.channel.ChannelHandlerContext;
+import io.streamlift.gateway.CutOff;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,5 +1,2 @@
-/**
- * Who a client is and what it may do, for every port of a node. Checks use a copy of the registry's tokens in memory,
- * so they never wait for a token that the node has heard of. Any thread may call.
- */
+/** A server's own certificate: trying a new one before it is used, and telling the registry when it expires. */
 package io.streamlift.server.access;

@@ -1,8 +1,8 @@
 package io.streamlift.server.http;
 
 import io.streamlift.client.StreamliftException;
+import io.streamlift.gateway.access.Denial;
 import io.streamlift.protocol.stream.Event;
-import io.streamlift.server.access.Denial;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -130,7 +130,7 @@ final class ApiException extends RuntimeException {
             case UNIDENTIFIED ->
                 new ApiException(401, "unauthenticated", message, Map.of("www-authenticate", "Bearer"), _ -> {});
             case FORBIDDEN -> forbidden(message);
-            case UNSURE -> refused(message);
+            case UNSURE, REFUSED -> refused(message);
         };
     }
 

@@ -2,8 +2,10 @@ package io.streamlift.server.http;
 
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.streamlift.gateway.Requester;
+import io.streamlift.gateway.access.Authenticator;
+import io.streamlift.gateway.access.Caller;
 import io.streamlift.protocol.budget.Budget;
-import io.streamlift.server.access.Authenticator;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
@@ -31,6 +33,11 @@ record ApiRequest(
     String token() {
         String authorization = header("authorization");
         return authorization.regionMatches(true, 0, "bearer ", 0, 7) ? Authenticator.tokenIn(authorization) : "";
+    }
+
+    /** The request as that caller's. Its requester is gone once the caller has lost its access. */
+    ApiRequest from(Caller caller) {
+        return new ApiRequest(head, body, thread, traffic, connection, requester.until(caller::hasLostAccess));
     }
 
     /** The path's segments, each decoded after the split, so that {@code %2F} is a slash inside a name. */

@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.streamlift.client.Admin;
 import io.streamlift.client.ClusterReport;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.gateway.access.Caller;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.cluster.NodeInfo;
@@ -18,7 +19,6 @@ import io.streamlift.protocol.registry.Timeline;
 import io.streamlift.protocol.registry.VouchAdvice;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
-import io.streamlift.server.access.Caller;
 import io.streamlift.server.metrics.ClusterMetrics;
 import io.streamlift.server.metrics.Exposition;
 import java.time.Duration;
@@ -104,10 +104,7 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
 
     private Admin admin() {
         boolean changes = !request.head().method().equals(HttpMethod.GET);
-        return (changes
-                        ? request.requester().until(caller::hasLostAccess).forChange(client, DEADLINE)
-                        : client.withDeadline(DEADLINE))
-                .admin();
+        return (changes ? request.requester().forChange(client, DEADLINE) : client.withDeadline(DEADLINE)).admin();
     }
 
     private static WaveSpec readSpec(JsonInput in) {

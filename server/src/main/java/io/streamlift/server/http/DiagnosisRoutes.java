@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.Admin;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.gateway.access.Caller;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
@@ -12,7 +13,6 @@ import io.streamlift.protocol.registry.RegistryReply.Streams;
 import io.streamlift.protocol.registry.StreamCondition;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.server.access.Caller;
 import io.streamlift.server.inspect.ReplicaReport;
 import java.time.Duration;
 import java.util.List;

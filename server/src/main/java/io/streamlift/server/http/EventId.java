@@ -1,6 +1,6 @@
 package io.streamlift.server.http;
 
-import io.streamlift.client.sharing.TailStart;
+import io.streamlift.gateway.sharing.TailStart;
 
 /**
  * The id of a server-sent event: its position, or {@code position@epoch} once the stream has been recovered by force. A recovery may

@@ -10,20 +10,19 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultEventExecutorGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutorGroup;
-import io.streamlift.client.StreamliftClient;
-import io.streamlift.client.sharing.TailMemory;
-import io.streamlift.kurrent.grpc.CutOff;
-import io.streamlift.kurrent.grpc.Standstills;
+import io.streamlift.gateway.CutOff;
+import io.streamlift.gateway.Gateway;
+import io.streamlift.gateway.Standstills;
+import io.streamlift.gateway.access.Authenticator;
+import io.streamlift.gateway.sharing.TailMemory;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.budget.HeapPlan;
-import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.metrics.NodeMetrics;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -49,16 +48,14 @@ public final class HttpApi implements AutoCloseable {
     /**
      * Listens at once, or throws {@link IllegalStateException}.
      *
-     * @param client gives a client of this node's cluster, the same each time; asked only while the node serves
-     * @param serving until it is true, the API and the health check answer 503
+     * @param gateway until it serves, the API and the health check answer 503
      * @param stats the node's figures; asked only while it serves
      * @param grpc takes over each connection that speaks HTTP/2
      */
     public HttpApi(
             InetSocketAddress address,
             Authenticator gate,
-            Supplier<StreamliftClient> client,
-            BooleanSupplier serving,
+            Gateway gateway,
             Supplier<NodeMetrics> stats,
             Standstills standstills,
             TailMemory tailMemory,
@@ -68,7 +65,7 @@ public final class HttpApi implements AutoCloseable {
         traffic = new Traffic(tailMemory, heap);
         // In this order, browsers and curl get HTTP/1.1. Only gRPC clients, which offer nothing else, get HTTP/2.
         Optional<SslContext> tls = gate.publicTls("http/1.1", "h2");
-        routes = new Routes(gate, client, serving, () -> metrics(serving.getAsBoolean(), stats));
+        routes = new Routes(gateway, () -> metrics(gateway.isServing(), stats));
         siteCheck =
                 new SiteCheck(!gate.isSecured() && address.getAddress().isLoopbackAddress(), address.getHostString());
         int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);

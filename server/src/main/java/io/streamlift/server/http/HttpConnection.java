@@ -23,11 +23,11 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ByteProcessor;
 import io.netty.util.ReferenceCountUtil;
 import io.streamlift.client.StreamliftException;
-import io.streamlift.kurrent.grpc.InputWatch;
-import io.streamlift.kurrent.grpc.Standstills;
+import io.streamlift.gateway.InputWatch;
+import io.streamlift.gateway.Requester;
+import io.streamlift.gateway.access.Denial;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.budget.Budget;
-import io.streamlift.server.access.Denial;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -299,12 +299,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private Requester requester(Arrival arrival) {
-        return new Requester(
-                arrival.begunNanos,
-                arrival.arrivedNanos,
-                arrivals::isAlert,
-                channel.closeFuture()::isDone,
-                consent -> Standstills.guard(channel, arrival.begunNanos, consent));
+        return Requester.on(channel, arrivals, arrival.begunNanos, arrival.arrivedNanos, channel.closeFuture()::isDone);
     }
 
     private void send(Arrival arrival, Reply reply) {

@@ -2,11 +2,11 @@ package io.streamlift.server.http;
 
 import io.streamlift.client.Admin;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.gateway.access.Caller;
+import io.streamlift.gateway.access.ReadableStreams;
 import io.streamlift.protocol.registry.AdminRequest.ListByPrefix;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.server.access.Caller;
-import io.streamlift.server.access.ReadableStreams;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

@@ -4,10 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.Head;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.gateway.access.Caller;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.client.ErrorCode;
-import io.streamlift.server.access.Caller;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.streamlift.server.http;
 
 import io.streamlift.client.StreamliftClient;
-import io.streamlift.client.sharing.TailStart;
-import io.streamlift.server.access.Caller;
+import io.streamlift.gateway.access.Caller;
+import io.streamlift.gateway.sharing.TailStart;
 import java.util.Map;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;

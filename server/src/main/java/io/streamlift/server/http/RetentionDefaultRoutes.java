@@ -1,6 +1,7 @@
 package io.streamlift.server.http;
 
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.gateway.access.Caller;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest.ListRetentionDefaults;
@@ -10,7 +11,6 @@ import io.streamlift.protocol.registry.RegistryReply.RetentionDefaults;
 import io.streamlift.protocol.registry.RetentionDefault;
 import io.streamlift.protocol.registry.RetentionRollout;
 import io.streamlift.protocol.registry.Ticket;
-import io.streamlift.server.access.Caller;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -56,7 +56,6 @@ record RetentionDefaultRoutes(StreamliftClient client, ApiRequest request, Calle
             });
         }
         return request.requester()
-                .until(caller::hasLostAccess)
                 .forChange(client, DEADLINE)
                 .admin()
                 .send(

@@ -5,10 +5,10 @@ import io.streamlift.client.Keeper;
 import io.streamlift.client.Kept;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
+import io.streamlift.gateway.access.Caller;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.cluster.Retention;
-import io.streamlift.server.access.Caller;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -113,7 +113,6 @@ record RetentionRoutes(StreamliftClient client, ApiRequest request, Caller calle
             String stream, @Nullable Long condition, Function<Keeper, CompletableFuture<Kept>> change) {
         long expected = Objects.requireNonNullElse(condition, StreamliftClient.ANY_POSITION);
         return change.apply(request.requester()
-                        .until(caller::hasLostAccess)
                         .forChange(client, DEADLINE)
                         .retention(stream)
                         .expecting(expected))

@@ -8,10 +8,11 @@ import static io.streamlift.server.http.Route.put;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.gateway.Gateway;
+import io.streamlift.gateway.access.Authenticator;
+import io.streamlift.gateway.access.Caller;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.Fitness;
-import io.streamlift.server.access.Authenticator;
-import io.streamlift.server.access.Caller;
 import io.streamlift.server.metrics.Exposition;
 import io.streamlift.server.metrics.NodeMetrics;
 import java.util.ArrayList;
@@ -29,9 +30,7 @@ final class Routes {
     private static final AdminRequest TABLE = new AdminRequest.Status();
     private static final AdminRequest SCAN = new AdminRequest.ListByPrefix("", null, 1, false);
 
-    private final Authenticator gate;
-    private final Supplier<StreamliftClient> client;
-    private final BooleanSupplier serving;
+    private final Gateway gateway;
     private final Supplier<NodeMetrics> metrics;
 
     final List<Route> table = List.of(
@@ -40,7 +39,7 @@ final class Routes {
             get("/openapi.yaml", open(_ -> Pages.openApi())),
             get("/healthz", (request, _) -> completedFuture(health(request))).withParameters("require"),
             get("/readyz", (request, _) -> completedFuture(readiness(request))),
-            get("/metrics", (request, _) -> asCaller(request, _ -> completedFuture(nodeMetrics()))),
+            get("/metrics", (request, _) -> identify(request).thenApplyAsync(_ -> nodeMetrics(), request.thread())),
             get("/metrics/cluster", listing(TABLE, ClusterRoutes::new, ClusterRoutes::metrics)),
             post("/v1/streams/{name}/events", streams(StreamRoutes::append)).withBody(),
             get("/v1/streams/{name}/events", streams(StreamRoutes::read))
@@ -77,6 +76,10 @@ final class Routes {
         CompletableFuture<Reply> answer(R routes, String subject);
     }
 
+    private interface Admitted {
+        CompletableFuture<Reply> answer(StreamliftClient client, ApiRequest request, Caller caller, String subject);
+    }
+
     private interface Group<R> {
         R of(StreamliftClient client, ApiRequest request, Caller caller);
     }
@@ -86,9 +89,11 @@ final class Routes {
             Supplier<StreamliftClient> client,
             BooleanSupplier serving,
             Supplier<NodeMetrics> metrics) {
-        this.gate = gate;
-        this.client = client;
-        this.serving = serving;
+        this(new Gateway(gate, client, serving), metrics);
+    }
+
+    Routes(Gateway gateway, Supplier<NodeMetrics> metrics) {
+        this.gateway = gateway;
         this.metrics = metrics;
     }
 
@@ -112,7 +117,7 @@ final class Routes {
     }
 
     CompletableFuture<Caller> identify(ApiRequest request) {
-        return gate.identify(request.token());
+        return gateway.identify(request.token());
     }
 
     private static Route.Handler open(Function<String, Reply> page) {
@@ -149,21 +154,20 @@ final class Routes {
 
     /** Charges the caller as the native port does for that request. */
     private <R> Route.Handler listing(AdminRequest like, Group<R> group, Function<R, CompletableFuture<Reply>> list) {
-        return api(
-                (client, request, caller) -> new ListingTurn(
-                        gate, caller, like, request.thread(), () -> list.apply(group.of(client, request, caller))),
-                (turn, _) -> turn.take());
+        return admitted((client, request, caller, _) ->
+                gateway.list(caller, like, request.thread(), () -> list.apply(group.of(client, request, caller))));
     }
 
     private <R> Route.Handler api(Group<R> group, Operation<R> operation) {
-        return (request, subject) -> {
-            requireServing();
-            return asCaller(request, caller -> operation.answer(group.of(client.get(), request, caller), subject));
-        };
+        return admitted(
+                (client, request, caller, subject) -> operation.answer(group.of(client, request, caller), subject));
     }
 
-    private CompletableFuture<Reply> asCaller(ApiRequest request, Function<Caller, CompletableFuture<Reply>> answer) {
-        return identify(request).thenComposeAsync(answer, request.thread());
+    private Route.Handler admitted(Admitted then) {
+        return (request, subject) -> gateway.admit(request.token())
+                .thenComposeAsync(
+                        pass -> then.answer(pass.client(), request.from(pass.caller()), pass.caller(), subject),
+                        request.thread());
     }
 
     private Reply nodeMetrics() {
@@ -176,7 +180,7 @@ final class Routes {
         if (!required.isEmpty() && !required.equals("fit")) {
             throw ApiException.malformed("require can only be fit");
         }
-        requireServing();
+        gateway.requireServing();
         if (!required.isEmpty()) {
             request.traffic().refuseIfCutOff();
         }
@@ -193,18 +197,12 @@ final class Routes {
     }
 
     private Reply readiness(ApiRequest request) {
-        requireServing();
+        gateway.requireServing();
         request.traffic().refuseIfCutOff();
         if (metrics.get().values().getOrDefault("ready", 0L) == 0) {
             throw ApiException.refused(
                     "this node serves, but cannot stand in for a peer yet; `streamlift node list` shows why");
         }
         return Reply.json(out -> out.writeStringProperty("status", "ready"));
-    }
-
-    private void requireServing() {
-        if (!serving.getAsBoolean()) {
-            throw ApiException.refused("this node is starting or stopping");
-        }
     }
 }

@@ -1,6 +1,6 @@
 package io.streamlift.server.http;
 
-import io.streamlift.client.sharing.SharedBatch;
+import io.streamlift.gateway.sharing.SharedBatch;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;

@@ -4,10 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.StreamliftClient;
-import io.streamlift.client.sharing.TailStart;
+import io.streamlift.gateway.access.Caller;
+import io.streamlift.gateway.sharing.TailStart;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.stream.StoredEvent;
-import io.streamlift.server.access.Caller;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -26,7 +26,6 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
         caller.require(Right.APPEND, stream);
         AppendBody body = AppendBody.parse(request.body());
         return request.requester()
-                .until(caller::hasLostAccess)
                 .forAppend(client, DEADLINE)
                 .append(stream, body.expected(), body.events())
                 .thenApply(result -> switch (result) {

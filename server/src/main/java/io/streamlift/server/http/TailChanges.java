@@ -1,7 +1,7 @@
 package io.streamlift.server.http;
 
 import io.streamlift.client.StreamliftClient;
-import io.streamlift.client.sharing.TailStart;
+import io.streamlift.gateway.sharing.TailStart;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,15 +1,15 @@
 package io.streamlift.server.http;
 
 import io.streamlift.client.StreamliftException;
-import io.streamlift.client.sharing.SharedBatch;
-import io.streamlift.client.sharing.SharedTail;
-import io.streamlift.client.sharing.TailListener;
-import io.streamlift.client.sharing.TailStart;
+import io.streamlift.gateway.access.Caller;
+import io.streamlift.gateway.access.Denial;
+import io.streamlift.gateway.sharing.SharedBatch;
+import io.streamlift.gateway.sharing.SharedTail;
+import io.streamlift.gateway.sharing.TailListener;
+import io.streamlift.gateway.sharing.TailStart;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.client.ErrorCode;
-import io.streamlift.server.access.Caller;
-import io.streamlift.server.access.Denial;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;

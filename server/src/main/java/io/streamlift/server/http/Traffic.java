@@ -1,8 +1,8 @@
 package io.streamlift.server.http;
 
-import io.streamlift.client.sharing.SharedTails;
-import io.streamlift.client.sharing.TailMemory;
-import io.streamlift.kurrent.grpc.CutOff;
+import io.streamlift.gateway.CutOff;
+import io.streamlift.gateway.sharing.SharedTails;
+import io.streamlift.gateway.sharing.TailMemory;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.budget.HeapPlan;
 import io.streamlift.registry.wire.Descriptors;

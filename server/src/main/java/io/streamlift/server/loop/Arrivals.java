@@ -9,7 +9,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.ReferenceCountUtil;
-import io.streamlift.kurrent.grpc.InputWatch;
+import io.streamlift.gateway.InputWatch;
 import io.streamlift.protocol.Limits;
 import java.util.ArrayDeque;
 import java.util.Queue;

@@ -3,7 +3,9 @@ package io.streamlift.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.StreamliftClient;
-import io.streamlift.client.sharing.TailMemory;
+import io.streamlift.gateway.Gateway;
+import io.streamlift.gateway.access.Authenticator;
+import io.streamlift.gateway.sharing.TailMemory;
 import io.streamlift.protocol.budget.HeapPlan;
 import io.streamlift.protocol.client.ClientCodec;
 import io.streamlift.protocol.client.ErrorCode;
@@ -19,7 +21,6 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.Frames;
 import io.streamlift.protocol.wire.Hello;
-import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.metrics.NodeMetrics;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -78,8 +79,7 @@ class DescribeDeletedTest {
             HttpApi api = new HttpApi(
                     new InetSocketAddress(loopback, 0),
                     Authenticator.open(),
-                    () -> client,
-                    () -> true,
+                    new Gateway(Authenticator.open(), () -> client, () -> true),
                     NodeMetrics::none,
                     _ -> CompletableFuture.completedFuture(false),
                     new TailMemory(32 << 20),

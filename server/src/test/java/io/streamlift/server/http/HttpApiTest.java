@@ -4,10 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.StreamliftClient;
-import io.streamlift.client.sharing.TailMemory;
+import io.streamlift.gateway.Gateway;
+import io.streamlift.gateway.access.Authenticator;
+import io.streamlift.gateway.sharing.TailMemory;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.budget.HeapPlan;
-import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.metrics.NodeMetrics;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -45,11 +46,13 @@ class HttpApiTest {
     private final HttpApi api = new HttpApi(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             Authenticator.open(),
-            () -> {
-                this.clientIsWanted.complete(true);
-                return this.clientIsReady.join();
-            },
-            serving::get,
+            new Gateway(
+                    Authenticator.open(),
+                    () -> {
+                        this.clientIsWanted.complete(true);
+                        return this.clientIsReady.join();
+                    },
+                    serving::get),
             () -> NodeMetrics.none().with(Map.of("tails", 2L, "tails_total", 5L)),
             _ -> CompletableFuture.completedFuture(false),
             new TailMemory(32 << 20),

@@ -3,11 +3,11 @@ package io.streamlift.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.gateway.access.Authenticator;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.Readiness;
 import io.streamlift.protocol.registry.WaveStatus;
-import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.metrics.NodeMetrics;
 import java.util.ArrayList;
 import java.util.List;

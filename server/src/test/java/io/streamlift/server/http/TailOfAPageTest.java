@@ -7,10 +7,11 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
 import io.streamlift.client.StreamliftClient;
-import io.streamlift.client.sharing.TailMemory;
+import io.streamlift.gateway.Requester;
+import io.streamlift.gateway.access.Caller;
+import io.streamlift.gateway.sharing.TailMemory;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.budget.HeapPlan;
-import io.streamlift.server.access.Caller;
 import org.junit.jupiter.api.Test;
 
 class TailOfAPageTest {

@@ -4,14 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.core.Consent;
-import io.streamlift.kurrent.grpc.Standstills;
+import io.streamlift.gateway.Requester;
+import io.streamlift.gateway.StandstillCheck;
+import io.streamlift.gateway.Standstills;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Ticket;
-import io.streamlift.server.StandstillCheck;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.authority.Authority;
 import io.streamlift.authority.Holder;
+import io.streamlift.gateway.access.Authenticator;
 import io.streamlift.node.host.ClientLink;
 import io.streamlift.protocol.budget.HeapPlan;
 import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.tls.Tls;
 import io.streamlift.protocol.wire.Frames;
 import io.streamlift.protocol.wire.Hello;
-import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.loop.Loop;
 import java.io.DataInputStream;
 import java.io.IOException;

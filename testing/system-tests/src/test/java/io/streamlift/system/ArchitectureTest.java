@@ -52,8 +52,9 @@ class ArchitectureTest {
         mayUse("storage", "protocol");
         mayUse("registry", "protocol", "storage");
         mayUse("node", "protocol", "storage");
-        mayUse("kurrent", "protocol", "client");
-        mayUse("server", "kurrent", "protocol", "client", "storage", "registry", "node");
+        mayUse("gateway", "protocol", "client");
+        mayUse("kurrent", "gateway", "protocol", "client");
+        mayUse("server", "kurrent", "gateway", "protocol", "client", "storage", "registry", "node");
         mayUse("sim", "protocol", "client", "storage", "registry", "node");
         mayUse("backup", "protocol", "client");
         mayUse("authority", "protocol");

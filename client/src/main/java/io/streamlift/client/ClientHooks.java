@@ -1,0 +1,40 @@
+package io.streamlift.client;
+
+import io.streamlift.client.core.Consent;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+
+/** How a node's gateway drives a client for its own callers. It is no part of the API for applications, and may change in any release. */
+public final class ClientHooks {
+    private ClientHooks() {}
+
+    /** Reaches the node at the first seed, since its advertised address may work only from outside. */
+    public static StreamliftClient connectInside(String advertised, ClientOptions options) {
+        return StreamliftClient.start(
+                options, Map.of(advertised, options.seeds().get(0)));
+    }
+
+    /** The client, with the same connections. It sends no attempt at an append, a change of retention or an admin request without the consent. */
+    public static StreamliftClient withConsent(StreamliftClient client, Consent given) {
+        return client.withConsent(given);
+    }
+
+    /**
+     * The client, with the same connections. Nodes give each caller its own share of their room for subscriptions, if the client
+     * is the cluster's admin.
+     *
+     * @param caller is told from others by its hash code
+     */
+    public static StreamliftClient onBehalfOf(StreamliftClient client, Object caller) {
+        return client.onBehalfOf(caller);
+    }
+
+    /** Sends the node of that id a request, which is made anew from the id of each attempt. */
+    public static <T extends Response> CompletableFuture<T> askNode(
+            StreamliftClient client, int node, LongFunction<Request> question, Class<T> kind) {
+        return client.askNode(node, question, kind);
+    }
+}

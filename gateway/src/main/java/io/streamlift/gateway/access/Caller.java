@@ -1,0 +1,263 @@
+package io.streamlift.gateway.access;
+
+import io.streamlift.protocol.access.Grant;
+import io.streamlift.protocol.access.Right;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RetentionDefault;
+import io.streamlift.protocol.registry.Ticket;
+import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.protocol.registry.WaveStatus;
+import io.streamlift.protocol.stream.StreamName;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The holder of one token, and what it may do. All of its connections share this, and lose their rights together. */
+public final class Caller {
+    /** The holder of an operator's or a node's certificate, or anyone at all if the node is not secured. */
+    public static final Caller UNLIMITED = new Caller("the operator", List.of(Grant.EVERYTHING));
+
+    private final long tokenId;
+    private final String name;
+    private final List<Grant> grants;
+
+    /** The grants' prefixes as UTF-8, so that checking an append makes no garbage. */
+    private final byte[][] prefixes;
+
+    private final Map<Object, Consumer<Denial>> watchers = new ConcurrentHashMap<>();
+    private volatile boolean revoked;
+    private volatile CompletableFuture<?> ownRevocation = CompletableFuture.completedFuture(null);
+
+    /** Whether the node's {@link TokenLease} has ended. */
+    private volatile boolean suspended;
+
+    Caller(String name, List<Grant> grants) {
+        this(0, name, grants);
+    }
+
+    Caller(long tokenId, String name, List<Grant> grants) {
+        this.tokenId = tokenId;
+        this.name = name;
+        this.grants = List.copyOf(grants);
+        prefixes = grants.stream().map(grant -> utf8(grant.prefix())).toArray(byte[][]::new);
+    }
+
+    /** Whom a budget charges for this caller: its token, or where there is none, the address that it calls from. */
+    public Object identity(@Nullable SocketAddress from) {
+        return equals(UNLIMITED) && from instanceof InetSocketAddress remote ? remote.getAddress() : this;
+    }
+
+    public boolean may(Right right, StreamName stream) {
+        return may(right, stream.utf8());
+    }
+
+    /** Takes a name, or a prefix to ask about every name that begins with it. */
+    public boolean may(Right right, String stream) {
+        return may(right, utf8(stream));
+    }
+
+    /** The parts of a prefix that it may read, as prefixes in name order, none of which begins with another. */
+    List<String> readablePartsOf(String prefix) {
+        if (may(Right.READ, prefix)) {
+            return List.of(prefix);
+        }
+        List<String> granted = grants.stream()
+                .map(Grant::prefix)
+                .filter(part -> part.startsWith(prefix) && may(Right.READ, part))
+                .distinct()
+                .toList();
+        return granted.stream()
+                .filter(part -> granted.stream().filter(part::startsWith).count() == 1)
+                .sorted(Comparator.comparing(Caller::utf8, Arrays::compareUnsigned))
+                .toList();
+    }
+
+    public boolean isClusterAdmin() {
+        return may(Right.ADMIN, "");
+    }
+
+    /** The wave as this caller's, so that the registry counts it against the caller's share. */
+    public WaveSpec own(WaveSpec wave) {
+        return wave.withDelegate(isClusterAdmin() ? 0 : tokenId);
+    }
+
+    /** Likewise. */
+    public RetentionDefault own(RetentionDefault wanted) {
+        return wanted.withDelegate(isClusterAdmin() ? 0 : tokenId);
+    }
+
+    /** Likewise, so that the change passes no other caller's ticket. */
+    public AdminRequest.Ordered own(Ticket ticket, AdminRequest.Sequenced change) {
+        return new AdminRequest.Ordered(ticket, change, isClusterAdmin() ? 0 : tokenId);
+    }
+
+    /** Leaves out those that it may not change. */
+    public RegistryReply.RetentionDefaults narrow(RegistryReply.RetentionDefaults all) {
+        return new RegistryReply.RetentionDefaults(
+                all.version(),
+                all.defaults().stream()
+                        .filter(each -> may(Right.ADMIN, each.prefix()))
+                        .toList(),
+                all.rollouts().stream()
+                        .filter(each -> may(Right.ADMIN, each.prefix()))
+                        .toList(),
+                all.conflict());
+    }
+
+    public boolean mayAdminister(WaveStatus wave) {
+        return may(Right.ADMIN, wave.spec().selection().prefix());
+    }
+
+    /** Throws {@link Denial} unless it {@link #may}. So do the other methods of this name. */
+    public void require(Right right, String stream) {
+        if (!may(right, stream)) {
+            throw lacks(right, stream);
+        }
+    }
+
+    public void requireClusterAdmin() {
+        require(Right.ADMIN, "");
+    }
+
+    public void require(WaveStatus wave) {
+        if (!mayAdminister(wave)) {
+            throw denial("has no admin right on the streams of wave " + wave.id());
+        }
+    }
+
+    /**
+     * Whatever is not listed here needs a cluster's admin. That includes a wave known only by its id: to allow more,
+     * fetch the wave and {@link #require(WaveStatus)} it.
+     */
+    public void require(AdminRequest request) {
+        switch (request.unwrapped()) {
+            case AdminRequest.Status _,
+                    AdminRequest.CountUnreachable _,
+                    AdminRequest.ListCertificates _,
+                    AdminRequest.GetVersions _
+            when !revoked -> {}
+            case AdminRequest.Describe(StreamName stream) -> {
+                if (!may(Right.APPEND, stream)) {
+                    require(Right.READ, stream.toString());
+                }
+            }
+            case AdminRequest.GetMetadata get ->
+                require(Right.READ, get.stream().toString());
+            case AdminRequest.CreateStreams(var streams) ->
+                streams.forEach(each -> require(Right.ADMIN, each.stream().toString()));
+            case AdminRequest.MarkRestored(String prefix) -> require(Right.ADMIN, prefix);
+            case AdminRequest.RecordRestore restore ->
+                require(Right.ADMIN, restore.stream().toString());
+            case AdminRequest.FindMetadata(var streams) ->
+                streams.forEach(stream -> require(Right.READ, stream.toString()));
+            case AdminRequest.GetBackupFacts(var streams) ->
+                streams.forEach(stream -> require(Right.READ, stream.toString()));
+            case AdminRequest.StartWave start ->
+                require(Right.ADMIN, start.spec().selection().prefix());
+            case AdminRequest.DryRun run ->
+                require(Right.ADMIN, run.spec().selection().prefix());
+            case AdminRequest.Explain explain ->
+                explain.streams().forEach(stream -> require(Right.ADMIN, stream.toString()));
+            default -> requireClusterAdmin();
+        }
+    }
+
+    /**
+     * Runs the action once, on any thread, when the token is revoked or the node's lease ends; at once if that has happened.
+     * It must not block. Whatever outlasts one request must end this way.
+     *
+     * @return what to run when the action is no longer wanted
+     */
+    public Runnable onLostAccess(Consumer<Denial> action) {
+        Object watch = new Object();
+        watchers.put(watch, action);
+        if (hasLostAccess()) {
+            notifyWatchers(revoked ? revocation() : Denial.unleased());
+        }
+        return () -> watchers.remove(watch);
+    }
+
+    public boolean hasLostAccess() {
+        return revoked || suspended;
+    }
+
+    /** If the token is this caller's own, its connections stay open, without rights, until it has been told that it revoked it. */
+    void revokes(long token, CompletableFuture<?> answered) {
+        if (token == tokenId) {
+            ownRevocation = answered;
+        }
+    }
+
+    private Denial revocation() {
+        return new Denial(Denial.Kind.UNIDENTIFIED, name + " has been revoked");
+    }
+
+    Denial lacks(Right right, String stream) {
+        if (right != Right.READ && stream.endsWith("$$")) {
+            return denial("has no admin right on the stream whose metadata is kept in '" + stream + "'");
+        }
+        return denial("has no " + right.name().toLowerCase(Locale.ROOT) + " right on "
+                + (stream.isEmpty() ? "the whole cluster" : "'" + stream + "'"));
+    }
+
+    void revoke() {
+        revoked = true;
+        var _ = ownRevocation.whenComplete((_, _) -> notifyWatchers(revocation()));
+    }
+
+    void setSuspended(boolean suspended) {
+        this.suspended = suspended;
+        if (suspended) {
+            notifyWatchers(Denial.unleased());
+        }
+    }
+
+    private boolean may(Right right, byte[] stream) {
+        int end = stream.length;
+        if (right != Right.READ && end >= 2 && stream[end - 1] == '$' && stream[end - 2] == '$') {
+            // It holds the metadata of the stream before the mark, which says what that stream keeps.
+            return holds(Right.ADMIN, Arrays.copyOf(stream, end - 2));
+        }
+        return holds(right, stream);
+    }
+
+    private boolean holds(Right right, byte[] stream) {
+        for (int i = 0; i < prefixes.length; i++) {
+            Right held = grants.get(i).right();
+            int length = prefixes[i].length;
+            if ((held == right || held == Right.ADMIN)
+                    && length <= stream.length
+                    && Arrays.equals(prefixes[i], 0, length, stream, 0, length)) {
+                return !revoked;
+            }
+        }
+        return false;
+    }
+
+    private Denial denial(String reason) {
+        return revoked ? revocation() : new Denial(Denial.Kind.FORBIDDEN, name + " " + reason);
+    }
+
+    private void notifyWatchers(Denial reason) {
+        for (Object watch : List.copyOf(watchers.keySet())) {
+            Consumer<Denial> action = watchers.remove(watch);
+            if (action != null) {
+                action.accept(reason);
+            }
+        }
+    }
+
+    private static byte[] utf8(String text) {
+        return text.getBytes(StandardCharsets.UTF_8);
+    }
+}

@@ -1,0 +1,45 @@
+package io.streamlift.gateway.sharing;
+
+import org.jspecify.annotations.Nullable;
+
+/** One reader's tail of one stream. It is in a feed, or waits in its reader's queue, or has ended. */
+public final class SharedTail implements AutoCloseable {
+    final TailReader reader;
+    final String stream;
+    final boolean create;
+    final TailListener listener;
+
+    /** Where its next subscription begins. */
+    TailStart start;
+
+    @Nullable
+    Feed feed;
+
+    /** Its place among the feed's tails. */
+    int index;
+
+    boolean opened;
+
+    /** What its next subscription is likely to bring at once. */
+    int expectedBytes;
+
+    /** What its present subscription has brought. */
+    long turnBytes;
+
+    /** The reader's round in which that is counted, or 0. */
+    int round;
+
+    SharedTail(TailReader reader, String stream, TailStart start, boolean create, TailListener listener) {
+        this.reader = reader;
+        this.stream = stream;
+        this.start = start;
+        this.create = create;
+        this.listener = listener;
+    }
+
+    /** Once this has returned, the listener is not called again. */
+    @Override
+    public void close() {
+        reader.end(this);
+    }
+}

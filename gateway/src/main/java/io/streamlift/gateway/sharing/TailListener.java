@@ -1,0 +1,17 @@
+package io.streamlift.gateway.sharing;
+
+import io.streamlift.client.StreamliftException;
+import io.streamlift.client.SubscriptionListener;
+
+/** Hears one tail, as a {@link SubscriptionListener} does. It is called under a lock that all tails share, so it should only queue work. */
+public interface TailListener {
+    /** {@code start} is how another tail would take this one's place. It resumes unless it lies beyond the stream's end. */
+    void onOpen(TailStart start);
+
+    default void onSkip(long to) {}
+
+    /** The batch counts against the reader's backlog until it is {@linkplain TailReader#taken taken}. */
+    void onEvents(SharedBatch batch);
+
+    void onError(StreamliftException error);
+}
