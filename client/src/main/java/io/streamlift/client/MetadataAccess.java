@@ -96,7 +96,8 @@ public final class MetadataAccess {
     }
 
     /**
-     * Empty if none has been set, or the stream has been deleted for good. Before the third cluster version, its position is an
+     * Empty if none has been set, or the stream has been deleted for good. If only limits have been set since its creation, the data is
+     * an empty JSON object, at an {@linkplain #interimRevision interim revision} that a set can expect. Before the third cluster version, its position is an
      * {@linkplain #interimRevision interim revision} once the stream's record has changed since it was set.
      */
     public CompletableFuture<Optional<StoredEvent>> get() {
@@ -104,8 +105,30 @@ public final class MetadataAccess {
         return ask(null)
                 .thenCompose(known -> latestOf(known)
                         .thenCompose(latest -> latest.isEmpty()
-                                ? completedFuture(latest)
+                                ? ofLimitsAlone(steps, known)
                                 : atRevisionToExpect(steps, known, latest.get()).thenApply(Optional::of)));
+    }
+
+    private CompletableFuture<Optional<StoredEvent>> ofLimitsAlone(Steps steps, RegistryReply.Metadata known) {
+        if (known.deleted()) {
+            return completedFuture(Optional.empty());
+        }
+        return steps.client()
+                .metadata(stream)
+                .hasLimitsAlone()
+                .thenCompose(has -> has
+                        ? steps.client()
+                                .admin()
+                                .send(new AdminRequest.Describe(StreamName.of(stream)), RegistryReply.Records.class)
+                                .thenApply(reply -> reply.records().get(0).retention())
+                                .thenApply(limits -> Optional.of(
+                                        new StoredEvent(interimRevision(0, limits), 0, StreamMetadata.BLANK)))
+                        : completedFuture(Optional.empty()));
+    }
+
+    /** Whether the limits have been set since the stream's creation, though it has no metadata. */
+    CompletableFuture<Boolean> hasLimitsAlone() {
+        return ask(MetadataReceipt.OF_LIMITS_ALONE).thenApply(known -> known.receipt() != null);
     }
 
     private CompletableFuture<StoredEvent> atRevisionToExpect(
@@ -186,7 +209,9 @@ public final class MetadataAccess {
 
     /** Puts back what {@link #get} gave, with its time, and with its revision unless the stream is past that. It changes no limit. */
     public CompletableFuture<Long> restore(StoredEvent saved) {
-        long revision = isInterimRevision(saved.position()) ? (saved.position() - 1) & STORED_BITS : saved.position();
+        long revision = isInterimRevision(saved.position())
+                ? Math.max(0, (saved.position() & STORED_BITS) - 1)
+                : saved.position();
         var metadata = new StreamMetadata(revision, saved.timeMillis(), saved.event());
         return new MetadataSet(
                         client,

@@ -99,27 +99,22 @@ final class MetadataSet {
             Event last = latest != null
                     ? latest.event()
                     : oldSets.isEmpty() ? null : oldSets.get(0).event();
-            CompletableFuture<Boolean> outdated = showsLimits != null
-                    ? isOutdated(last, kept.retention(), showsLimits)
-                    : revision >= 0 && expected == revision + 1
-                            ? steps.client().metadata(stream).mayHaveMissedNewLimits(known, kept.epoch())
-                            : completedFuture(false);
+            CompletableFuture<Boolean> outdated = last == null
+                    ? missesLimits(kept.retention())
+                    : showsLimits != null
+                            ? completedFuture(!showsLimits.test(last, kept.retention()))
+                            : expected == revision + 1
+                                    ? steps.client().metadata(stream).mayHaveMissedNewLimits(known, kept.epoch())
+                                    : completedFuture(false);
             return outdated.thenCompose(isOutdated -> proposeIfExpected(kept, revision + 1, isOutdated));
         });
     }
 
-    /** Whether the limits have changed since the last revision, or since the stream's creation if it has none. */
-    private CompletableFuture<Boolean> isOutdated(
-            @Nullable Event last, Retention limits, BiPredicate<Event, Retention> shows) {
-        if (last != null) {
-            return completedFuture(!shows.test(last, limits));
-        }
+    /** Whether this set expects no metadata, though the stream has been given limits since its creation. */
+    private CompletableFuture<Boolean> missesLimits(Retention limits) {
         return expected != 0 || limits.hasLimitsOf(Retention.EVERYTHING)
                 ? completedFuture(false)
-                : steps.client()
-                        .metadata(stream)
-                        .ask(MetadataReceipt.OF_LIMITS_ALONE)
-                        .thenApply(known -> known.receipt() != null);
+                : steps.client().metadata(stream).hasLimitsAlone();
     }
 
     /** The first set needs {@code name$$} for its revision. A later one needs it only if it may be a retry of a set in there. */

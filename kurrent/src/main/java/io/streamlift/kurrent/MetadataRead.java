@@ -14,7 +14,6 @@ import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 record MetadataRead(StreamliftClient client, String stream, long from, int limit, boolean backward) {
     private static final long NO_REVISION = -1;
-    private static final Event BLANK = new Event(new UUID(0, 0), "$metadata", new byte[0], new byte[] {'{', '}'}, true);
 
     CompletableFuture<List<StoredEvent>> run() {
         return client.metadata(stream)
@@ -78,7 +76,7 @@ record MetadataRead(StreamliftClient client, String stream, long from, int limit
 
     private CompletableFuture<List<StoredEvent>> show(Retention limits, List<StoredEvent> page) {
         List<StoredEvent> shown =
-                new ArrayList<>(page.isEmpty() ? List.of(new StoredEvent(NO_REVISION, 0, BLANK)) : page);
+                new ArrayList<>(page.isEmpty() ? List.of(new StoredEvent(NO_REVISION, 0, StreamMetadata.BLANK)) : page);
         int index = backward ? 0 : shown.size() - 1;
         StoredEvent newest = shown.get(index);
         StoredEvent corrected = withLimits(newest, limits);

@@ -394,6 +394,36 @@ class MetadataTest {
     }
 
     @Test
+    void norDoesTheJavaClientsFirstSet() {
+        MetadataAccess metadata = client.metadata("s");
+        Event first = Events.json("$metadata", "{}");
+        assertThat(metadata.get().join()).isEmpty();
+        limitWithReceipt(5);
+
+        assertThatThrownBy(() -> metadata.set(0, first, 0, 0, 0).join())
+                .hasCauseInstanceOf(StreamliftException.WrongPosition.class);
+        assertThat(record.retention().maxCount()).isEqualTo(5);
+
+        long seen = metadata.get().join().orElseThrow().position();
+        limitWithReceipt(7);
+        assertThatThrownBy(() -> metadata.set(seen + 1, first, 0, 0, 5).join())
+                .hasCauseInstanceOf(StreamliftException.WrongPosition.class);
+        assertThat(record.retention().maxCount()).isEqualTo(7);
+
+        long latest = metadata.get().join().orElseThrow().position();
+        assertThat(metadata.set(latest + 1, first, 0, 0, 0).join()).isZero();
+        assertThat(record.retention().maxCount()).isEqualTo(Retention.UNLIMITED);
+    }
+
+    @Test
+    void aRestoreOfLimitsAloneStoresTheFirstRevision() {
+        limitWithReceipt(5);
+        StoredEvent saved = client.metadata("s").get().join().orElseThrow();
+
+        assertThat(client.metadata("s").restore(saved).join()).isZero();
+    }
+
+    @Test
     void itIsMadeIfItKeepsThatLimit() {
         limitWithReceipt(5);
 

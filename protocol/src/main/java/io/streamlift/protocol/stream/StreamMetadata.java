@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param timeMillis when it was set
  */
 public record StreamMetadata(long revision, long timeMillis, Event event) {
+    /** What is shown of a stream that has limits, but no metadata. */
+    public static final Event BLANK = new Event(new UUID(0, 0), "$metadata", new byte[0], new byte[] {'{', '}'}, true);
+
     /** Of the event's type, metadata and data together. */
     public static final int MAX_BYTES = 16 << 10;
 
