@@ -1,15 +1,11 @@
 /*
  * A node that is put back together with its memory, and that only the registry has heard (NodeRegistration.hasForgottenAnswers, and
- * RollbackDetector.holdsBefore). Its journal is idle, or has come as far again. Any heartbeat or answer may be lost, repeated or overtaken.
+ * RollbackDetector.mayTake). Its journal is idle, or has come as far again. Any heartbeat or answer may be lost, repeated or overtaken.
  *
  * A node that has forgotten an answer which it had echoed must take no other. A node that was not put back must never be stopped.
  */
 #ifndef BEATS
 #define BEATS 4
-#endif
-/* This lifts an assumption of the rule. */
-#ifndef SLOW_ANSWER
-#define SLOW_ANSWER 0 /* An answer may be under way until the node has sent as many heartbeats as it lost. */
 #endif
 
 #define ONLY_NUMBERS_COUNT 1
@@ -17,6 +13,7 @@
 #define LATE_HEARTBEAT_COUNTS 3
 #define BOOT_COUNTS_AS_ANSWER 4
 #define SAME_NUMBER_PASSES 5
+#define OVERTAKEN_ANSWER_IS_TAKEN 6
 #ifndef BREAK
 #define BREAK 0
 #endif
@@ -50,9 +47,7 @@ inline heartbeat(s) {
   slot[s].isAnswer = true; slot[s].echo = position; slot[s].heardBeat = (verdict -> PUT_BACK : sequence); verdict = false
 }
 
-/* The number of the last heartbeat that the registry had from the lost time. */
-byte lastLost;
-#define isAssumedAway(s) (forgotten && slot[s].number < lastLost && sent >= lastLost && !SLOW_ANSWER)
+#define mayTake(s) (!stopped && (slot[s].heardBeat <= slot[s].number || BREAK == OVERTAKEN_ANSWER_IS_TAKEN))
 
 #define exchange(s) \
   :: d_step { !stopped && slot[s].number == 0 && sent < BEATS -> \
@@ -60,11 +55,12 @@ byte lastLost;
   :: d_step { slot[s].number == 0 && slot[1 - s].number > 0 && !slot[1 - s].isAnswer && position <= BEATS -> \
        slot[s].number = slot[1 - s].number; slot[s].echo = slot[1 - s].echo } \
   :: d_step { slot[s].number > 0 && !slot[s].isAnswer -> heartbeat(s); printf("> heartbeat %d arrives\n", slot[s].number) } \
-  :: d_step { !stopped && slot[s].isAnswer && !isAssumedAway(s) -> \
+  :: d_step { !stopped && slot[s].isAnswer -> \
        stopped = slot[s].heardBeat > sent; \
        printf("> the answer to %d arrives, with position %d. The node stops: %d\n", slot[s].number, slot[s].echo, stopped); \
-       assert(stopped || !forgotten); assert(putBack || !stopped); \
-       seen = max(seen, slot[s].echo); clear(s) } \
+       assert(putBack || !stopped); \
+       if :: mayTake(s) -> assert(!forgotten); seen = max(seen, slot[s].echo) :: else fi; \
+       clear(s) } \
   :: d_step { slot[s].number > 0 -> clear(s) }
 
 init {
@@ -73,7 +69,7 @@ init {
   :: d_step { !hasSnapshot -> hasSnapshot = true; savedSent = sent; savedSeen = seen; printf("> a snapshot is taken\n") }
   /* No connection outlasts that. */
   :: d_step { hasSnapshot && !putBack ->
-       putBack = true; forgotten = answered && reported > savedSeen; lastLost = sequence; clear(0); clear(1);
+       putBack = true; forgotten = answered && reported > savedSeen; clear(0); clear(1);
        sent = savedSent; seen = savedSeen; printf("> the node is put back\n") }
   od
 }

@@ -125,7 +125,17 @@ public final class RollbackDetector {
         return holds();
     }
 
-    /** The same, for the serial of a loop's statements to a witness, which is ahead of the position while the loop flushes. */
+    /**
+     * Whether the node may act on the answer to its heartbeat of that number. It may not if the registry had heard a later one. A sound
+     * node then gets a newer answer anyway. One that was put back would take up the registry's position, and so hide from its next
+     * heartbeat that it had forgotten answers. That is the rule of testing/spec/model/heartbeats.pml.
+     */
+    public boolean mayTake(RegistryReply.Pulse answer, long heartbeat) {
+        return holdsBefore("the registry", answer.heardBeat(), answer.heardPosition())
+                && answer.heardBeat() <= heartbeat;
+    }
+
+    /** As {@link #holdsBefore(String, long, long)}, for the serial of a loop's statements to a witness, which is ahead of the position while the loop flushes. */
     public boolean holdsBeforeWitness(int witness, long heardSerial, long serial) {
         if (heardSerial > serial) {
             expose("node " + witness + " has witnessed append " + heardSerial + " of a loop that has made only "

@@ -270,6 +270,40 @@ public final class SimNode implements CopyHolder {
         leaveTraces(bytes, atFactorOne, true, heardByRegistry, heardBy);
     }
 
+    /** The same, for an idle moment in which it sent so many heartbeats, and only the registry heard it. */
+    public void putBackRunningBy(int heartbeats) {
+        world.note(this, "is put back with its memory");
+        NodeRequest.Heartbeat last = Objects.requireNonNull(lastHeartbeat);
+        long seenPosition = last.registryPosition();
+        for (int lost = 1; lost <= heartbeats; lost++) {
+            var pulse = (RegistryReply.Pulse) tellRegistry(last.disk(), last.sequence() + lost, seenPosition);
+            seenPosition = pulse.registryPosition();
+        }
+        cluster.excuses().diskRestored(id);
+        cluster.excuses().diskLost(id);
+    }
+
+    /** Gives the registry a heartbeat that this process has not sent, and that is otherwise like its last. */
+    private RegistryReply tellRegistry(DiskWatermark disk, long beat, long seenPosition) {
+        NodeRequest.Heartbeat last = Objects.requireNonNull(lastHeartbeat);
+        return cluster.registry()
+                .ask(new NodeRequest.Heartbeat(
+                        disk,
+                        beat,
+                        last.shunned(),
+                        false,
+                        last.compared(),
+                        last.health(),
+                        last.viewVersion(),
+                        seenPosition,
+                        last.usedBytes(),
+                        last.freeBytes(),
+                        last.traffic(),
+                        last.activity(),
+                        last.panelVersion(),
+                        List.of()));
+    }
+
     private void leaveTraces(
             long bytes, boolean atFactorOne, boolean wasAnswered, boolean heardByRegistry, SimNode... heardBy) {
         world.note(this, "is put back with its memory");
@@ -278,22 +312,7 @@ public final class SimNode implements CopyHolder {
         DiskWatermark disk =
                 new DiskWatermark(id, last.disk().boot(), last.disk().position() + bytes);
         if (heardByRegistry) {
-            cluster.registry()
-                    .ask(new NodeRequest.Heartbeat(
-                            disk,
-                            beat,
-                            last.shunned(),
-                            false,
-                            last.compared(),
-                            last.health(),
-                            last.viewVersion(),
-                            last.registryPosition() + (wasAnswered ? 1 : 0),
-                            last.usedBytes(),
-                            last.freeBytes(),
-                            last.traffic(),
-                            last.activity(),
-                            last.panelVersion(),
-                            List.of()));
+            tellRegistry(disk, beat, last.registryPosition() + (wasAnswered ? 1 : 0));
         }
         for (SimNode peer : heardBy) {
             Sender sender = senderAt(disk, beat, wasAnswered ? LOST_ROUND : 0);

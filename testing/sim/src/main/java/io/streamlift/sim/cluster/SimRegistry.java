@@ -34,8 +34,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -79,6 +81,8 @@ public final class SimRegistry {
     private long lagNanos;
     private long slownessNanos;
     private final Map<Integer, Duration> heartbeatDelays = new HashMap<>();
+    private final Map<Integer, Duration> nextAnswerDelays = new HashMap<>();
+    private final Set<Integer> awaitingAnswers = new HashSet<>();
     private double lateShare;
     private Duration nextChangeDelay = Duration.ZERO;
     private boolean takesHeartbeats = true;
@@ -165,6 +169,11 @@ public final class SimRegistry {
     /** Holds up each heartbeat of that node for this long from now on, even beyond the node's death. */
     public void delayHeartbeats(SimNode node, Duration delay) {
         heartbeatDelays.put(node.id(), delay);
+    }
+
+    /** Takes that node's next heartbeat and holds up its answer, and loses the node's other heartbeats meanwhile. */
+    public void answerNextHeartbeatAfter(SimNode node, Duration delay) {
+        nextAnswerDelays.put(node.id(), delay);
     }
 
     /** Tells the listener of each new record, at the step that commits it. */
@@ -259,12 +268,8 @@ public final class SimRegistry {
 
     /** A request has come over the network. */
     void receive(RegistryRequest sent, Consumer<RegistryReply> respond) {
-        if (sent instanceof NodeRequest.Heartbeat && !takesHeartbeats) {
-            return;
-        }
-        if (sent instanceof NodeRequest.Heartbeat beat
-                && heartbeatDelays.containsKey(beat.disk().node())) {
-            world.after(heartbeatDelays.get(beat.disk().node()), () -> take(sent, respond));
+        if (sent instanceof NodeRequest.Heartbeat beat) {
+            receiveHeartbeat(beat, respond);
             return;
         }
         if (sent instanceof NodeRequest.Change && !nextChangeDelay.isZero()) {
@@ -284,6 +289,27 @@ public final class SimRegistry {
             world.after(lateness, () -> take(sent, respond));
         } else {
             take(sent, reply -> world.after(lateness, () -> respond.accept(reply)));
+        }
+    }
+
+    private void receiveHeartbeat(NodeRequest.Heartbeat beat, Consumer<RegistryReply> respond) {
+        int node = beat.disk().node();
+        if (!takesHeartbeats || awaitingAnswers.contains(node)) {
+            return;
+        }
+        Duration answerDelay = nextAnswerDelays.remove(node);
+        if (answerDelay != null) {
+            awaitingAnswers.add(node);
+            take(
+                    beat,
+                    reply -> world.after(answerDelay, () -> {
+                        respond.accept(reply);
+                        world.after(Duration.ofMillis(100), () -> awaitingAnswers.remove(node));
+                    }));
+        } else if (heartbeatDelays.containsKey(node)) {
+            world.after(heartbeatDelays.get(node), () -> take(beat, respond));
+        } else {
+            take(beat, respond);
         }
     }
 

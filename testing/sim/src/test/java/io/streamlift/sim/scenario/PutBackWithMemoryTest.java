@@ -82,6 +82,30 @@ class PutBackWithMemoryTest {
     }
 
     @Test
+    void theRegistryFindsOutOneThatMakesUpItsLostHeartbeatsWhileAnAnswerIsUnderWay() {
+        cluster.runFor(ofSeconds(3));
+        int id = a.id();
+        a.putBackRunningBy(3);
+        cluster.registry().answerNextHeartbeatAfter(a, ofMillis(2_200));
+
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(a.isServing() && a.id() == id).as("it goes on under its id").isFalse();
+    }
+
+    @Test
+    void aSoundNodeWhoseAnswerIsThatSlowGoesOn() {
+        cluster.runFor(ofSeconds(3));
+        int id = a.id();
+        cluster.registry().answerNextHeartbeatAfter(a, ofMillis(2_200));
+
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(a.id()).isEqualTo(id);
+        stream.appendAndAwaitAck("second");
+    }
+
+    @Test
     void aReplicaThatStartsOnItIsFoundOutByAPeerThatHeardMoreOfIt() {
         stream.moveAndAwaitSettled("a", "b", "c");
         cluster.runFor(ofSeconds(3));
