@@ -12,6 +12,7 @@ import io.streamlift.cli.cluster.SettingsCommand;
 import io.streamlift.cli.session.Exit;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.RegistrySession;
+import io.streamlift.cli.session.Target;
 import io.streamlift.cli.stream.AppendCommand;
 import io.streamlift.cli.stream.ReadCommand;
 import io.streamlift.cli.stream.StreamCommand;
@@ -156,10 +157,14 @@ public final class Main {
         }
         boolean unknown = cause instanceof RegistrySession.Unknown
                 || (cause instanceof StreamliftException error && error.code() == ErrorCode.UNKNOWN);
+        boolean changed = command.getMixins().values().stream()
+                .anyMatch(mixin -> mixin instanceof Target target && target.hasChanged());
         if (unknown) {
             command.getErr().println("The outcome is unknown: any change that was asked for may have been made.");
+        } else if (changed) {
+            command.getErr().println("Before this failure, the command had already changed the cluster.");
         }
         command.getErr().flush();
-        return unknown ? Exit.UNKNOWN : 1;
+        return unknown || changed ? Exit.UNKNOWN : 1;
     }
 }

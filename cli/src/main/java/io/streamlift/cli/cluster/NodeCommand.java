@@ -10,13 +10,16 @@ import io.streamlift.cli.wave.Cap;
 import io.streamlift.cli.wave.Watch;
 import io.streamlift.client.BlockingClient;
 import io.streamlift.client.ClusterReport;
+import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.ClusterVersions;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.VouchAdvice;
+import io.streamlift.protocol.registry.WaveStatus;
 import java.io.Console;
 import java.time.Duration;
 import java.util.List;
@@ -193,7 +196,7 @@ public final class NodeCommand {
     @Command(
             header = "Take a drain back, and give the node its share again.",
             description =
-                    "It works whether or not the drain has ended, and starts a rebalance. To take a drain back without"
+                    "It works whether or not the drain has ended, and starts a rebalance unless another wave is in its way. To take a drain back without"
                             + " one, use 'wave cancel'.")
     int undrain(
             @Parameters(paramLabel = "NODE") String node,
@@ -203,9 +206,21 @@ public final class NodeCommand {
             @Mixin Output output)
             throws InterruptedException {
         AdminRequest rebalance = new AdminRequest.Rebalance(UUID.randomUUID(), cap.bytesPerSecond());
-        output.warn(target.ask(new AdminRequest.Undrain(node), RegistryReply.Done.class)
-                .message());
-        return watch.show(target, rebalance, output);
+        try (Session session = target.connect()) {
+            output.warn(session.ask(new AdminRequest.Undrain(node), RegistryReply.Done.class)
+                    .message());
+            WaveStatus wave;
+            try {
+                wave = session.wave(rebalance);
+            } catch (StreamliftException e) {
+                if (e.code() == ErrorCode.UNKNOWN) {
+                    throw e;
+                }
+                output.warn("No rebalance was started: " + e.getMessage() + ". Run 'streamlift rebalance' later.");
+                return 0;
+            }
+            return watch.show(session, wave, output);
+        }
     }
 
     /** A node that is stopped before it has freed its copies of streams at factor 1 can be retired only by force. */

@@ -65,9 +65,7 @@ final class VouchCommand implements Callable<Integer> {
                 registry == null ? target.connectToLocalRegistry() : target.connectToRegistry(registry);
         if (direct != null) {
             try (direct) {
-                vouch(
-                        request -> direct.link().ask(request).join(),
-                        () -> direct.change(new AdminRequest.VouchForNodes()));
+                vouch(direct::ask, () -> direct.change(new AdminRequest.VouchForNodes()));
             }
             return 0;
         }

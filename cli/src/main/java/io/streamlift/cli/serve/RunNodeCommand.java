@@ -1,13 +1,12 @@
 package io.streamlift.cli.serve;
 
+import io.streamlift.cli.log.MutedLog;
 import io.streamlift.cli.stream.ReturnedDisk;
 import io.streamlift.protocol.budget.HeapPlan;
 import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.tls.Tls;
 import io.streamlift.server.NodeOptions;
 import io.streamlift.server.NodeServer;
-import io.streamlift.server.ThreadPriorities;
-import io.streamlift.server.memory.HeapPager;
 import io.streamlift.sim.rehearsal.Rehearsal;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -113,8 +112,7 @@ public final class RunNodeCommand implements Callable<Integer> {
             // As from a variable that was never set. Every replica of a stream could then be in one zone, unnoticed.
             throw new IllegalArgumentException("--zone is empty; name the zone, or leave the option out");
         }
-        ThreadPriorities.keep();
-        HeapPager.start();
+        options.takeOverProcess();
         String advertised = options.advertised(listen);
         HttpAddress httpAddress = HttpAddress.of(listen, advertised, http, advertiseHttp);
         String httpListen = httpAddress.listen();
@@ -139,7 +137,7 @@ public final class RunNodeCommand implements Callable<Integer> {
         }
         server.endStartWith(client -> ReturnedDisk.recoverFrom(options.dataDir, client));
         server.start();
-        ServerOptions.untilSignalled(server::stop);
+        options.untilSignalled(server::stop);
         return 0;
     }
 }

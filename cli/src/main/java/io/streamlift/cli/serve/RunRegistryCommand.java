@@ -7,11 +7,9 @@ import io.streamlift.registry.raft.VoteWatermarkFile;
 import io.streamlift.registry.server.RegistryServer;
 import io.streamlift.registry.server.RegistrySettings;
 import io.streamlift.server.RegistryHealth;
-import io.streamlift.server.ThreadPriorities;
 import io.streamlift.server.access.CertificateWatch;
 import io.streamlift.server.fault.FaultSwitch;
 import io.streamlift.server.loop.Halt;
-import io.streamlift.server.memory.HeapPager;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -77,8 +75,7 @@ public final class RunRegistryCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        ThreadPriorities.keep();
-        HeapPager.start();
+        options.takeOverProcess();
         Tls tls = security.load(Role.REGISTRY, listen, http);
         RegistrySettings settings = RegistrySettings.of(
                         options.name, options.dataDir, listen, options.advertised(listen), options.registry, create)
@@ -95,7 +92,7 @@ public final class RunRegistryCommand implements Callable<Integer> {
         if (http != null) {
             RegistryHealth.serve(Addresses.resolve(http), tls, member);
         }
-        ServerOptions.untilSignalled(member::close);
+        options.untilSignalled(member::close);
         return 0;
     }
 }

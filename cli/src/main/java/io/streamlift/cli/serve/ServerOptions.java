@@ -1,7 +1,11 @@
 package io.streamlift.cli.serve;
 
+import io.streamlift.cli.log.LogQueue;
 import io.streamlift.protocol.net.Addresses;
+import io.streamlift.server.ThreadPriorities;
 import io.streamlift.server.loop.Halt;
+import io.streamlift.server.loop.ProcessLog;
+import io.streamlift.server.memory.HeapPager;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,6 +38,8 @@ final class ServerOptions {
     @Nullable
     String advertise;
 
+    private volatile Stop cleanStop = () -> {};
+
     /** A clean stop. */
     interface Stop {
         void run() throws Exception;
@@ -59,16 +65,25 @@ final class ServerOptions {
         return Addresses.parse(address).getPort();
     }
 
-    /** Never returns. SIGTERM or an interrupt from the terminal stops the server cleanly. */
-    static void untilSignalled(Stop stop) throws InterruptedException {
-        Thread.setDefaultUncaughtExceptionHandler((thread, cause) -> Halt.now(thread.getName() + " died", cause));
+    /** Gives this process to a server. From here on its log is queued, and is flushed however the process ends. */
+    void takeOverProcess() {
+        LogQueue.install();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             try {
-                stop.run();
+                cleanStop.run();
             } catch (Exception e) {
                 Halt.now("the clean stop failed", e);
             }
+            ProcessLog.flushAndClose();
         }));
+        ThreadPriorities.keep();
+        HeapPager.start();
+    }
+
+    /** Never returns. SIGTERM or an interrupt from the terminal stops the server cleanly. */
+    void untilSignalled(Stop stop) throws InterruptedException {
+        Thread.setDefaultUncaughtExceptionHandler((thread, cause) -> Halt.now(thread.getName() + " died", cause));
+        cleanStop = stop;
         new CountDownLatch(1).await();
     }
 }

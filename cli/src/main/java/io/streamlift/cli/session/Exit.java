@@ -5,7 +5,7 @@ public final class Exit {
     /** A condition on the stream's end did not hold, so nothing was done. */
     public static final int WRONG_POSITION = 3;
 
-    /** The change may have been made, or may yet be. */
+    /** The change may have been made, wholly or in part, or may yet be. */
     public static final int UNKNOWN = 4;
 
     private Exit() {}

@@ -8,7 +8,7 @@ import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 
 /** One command's connection to the registry itself, for when no node runs that could pass a request on. */
-public record RegistrySession(RegistryLink link, Duration deadline) implements AutoCloseable {
+public record RegistrySession(RegistryLink link, Duration deadline, Changes changes) implements AutoCloseable {
     private static final Duration PAUSE = Duration.ofMillis(250);
 
     /** Some attempt may have taken effect. */
@@ -16,6 +16,15 @@ public record RegistrySession(RegistryLink link, Duration deadline) implements A
         Unknown(String message) {
             super(message);
         }
+    }
+
+    /** Asks once, and gives a refusal as its answer. */
+    public RegistryReply ask(AdminRequest request) {
+        RegistryReply reply = link.ask(request).join();
+        if (!(reply instanceof RegistryReply.Rejected)) {
+            changes.answered(request, reply);
+        }
+        return reply;
     }
 
     /** Repeats the change under one ticket, as the client does, so that it is made once at most. */
@@ -39,6 +48,7 @@ public record RegistrySession(RegistryLink link, Duration deadline) implements A
                     throw failure(reason, inDoubt && !(change instanceof AdminRequest.Retire));
                 case RegistryReply.NotFound(var reason) -> throw failure(reason, inDoubt);
                 default -> {
+                    changes.answered(change, reply);
                     return reply;
                 }
             }

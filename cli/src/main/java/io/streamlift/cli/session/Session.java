@@ -10,9 +10,15 @@ import io.streamlift.protocol.registry.WaveStatus;
 import java.util.List;
 
 /** One command's connection to a cluster. Every call waits for its answer. */
-public record Session(StreamliftClient client) implements AutoCloseable {
+public record Session(StreamliftClient client, Changes changes) implements AutoCloseable {
+    public Session(StreamliftClient client) {
+        this(client, new Changes());
+    }
+
     public <R extends RegistryReply> R ask(AdminRequest request, Class<R> replyType) {
-        return BlockingClient.await(client.admin().send(request, replyType));
+        R reply = BlockingClient.await(client.admin().send(request, replyType));
+        changes.answered(request, reply);
+        return reply;
     }
 
     public WaveStatus wave(AdminRequest request) {

@@ -38,6 +38,13 @@ public final class Target {
     @Mixin
     ClientSecurity security;
 
+    private final Changes changes = new Changes();
+
+    /** Whether any of this command's connections has changed the cluster. */
+    public boolean hasChanged() {
+        return changes.haveBeenMade();
+    }
+
     public Duration timeout() {
         return Duration.ofMillis(Math.round(timeoutSeconds * 1000));
     }
@@ -50,8 +57,10 @@ public final class Target {
         }
         Duration deadline = timeout();
         Credentials credentials = local != null ? security.credentials(local) : security.credentials();
-        return new Session(StreamliftClient.connect(
-                ClientOptions.of(addresses).withDeadline(deadline).withCredentials(credentials)));
+        return new Session(
+                StreamliftClient.connect(
+                        ClientOptions.of(addresses).withDeadline(deadline).withCredentials(credentials)),
+                changes);
     }
 
     /** Connects to these members of the registry, which on a secured cluster takes a node's certificate. */
@@ -83,7 +92,7 @@ public final class Target {
 
     private RegistrySession connectToRegistry(List<String> members, @Nullable Path certificate) {
         Tls tls = certificate == null ? null : Tls.loadAs(Role.NODE, certificate);
-        return new RegistrySession(RegistryLink.borrowing(members, tls), timeout());
+        return new RegistrySession(RegistryLink.borrowing(members, tls), timeout(), changes);
     }
 
     /** Connects for one request to the registry. */

@@ -1,5 +1,7 @@
 package io.streamlift.cli.trial;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
 import io.streamlift.cli.session.Output;
 import io.streamlift.sim.swarm.Simulation;
 import io.streamlift.sim.swarm.Swarm;
@@ -14,6 +16,7 @@ import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -69,7 +72,7 @@ public final class SimCommand implements Callable<Integer> {
         boolean traced = trace || stream != null;
         require(!traced || first == last, "only one seed can be traced at a time");
         // Simulated nodes complain of every fault, with no seed to tell them apart.
-        System.setProperty("org.slf4j.simpleLogger.log.io.streamlift", "off");
+        ((Logger) LoggerFactory.getLogger("io.streamlift")).setLevel(Level.OFF);
         PrintWriter out = command.commandLine().getOut();
         boolean passed = traced ? traceOne(first, out) : runAll(first, last, out);
         out.flush();

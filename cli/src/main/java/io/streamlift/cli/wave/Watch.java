@@ -31,20 +31,24 @@ public final class Watch {
     /** Makes a request that is answered by a wave. When watching, fails unless every stream reaches the goal. */
     public int show(Target target, AdminRequest request, Output output) throws InterruptedException {
         try (Session session = target.connect()) {
-            WaveStatus wave = session.wave(request);
-            Deque<Sample> recent = new ArrayDeque<>();
-            while (enabled && !wave.hasEnded()) {
-                Long moved = movedByWave(session).get(wave.id());
-                WaveView view = WaveView.of(
-                        wave, moved, moved == null ? 0 : rate(recent, new Sample(System.nanoTime(), moved)));
-                output.progress(view, view.line());
-                Thread.sleep(POLL_MILLIS);
-                wave = session.wave(new AdminRequest.GetWave(wave.id()));
-            }
-            WaveView view = WaveView.of(wave, movedByWave(session).get(wave.id()));
-            output.print(view, view.line());
-            return !enabled || (wave.state() == WaveStatus.State.DONE && wave.lost() == 0) ? 0 : 1;
+            return show(session, session.wave(request), output);
         }
+    }
+
+    public int show(Session session, WaveStatus first, Output output) throws InterruptedException {
+        WaveStatus wave = first;
+        Deque<Sample> recent = new ArrayDeque<>();
+        while (enabled && !wave.hasEnded()) {
+            Long moved = movedByWave(session).get(wave.id());
+            WaveView view =
+                    WaveView.of(wave, moved, moved == null ? 0 : rate(recent, new Sample(System.nanoTime(), moved)));
+            output.progress(view, view.line());
+            Thread.sleep(POLL_MILLIS);
+            wave = session.wave(new AdminRequest.GetWave(wave.id()));
+        }
+        WaveView view = WaveView.of(wave, movedByWave(session).get(wave.id()));
+        output.print(view, view.line());
+        return !enabled || (wave.state() == WaveStatus.State.DONE && wave.lost() == 0) ? 0 : 1;
     }
 
     static Map<Long, Long> movedByWave(Session session) {

@@ -60,6 +60,9 @@ abstract class Call {
 
     String lastProblem = "no node was reached";
 
+    /** The last reason that a node gave for putting it off, or empty. The redirects of the nodes asked next do not replace it. */
+    String nodesReason = "";
+
     private final Consumer<Response> caller;
     private boolean done;
 

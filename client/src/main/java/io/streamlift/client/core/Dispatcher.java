@@ -394,6 +394,9 @@ final class Dispatcher {
                         + streamCall.route.quorum().stream()
                                 .mapToObj(links::nameOf)
                                 .toList();
+                if (!call.nodesReason.isEmpty()) {
+                    problem = call.nodesReason + "; after that answer, " + problem;
+                }
             }
         }
         call.fail(ErrorCode.REFUSED, "time ran out: " + problem);

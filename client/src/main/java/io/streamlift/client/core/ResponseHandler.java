@@ -126,6 +126,7 @@ final class ResponseHandler {
         if (unknown || call.setbacks >= SETBACKS_BEFORE_DETOUR) {
             passOver(call, node);
         }
+        call.nodesReason = failure.message();
         dispatcher.pause(call, failure.message(), true);
     }
 

@@ -103,6 +103,20 @@ class OutcomeTest {
     }
 
     @Test
+    void norDoTheRedirectsOfOtherNodes() {
+        for (int id = 1; id <= 3; id++) {
+            cluster.node(id).answers(request -> new Response.Redirect(request.id(), StreamRecord.NONE, 0, false));
+        }
+        Function<Request, List<Response>> redirects = cluster.node(1).script;
+        cluster.node(1).script = request -> {
+            cluster.node(1).script = redirects;
+            return List.of(new Response.Failure(request.id(), ErrorCode.REFUSED, "the reason"));
+        };
+
+        assertThat(((Response.Failure) cluster.append()).message()).startsWith("time ran out: the reason");
+    }
+
+    @Test
     void anAdminChangeIsRepeatedUnderTheTicketThatItWasGiven() {
         Ticket ticket = new Ticket(7, 7, 0, 3);
         List<AdminRequest> sent = new ArrayList<>();

@@ -14,6 +14,7 @@ public final class Halt {
     public static void now(String reason, @Nullable Throwable cause) {
         try {
             LOG.error("Stopping: {}", reason, cause);
+            ProcessLog.flushAndClose();
         } finally {
             Runtime.getRuntime().halt(EXIT_CODE);
         }

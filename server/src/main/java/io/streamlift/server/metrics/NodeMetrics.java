@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.streamlift.node.stats.NodeStats;
 import io.streamlift.node.stats.Timing;
+import io.streamlift.server.loop.ProcessLog;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -69,6 +70,10 @@ public record NodeMetrics(Map<String, Long> values, NodeStats timings) {
         MemoryUsage heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
         out.value("streamlift_heap_used_bytes", "The Java heap in use, garbage included.", heap.getUsed());
         out.value("streamlift_heap_limit_bytes", "The most that the Java heap may take.", heap.getMax());
+        out.value(
+                "streamlift_log_lines_dropped_total",
+                "Lines that were left out of the log, because it was not being read.",
+                ProcessLog.droppedLines());
     }
 
     private static Optional<Long> residentBytes() {

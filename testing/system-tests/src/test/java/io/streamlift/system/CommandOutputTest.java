@@ -7,11 +7,13 @@ import io.streamlift.cli.Main;
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.Events;
 import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.stream.Event;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
+import java.util.Random;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -121,6 +123,37 @@ class CommandOutputTest {
         if (timedOut.exitCode() != 4) {
             assertThat(cluster.blocking.append("doomed", TestCluster.oneEvent()))
                     .isInstanceOf(AppendResult.Appended.class);
+        }
+    }
+
+    @Test
+    void aCommandThatFailsAfterItsFirstChangeDoesNotDenyIt() {
+        assertThat(cluster.cli("settings --grace-seconds -1").exitCode()).isEqualTo(1);
+
+        Cli half = cluster.cli("settings --default-factor 1 --grace-seconds -1");
+
+        assertThat(half.exitCode()).isEqualTo(4);
+        assertThat(half.err()).contains("cannot be negative", "already changed");
+    }
+
+    @Test
+    void aDrainThatIsTakenBackIsNoFailureThoughItsRebalanceIsRefused() throws IOException {
+        try (TestCluster two = new TestCluster("command-output-undrain", 2)) {
+            byte[] noise = new byte[900_000];
+            new Random(1).nextBytes(noise);
+            for (String stream : TestCluster.names("s/", 20)) {
+                two.blocking.append(stream, List.of(new Event(UUID.randomUUID(), "", new byte[0], noise, false)));
+            }
+            String drained = two.homeOf("s/0").name();
+            String other = drained.equals("node-1") ? "node-2" : "node-1";
+            two.cli("node drain " + drained + " --cap 0.01").succeeded();
+            two.cli("wave start --prefix s/ --factor 1 --cap 0.01 --onto " + other)
+                    .succeeded();
+
+            Cli undrain = two.cli("node undrain " + drained);
+
+            assertThat(undrain.succeeded().err()).contains("takes streams again", "No rebalance was started");
+            assertThat(two.status().nodes()).noneMatch(ClusterStatus.NodeStatus::draining);
         }
     }
 

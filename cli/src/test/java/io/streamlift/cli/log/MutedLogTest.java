@@ -1,4 +1,4 @@
-package io.streamlift.cli.serve;
+package io.streamlift.cli.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
