@@ -499,3 +499,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A retry after a second restore brought a gone event back](retry-after-a-second-restore.md)
 - [A restored stream that its backup could not read took no appends for four minutes](unread-stream-holds-new-appends.md)
 - [A true vouch joined the two histories of a false one](true-vouch-joins-a-fork.md)
+- [A log that nobody read stopped the registry](stalled-log-stops-the-registry.md)
+- [An exit code denied a change that had been made](exit-code-denies-a-change.md)
+- [An overtaken answer hid a reverted machine](overtaken-answer-hides-a-revert.md)
+- [The Java client's first set of metadata lifted a limit](first-java-set-lifts-a-limit.md)
