@@ -9,6 +9,7 @@ import io.streamlift.node.log.StreamRun;
 import io.streamlift.node.outbox.Receipt;
 import io.streamlift.node.peer.Entry;
 import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.replication.Commits;
 import io.streamlift.node.replication.LeaderTerm;
 import io.streamlift.node.replication.Voters;
 import io.streamlift.node.stats.Stat;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * A row that this node leads, while some of its appends are unanswered or have yet to reach a member. It lasts a few
  * milliseconds, and handles only the case in which every member follows. For any other it is handed to a {@link Leader}.
  */
-final class OpenRow {
+final class OpenRow implements Commits.Log {
     private static final long UNKNOWN = -1;
 
     /** A leader sends an entry again after this long, if a later ping has been answered. */
@@ -187,6 +188,22 @@ final class OpenRow {
         }
     }
 
+    @Override
+    public StreamName stream() {
+        return stream;
+    }
+
+    @Override
+    public long committed() {
+        return committed;
+    }
+
+    @Override
+    public void setCommitted(long position) {
+        committed = position;
+        shard.rows.commit(row, position);
+    }
+
     private Entry entryOf(EventBlock events) {
         return new Entry(stream, group, shard.nextRound(), end, events, committed, shard.rows.expiredBelow(row));
     }
@@ -207,15 +224,14 @@ final class OpenRow {
         long point = committed == end ? end : voters.commitPoint(held, committed);
         // P5: the row was proven when it was folded, and only a retirement can have changed that.
         if (point > committed && !shard.membership.view().needsRetiredDisk(group.record())) {
-            committed = point;
-            shard.rows.commit(row, committed);
+            Commits.raise(this, point);
         }
         for (; uncommitted != null && uncommitted.end <= committed; uncommitted = uncommitted.next) {
             Call call = requireNonNull(uncommitted.call);
             uncommitted.call = null;
             EventBlock events = ((Request.Append) call.request()).events();
             uncommittedBytes -= events.sizeBytes();
-            call.answer(new Response.Appended(call.id(), uncommitted.position, uncommitted.end));
+            call.answerAppended(uncommitted.position);
             if (shard.rows.role(row) instanceof RowTails tails) {
                 shard.stats.count(Stat.APPENDS_DELIVERED_BY_ROWS);
                 tails.deliver(

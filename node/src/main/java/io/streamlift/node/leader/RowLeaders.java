@@ -55,7 +55,7 @@ public final class RowLeaders {
         long idBytes = known.sizeBytes();
         boolean plain = !append.isImport()
                 && append.epoch() <= record.epoch()
-                && Request.isAsExpected(append.expected(), record.retention(), end)
+                && Admission.judge(shard, record, end, append) == Admission.Verdict.ADMITTED
                 && rows.hasRoomFor(row, append.events())
                 && shard.idBudget.mayGrow(idBytes)
                 && call.ageMillis(shard.nowMillis()) < OpenRow.LOSS_MILLIS
@@ -63,7 +63,7 @@ public final class RowLeaders {
                 && !leaders.handovers.isHotBesideJitter(record, idBytes)
                 && RetryDetector.isSurelyNew(shard, record, known, append.events());
         if (plain) {
-            EventBlock events = Appends.stamp(shard, call, append, known, end);
+            EventBlock events = Admission.stamp(shard, call, append, known, end);
             rows.idsGrew(idBytes, known.sizeBytes());
             shard.stats.count(Stat.APPENDS_ON_ROWS);
             OpenRow opened = open.of(row);
@@ -107,7 +107,7 @@ public final class RowLeaders {
         open.select(test).forEach(row -> shard.cache.get(row.stream));
     }
 
-    /** Whether a leader would neither refuse appends, nor hold them back, nor give the stream to another member. */
+    /** Whether a leader would neither hold appends back nor give the stream to another member. */
     private boolean mayGoOnLeading(StreamRecord record) {
         NodeList quorum = record.quorum();
         for (int i = 0; i < quorum.size(); i++) {
@@ -118,7 +118,6 @@ public final class RowLeaders {
         }
         return leaders.canReachMajority(record)
                 && !shard.membership.view().needsRecovery(record)
-                && Appends.overload(shard, record) == null
                 && !Successors.isPreferredReady(shard, record)
                 && !leaders.handovers.wouldAsSlow(record);
     }

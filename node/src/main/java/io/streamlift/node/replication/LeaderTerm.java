@@ -16,6 +16,7 @@ import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamName;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Every message to a member has a higher round than the last, and a member's answer to round n shows that it still
  * accepted the ballot at some time after round n began.
  */
-public final class LeaderTerm {
+public final class LeaderTerm implements Commits.Log {
     /** A member that has this much uncommitted is told the commit point, so that it can seal it. */
     private static final int NOTICE_BYTES = 2 << 10;
 
@@ -282,11 +283,25 @@ public final class LeaderTerm {
     }
 
     private void advanceCommit() {
-        long before = committed;
-        committed = holdingCommits ? before : members.commitPoint(before);
-        if (committed > before) {
-            shard.replicas.commit(replica, new Point(ballot, committed));
+        if (!holdingCommits) {
+            Commits.raise(this, members.commitPoint(committed));
         }
+    }
+
+    @Override
+    public StreamName stream() {
+        return replica.stream();
+    }
+
+    @Override
+    public long committed() {
+        return committed;
+    }
+
+    @Override
+    public void setCommitted(long position) {
+        committed = position;
+        shard.replicas.commit(replica, new Point(ballot, position));
     }
 
     /** P5: proven on holding the whole log as of a round that everyone it needs accepted. */
