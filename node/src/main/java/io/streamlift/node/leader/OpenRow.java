@@ -14,7 +14,6 @@ import io.streamlift.node.replication.LeaderTerm;
 import io.streamlift.node.replication.Voters;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.client.Request;
-import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
