@@ -499,3 +499,5 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A retry after a second restore brought a gone event back](retry-after-a-second-restore.md)
 - [A restored stream that its backup could not read took no appends for four minutes](unread-stream-holds-new-appends.md)
 - [A true vouch joined the two histories of a false one](true-vouch-joins-a-fork.md)
+- [An address was taken for a directory](address-taken-for-a-directory.md)
+- [An export lost the measured ages](export-loses-measured-ages.md)

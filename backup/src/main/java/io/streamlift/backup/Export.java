@@ -1,5 +1,8 @@
 package io.streamlift.backup;
 
+import static io.streamlift.client.BlockingClient.await;
+
+import io.streamlift.backup.format.Birth;
 import io.streamlift.backup.run.Pacer;
 import io.streamlift.backup.run.Progress;
 import io.streamlift.client.StreamPage;
@@ -7,11 +10,15 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.stream.ImportedBirths;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
+import java.util.List;
 import java.util.Optional;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -26,32 +33,41 @@ public final class Export {
     private static final int SHORT_STREAM_BYTES = 64 << 10;
     private static final int MAX_ATTEMPTS = 100;
 
+    /** Is given each event on the caller's thread. */
+    public interface Taker {
+        /** Also takes when the event was measured to have been stored, or 0 if an import can tell that from the times. */
+        void accept(String stream, StoredEvent event, long storedMillis);
+    }
+
     /** A stream, and its first page if that was read ahead. */
     private record Opened(
             String name,
             StreamSource stream,
             Response.Surveyed state,
+            RestoredBirths births,
             PageCursor cursor,
             Optional<Response.Page> first) {}
 
     private final Function<String, StreamSource> streams;
     private final Progress progress;
-    private final BiConsumer<String, StoredEvent> taker;
+    private final LongSupplier timeOfDay;
+    private final Taker taker;
 
-    Export(Function<String, StreamSource> streams, Progress progress, BiConsumer<String, StoredEvent> taker) {
+    Export(Function<String, StreamSource> streams, Progress progress, LongSupplier timeOfDay, Taker taker) {
+        this.timeOfDay = timeOfDay;
         this.streams = streams;
         this.progress = progress;
         this.taker = taker;
     }
 
-    /** The taker is given each event with the name of its stream, on the caller's thread. */
-    public static void run(
-            StreamliftClient client,
-            String prefix,
-            Pacer pacer,
-            Progress progress,
-            BiConsumer<String, StoredEvent> taker) {
-        new Export(name -> new PacedStream(client.waitingForRoom(), StreamName.of(name), pacer), progress, taker)
+    public static void run(StreamliftClient client, String prefix, Pacer pacer, Progress progress, Taker taker) {
+        var facts =
+                await(client.admin().send(new AdminRequest.GetBackupFacts(List.of()), RegistryReply.BackupFacts.class));
+        new Export(
+                        name -> new PacedStream(client.waitingForRoom(), StreamName.of(name), pacer),
+                        progress,
+                        Backup.laterOf(System::currentTimeMillis, facts.wallMillis()),
+                        taker)
                 .run(client.blocking().list(prefix).map(StreamPage.Entry::name));
     }
 
@@ -64,12 +80,15 @@ public final class Export {
     private Optional<Opened> open(String name) {
         StreamSource stream = streams.apply(name);
         try {
+            long askedMillis = timeOfDay.getAsLong();
             Response.Surveyed state = stream.survey();
+            long nowMillis = timeOfDay.getAsLong();
             PageCursor cursor = new PageCursor(stream, state, state.firstPosition());
             return Optional.of(new Opened(
                     name,
                     stream,
                     state,
+                    new RestoredBirths(Birth.of(state.ages(), askedMillis, nowMillis), nowMillis),
                     cursor,
                     state.bytes() <= SHORT_STREAM_BYTES ? cursor.next() : Optional.empty()));
         } catch (StreamliftException e) {
@@ -81,14 +100,12 @@ public final class Export {
     private void write(Opened opened, int attempt) {
         PageCursor cursor = opened.cursor;
         long written = -1;
+        long latestMillis = 0;
         try {
             for (var page = opened.first.or(cursor::next);
                     page.isPresent() && (written < 0 || page.get().firstPosition() == written);
                     page = cursor.next()) {
-                page.get()
-                        .events()
-                        .toEvents(page.get().firstPosition())
-                        .forEach(event -> taker.accept(opened.name, event));
+                latestMillis = handOver(opened, page.get(), latestMillis);
                 progress.copied(page.get().events());
                 written = cursor.position();
             }
@@ -111,6 +128,19 @@ public final class Export {
         } catch (StreamliftException e) {
             fail(opened.name, e, written >= 0);
         }
+    }
+
+    /** Is given the latest time in the stream before the page, and returns that after it. */
+    private long handOver(Opened opened, Response.Page page, long latestMillis) {
+        ImportedBirths measured = opened.births.next(page.firstPosition(), page.events());
+        List<StoredEvent> events = page.events().toEvents(page.firstPosition());
+        long latest = latestMillis;
+        for (int i = 0; i < events.size(); i++) {
+            latest = Math.max(latest, events.get(i).timeMillis());
+            long birth = measured.isEmpty() ? latest : measured.millis().get(i);
+            taker.accept(opened.name, events.get(i), Math.abs(birth - latest) > Birth.TOLERANCE_MILLIS ? birth : 0);
+        }
+        return latest;
     }
 
     /** A stream that has been deleted for good since it was listed has nothing to export. */

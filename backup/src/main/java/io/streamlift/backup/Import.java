@@ -39,6 +39,15 @@ public final class Import {
     private static final class Pending {
         final StreamName stream;
         List<EventBlock> events = new ArrayList<>(0);
+
+        /** One for each of those events, from which its age counts. */
+        List<Long> births = new ArrayList<>(0);
+
+        /** Whether one of those births is not what the leader would make of the events' times. */
+        boolean measured;
+
+        long lastSentBirthMillis;
+        long latestTimeMillis;
         long nextPosition;
         boolean created;
         boolean existed;
@@ -53,6 +62,29 @@ public final class Import {
         Pending(StreamName stream, long firstPosition) {
             this.stream = stream;
             nextPosition = firstPosition;
+        }
+
+        void addBirth(long timeMillis, long storedMillis) {
+            latestTimeMillis = Math.max(latestTimeMillis, timeMillis);
+            long birth = Math.max(
+                    births.isEmpty() ? lastSentBirthMillis : births.getLast(),
+                    storedMillis == 0 ? latestTimeMillis : storedMillis);
+            births.add(birth);
+            measured |= birth != latestTimeMillis;
+        }
+
+        ImportedBirths birthsOf(int from, int count) {
+            return measured
+                    ? new ImportedBirths(
+                            from == 0 ? lastSentBirthMillis : births.get(from - 1), births.subList(from, from + count))
+                    : ImportedBirths.NONE;
+        }
+
+        void forgetSent() {
+            lastSentBirthMillis = births.getLast();
+            measured = false;
+            events = new ArrayList<>(0);
+            births = new ArrayList<>(0);
         }
 
         long firstUnsent() {
@@ -81,8 +113,9 @@ public final class Import {
      *
      * @param event with {@link StreamliftClient#ANY_POSITION} it follows the stream's last event in this import, or else goes at 0
      * @param hasId if not, it is given one that is the same in every run
+     * @param storedMillis the time from which its age counts, or 0 for the latest time in its stream so far
      */
-    public void add(StreamName stream, StoredEvent event, boolean hasId) {
+    public void add(StreamName stream, StoredEvent event, boolean hasId, long storedMillis) {
         if (stream.holdsMetadata()) {
             throw new IllegalArgumentException("a name that ends in $$ is reserved for another stream's metadata");
         }
@@ -102,6 +135,7 @@ public final class Import {
             batch.add(pending);
         }
         pending.events.add(encoded);
+        pending.addBirth(event.timeMillis(), storedMillis);
         pending.nextPosition++;
         batchBytes += encoded.sizeBytes();
         if (batchBytes >= BATCH_BYTES) {
@@ -157,7 +191,7 @@ public final class Import {
                 TargetStream target = targetOf(pending);
                 for (int from = 0; from < events.size(); ) {
                     EventBlock page = pageOf(events.subList(from, events.size()));
-                    target.put(pending.firstUnsent() + from, page, ImportedBirths.NONE);
+                    target.put(pending.firstUnsent() + from, page, pending.birthsOf(from, page.count()));
                     from += page.count();
                 }
                 pending.unseen =
@@ -167,7 +201,7 @@ public final class Import {
             pending.failed = true;
             progress.streamFailed(pending.stream.toString(), e.getMessage());
         }
-        pending.events = new ArrayList<>(0);
+        pending.forgetSent();
     }
 
     private TargetStream targetOf(Pending pending) {

@@ -207,7 +207,12 @@ class ChangingStreamTest {
 
     private List<UUID> export() {
         List<UUID> ids = new ArrayList<>();
-        new Export(_ -> stream, progress, (_, stored) -> ids.add(stored.event().id())).run(Stream.of("s"));
+        new Export(
+                        _ -> stream,
+                        progress,
+                        () -> 1,
+                        (_, stored, _) -> ids.add(stored.event().id()))
+                .run(Stream.of("s"));
         return ids;
     }
 }

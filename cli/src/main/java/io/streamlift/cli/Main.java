@@ -10,6 +10,7 @@ import io.streamlift.cli.cluster.NodeCommand;
 import io.streamlift.cli.cluster.RegistryCommand;
 import io.streamlift.cli.cluster.SettingsCommand;
 import io.streamlift.cli.session.Exit;
+import io.streamlift.cli.session.LocalPath;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.RegistrySession;
 import io.streamlift.cli.stream.AppendCommand;
@@ -29,6 +30,7 @@ import io.streamlift.server.ThreadPriorities;
 import io.streamlift.server.memory.HeapPager;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -119,6 +121,7 @@ public final class Main {
         CommandLine root = new CommandLine(new Main());
         commands.forEach(root::addSubcommand);
         return root.setCaseInsensitiveEnumValuesAllowed(true)
+                .registerConverter(Path.class, new LocalPath())
                 .setExpandAtFiles(false)
                 // Or an event that begins with "-h" would ask for help, and exit with 0.
                 .setPosixClusteredShortOptionsAllowed(false)

@@ -15,7 +15,7 @@ import java.util.List;
  */
 public record Birth(long position, long lagMillis, long latestMillis) {
     /** Within this much, an event's time counts as right. A leader's measure has a slack of half as much. */
-    private static final long TOLERANCE_MILLIS = 1_000;
+    public static final long TOLERANCE_MILLIS = 1_000;
 
     /** Takes what a node had measured at some moment between two times of day. The list is empty if the events' times are right. */
     public static List<Birth> of(List<AgeMark> ages, long askedMillis, long answeredMillis) {

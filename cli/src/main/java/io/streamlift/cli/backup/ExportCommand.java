@@ -6,7 +6,6 @@ import io.streamlift.backup.run.Pacer;
 import io.streamlift.backup.run.Progress;
 import io.streamlift.cli.session.Output;
 import io.streamlift.client.StreamliftClient;
-import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.server.http.EventLine;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
@@ -56,8 +55,12 @@ public final class ExportCommand implements Callable<Integer> {
     }
 
     private void export(StreamliftClient client, boolean piped, Pacer pacer, Progress progress) {
-        DurableFiles.Content lines =
-                out -> Export.run(client, prefix, pacer, progress, (stream, event) -> write(stream, event, out));
+        DurableFiles.Content lines = out -> Export.run(
+                client,
+                prefix,
+                pacer,
+                progress,
+                (stream, event, storedMillis) -> write(EventLine.write(stream, event, storedMillis), out));
         try {
             if (piped) {
                 try (OutputStream out =
@@ -72,9 +75,9 @@ public final class ExportCommand implements Callable<Integer> {
         }
     }
 
-    private static void write(String stream, StoredEvent event, OutputStream out) {
+    private static void write(byte[] line, OutputStream out) {
         try {
-            out.write(EventLine.write(stream, event));
+            out.write(line);
             out.write('\n');
         } catch (IOException e) {
             throw unwritable(e);

@@ -16,7 +16,7 @@ import picocli.CommandLine.Parameters;
         name = "import",
         header = "Store the events in a file of JSON Lines, with their own times.",
         description =
-                "Each line needs stream, time, and data or data_base64. It may have position, id, type, json, and metadata or metadata_base64. Without positions, each stream's events count from 0. A stream that has other events at those positions is named and left as it is, and the command then exits 1. After an interruption or a bad line, run it again: nothing is stored twice.",
+                "Each line needs stream, time, and data or data_base64. It may have position, id, type, json, stored_at, and metadata or metadata_base64. Without positions, each stream's events count from 0. A stream that has other events at those positions is named and left as it is, and the command then exits 1. After an interruption or a bad line, run it again: nothing is stored twice.",
         footer = {
             "%nA line:",
             "  {\"stream\": \"chat/1\", \"time\": \"2024-05-01T09:30:00Z\", \"type\": \"posted\", \"data\": {\"text\": \"hi\"}}"
@@ -43,7 +43,7 @@ public final class ImportCommand implements Callable<Integer> {
                 InputStream in = file.toString().equals("-") ? System.in : new FileInputStream(file.toFile())) {
             bulk.run((client, pacer) -> {
                 Import events = new Import(client, factor, pacer, report.progress());
-                EventLines.read(in, line -> events.add(line.stream(), line.event(), line.hasId()));
+                EventLines.read(in, line -> events.add(line.stream(), line.event(), line.hasId(), line.storedMillis()));
                 events.finish();
             });
             return report.finish("Imported");

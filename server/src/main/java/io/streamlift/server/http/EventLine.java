@@ -20,6 +20,7 @@ public final class EventLine {
     private @Nullable StreamName stream;
     private long position = Request.ANY_POSITION;
     private long timeMillis;
+    private long storedMillis;
     private UUID id = new UUID(0, 0);
     private boolean hasId;
     private String type = "";
@@ -29,19 +30,27 @@ public final class EventLine {
     private byte @Nullable [] exactData;
     private @Nullable Boolean markedAsJson;
 
-    /** A line that has been read. Its position is {@link Request#ANY_POSITION} if it has none. */
-    public record Parsed(StreamName stream, StoredEvent event, boolean hasId) {}
+    /** A line that has been read. Its position is {@link Request#ANY_POSITION} if it has none, and {@code storedMillis} is 0. */
+    public record Parsed(StreamName stream, StoredEvent event, boolean hasId, long storedMillis) {}
 
     private EventLine() {}
 
     /** Without the line break. */
     public static byte[] write(String stream, StoredEvent stored) {
+        return write(stream, stored, 0);
+    }
+
+    /** With the time at which the event was measured to have been stored, unless that is 0. */
+    public static byte[] write(String stream, StoredEvent stored, long storedMillis) {
         Event event = stored.event();
         return Json.object(out -> {
             out.writeStringProperty("stream", stream);
             boolean dataIsShown = EventJson.write(stored, out);
             if (event.json() && !dataIsShown) {
                 out.writeBooleanProperty("json", true);
+            }
+            if (storedMillis != 0) {
+                out.writeStringProperty("stored_at", Times.format(storedMillis));
             }
             // A field that is null counts as absent.
             if (Arrays.equals(event.metadata(), NULL)) {
@@ -79,7 +88,7 @@ public final class EventLine {
             throw ApiException.malformed("data is always JSON; give data_base64 for other bytes");
         }
         Event event = new Event(id, type, exactMetadata != null ? exactMetadata : metadata, data, isJson);
-        return new Parsed(stream, new StoredEvent(position, timeMillis, event), hasId);
+        return new Parsed(stream, new StoredEvent(position, timeMillis, event), hasId, storedMillis);
     }
 
     private void readField(String field, JsonInput in) {
@@ -87,6 +96,7 @@ public final class EventLine {
             case "stream" -> stream = StreamName.of(in.string());
             case "position" -> position = in.number(0, NewStream.MAX_FIRST_POSITION);
             case "time" -> timeMillis = millisOf(in.string());
+            case "stored_at" -> storedMillis = millisOf(in.string());
             case "id" -> {
                 id = EventJson.id(in.string());
                 hasId = true;

@@ -14,7 +14,9 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.access.Token;
+import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.ImportedBirths;
 import io.streamlift.protocol.stream.StreamName;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,12 +25,15 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExportImportTest {
     private static TestCluster cluster;
@@ -59,6 +64,7 @@ class ExportImportTest {
 
         for (String file : List.of("first", "second")) {
             cluster.cli("export " + dir.resolve(file) + " --prefix out/").succeeded();
+            assertThat(dir.resolve(file)).content().doesNotContain("stored_at");
             importLines(Files.readString(dir.resolve(file)).replace("{\"stream\":\"out/", "{\"stream\":\"in/"), "")
                     .succeeded();
 
@@ -139,6 +145,44 @@ class ExportImportTest {
                 .succeeded();
 
         assertThat(cluster.blocking.append("retried", events)).isEqualTo(new AppendResult.Appended(0, 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRetryIsRecognisedAfterAnExportAndAnImportThoughASlowClockStampedItsEventAndManyFollow(boolean restarted)
+            throws IOException {
+        String stream = "slow-" + restarted;
+        long nowMillis = System.currentTimeMillis();
+        List<Event> events =
+                Stream.generate(() -> Events.json("a", "1")).limit(40).toList();
+        // The first ten are an hour old and the rest are new, by a clock that is a day slow.
+        List<Long> births = IntStream.range(0, 40)
+                .mapToObj(i -> nowMillis - (i < 10 ? 3_600_000 : 0))
+                .toList();
+        EventBlock stamped = EventBlock.concat(IntStream.range(0, 40)
+                .mapToObj(i -> EventBlock.timed(
+                        events.get(i), births.get(i) - Duration.ofDays(1).toMillis()))
+                .toList());
+        await(cluster.client
+                .transfer(StreamName.of("old/" + stream))
+                .importEvents(0, stamped, new ImportedBirths(0, births)));
+
+        cluster.cli("export " + dir.resolve("slow") + " --prefix old/" + stream).succeeded();
+        importLines(Files.readString(dir.resolve("slow")).replace("old/", "new/"), "")
+                .succeeded();
+        if (restarted) {
+            var leader = cluster.homeOf("new/" + stream);
+            leader.kill();
+            leader.start();
+        }
+
+        assertThat(cluster.blocking.append("new/" + stream, events.subList(11, 12)))
+                .isEqualTo(new AppendResult.Appended(11, 12));
+        assertThat(eventsOf(cluster, "new/" + stream)).isEqualTo(eventsOf(cluster, "old/" + stream));
+        assertThat(await(cluster.client.retention("new/" + stream).limit(1_800_000, 0))
+                        .firstPosition())
+                .as("the first that is under half an hour old")
+                .isEqualTo(10);
     }
 
     @Test

@@ -20,6 +20,7 @@ import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -184,6 +185,31 @@ class ImportTest {
                 .isInstanceOfSatisfying(
                         Response.Appended.class,
                         answer -> assertThat(answer.firstPosition()).isEqualTo(FIRST + 1 + count));
+    }
+
+    /** An export gives the births. Another system's file has none, and its events are as old as their times say. */
+    @ParameterizedTest
+    @CsvSource({"true, false, 1", "true, true, 1", "false, false, 20"})
+    void aRetryOfAnEventThatASlowClockStampedIsRecognisedByItsMeasuredBirth(
+            boolean measured, boolean restarted, int position) {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        long now = timeOfDay(cluster);
+        create(cluster, 3, Retention.UNLIMITED);
+        EventBlock history = EventBlock.concat(LongStream.range(0, 20)
+                .mapToObj(id -> appendOf(id, 1, now - HOUR))
+                .toList());
+        ImportedBirths births = measured ? new ImportedBirths(0, Collections.nCopies(20, now)) : ImportedBirths.NONE;
+        cluster.client()
+                .callUnchecked((core, to) -> core.append(STREAM, FIRST, history, now, births, TIMEOUT_MILLIS, to));
+        if (restarted) {
+            cluster.nodes().forEach(SimNode::kill);
+            cluster.nodes().forEach(SimNode::start);
+        }
+
+        assertThat(appendAnywhere(cluster, appendOf(1, 1, 0)))
+                .isInstanceOfSatisfying(
+                        Response.Appended.class,
+                        answer -> assertThat(answer.firstPosition()).isEqualTo(FIRST + position));
     }
 
     @Test

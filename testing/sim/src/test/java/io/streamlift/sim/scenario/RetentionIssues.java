@@ -10,9 +10,7 @@ import io.streamlift.node.log.Creations;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.registry.RecordChange;
-import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
-import io.streamlift.protocol.stream.ImportedBirths;
 import io.streamlift.sim.check.Append;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimStream;
@@ -20,8 +18,6 @@ import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.known.ExpectedToFail;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -63,23 +59,6 @@ class RetentionIssues {
                 EventBlock.of(creations.get(1).events()));
 
         assertThat(answerTo(retry)).isNotInstanceOf(Response.Appended.class);
-    }
-
-    @Test
-    void aRetryIsRecognisedThoughASlowClockStampedItsImportedEventAndManyFollow() {
-        List<Event> events = IntStream.range(0, 20)
-                .mapToObj(i -> new Event(new UUID(1, i), "", new byte[0], new byte[1], false))
-                .toList();
-        EventBlock history = EventBlock.concat(
-                events.stream().map(event -> EventBlock.timed(event, 1)).toList());
-        assumeTrue(
-                answerTo(new Request.Append(1, stream.name(), 0, true, 0, history, 600_000, ImportedBirths.NONE))
-                        instanceof Response.Appended);
-
-        var retry = new Request.Append(
-                1, stream.name(), 0, true, Request.ANY_POSITION, EventBlock.of(events.subList(1, 2)));
-
-        assertThat(answerTo(retry)).isEqualTo(new Response.Appended(1, 1, 2));
     }
 
     @Test
