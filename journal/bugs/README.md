@@ -503,3 +503,5 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [An exit code denied a change that had been made](exit-code-denies-a-change.md)
 - [An overtaken answer hid a reverted machine](overtaken-answer-hides-a-revert.md)
 - [The Java client's first set of metadata lifted a limit](first-java-set-lifts-a-limit.md)
+- [An address was taken for a directory](address-taken-for-a-directory.md)
+- [An export lost the measured ages](export-loses-measured-ages.md)
