@@ -169,7 +169,9 @@ final class OfflineBackup {
     private List<Extent> copy(
             RecoveryPlan<StoppedNode> plan, long firstKept, SegmentWriter segment, Consumer<EventBlock> goneEvents) {
         List<Extent> extents = new ArrayList<>();
-        plan.read((position, events, _) -> {
+        plan.read((part, _) -> {
+            long position = part.firstPosition();
+            EventBlock events = part.events();
             int gone = Math.clamp(firstKept - position, 0, events.count());
             goneEvents.accept(events.slice(0, gone));
             if (gone < events.count()) {

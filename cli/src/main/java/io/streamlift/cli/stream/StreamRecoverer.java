@@ -288,16 +288,14 @@ final class StreamRecoverer {
     private int restore(StreamEntry stream, RecoveryPlan<Holder> plan, NodeInfo heir) {
         AtomicInteger boot = new AtomicInteger();
         int epoch = stream.record().epoch();
-        plan.read((first, events, notes) -> boot.set(BlockingClient.await(session.client()
+        plan.read((part, notes) -> boot.set(BlockingClient.await(session.client()
                         .restore(
                                 heir.id(),
                                 stream.stream(),
                                 epoch,
                                 plan.rank(),
                                 plan.start(),
-                                first,
-                                events,
-                                notes.encode()))
+part.firstPosition(), part.events(), notes.encodeWith(part)))
                 .boot()));
         return boot.get();
     }

@@ -55,12 +55,20 @@ public final class Runs {
         return merged;
     }
 
-    /** Joins the first of these committed runs with as many of the next as stay within {@code maxBytes}. */
+    /**
+     * Joins the first of these committed runs with as many of the next as stay within {@code maxBytes}. The ballot changes only
+     * within the first {@link Run#MERGED_BYTES}, where no log cuts a run. So a log that takes the result has only true points.
+     */
     public static Run joinFirst(List<Run> runs, int maxBytes) {
         int size = runs.getFirst().events().sizeBytes();
         int end = 1;
-        while (end < runs.size() && size + runs.get(end).events().sizeBytes() <= maxBytes) {
-            size += runs.get(end++).events().sizeBytes();
+        for (; end < runs.size(); end++) {
+            Run next = runs.get(end);
+            size += next.events().sizeBytes();
+            boolean keepsBallot = next.ballot().equals(runs.get(end - 1).ballot());
+            if (size > (keepsBallot ? maxBytes : Math.min(maxBytes, Run.MERGED_BYTES))) {
+                break;
+            }
         }
         return join(runs.subList(0, end));
     }

@@ -1,5 +1,6 @@
 package io.streamlift.node.recovery;
 
+import io.streamlift.node.log.Ballot;
 import io.streamlift.node.clock.Ages;
 import io.streamlift.node.clock.ClockHistory;
 import io.streamlift.node.log.Births;
@@ -41,15 +42,25 @@ public record CopyNotes(
     }
 
     /** A client of the first release sends no bytes. */
-    static CopyNotes decode(byte[] bytes) {
-        WireReader in = new WireReader(bytes);
-        return bytes.length == 0
+    static CopyNotes read(WireReader in) {
+        return !in.hasMore()
                 ? NONE
                 : new CopyNotes(
                         in.varint(), in.uuid(), Births.read(in), in.varlong(), in.varlong(), Creations.read(in));
     }
 
-    public byte[] encode() {
+    byte[] encode() {
+        return written().toByteArray();
+    }
+
+    /** What goes to the heir with a part of the copy: the notes, and then the ballot of the part's last entry. */
+    public byte[] encodeWith(Run part) {
+        WireWriter out = written();
+        part.ballot().write(out, Ballot.NONE);
+        return out.toByteArray();
+    }
+
+    private WireWriter written() {
         WireWriter out = new WireWriter();
         out.varint(node);
         out.uuid(token);
@@ -57,7 +68,7 @@ public record CopyNotes(
         out.varint(maxAgeMillis);
         out.varint(expiredBelow);
         creations.write(out);
-        return out.toByteArray();
+        return out;
     }
 
     /** The events are as old as they would be on their own node, if that booted now with this report of its clock. */

@@ -1,5 +1,6 @@
 package io.streamlift.node.recovery;
 
+import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.node.log.Lineage;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.log.Run;
@@ -65,6 +66,6 @@ public final class LiveCopy implements RecoveryPlan.Source {
 
     @Override
     public CopyNotes notes() {
-        return CopyNotes.decode(first.notes());
+        return CopyNotes.read(new WireReader(first.notes()));
     }
 }

@@ -1,5 +1,6 @@
 package io.streamlift.node.recovery;
 
+import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.Lineage;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.log.Run;
@@ -394,17 +395,21 @@ public final class RecoveryPlan<T> {
         return shares.isEmpty() ? endPoint().position() : startOf(shares);
     }
 
-    /** Gives the events to keep, in consecutive parts, and last a part with none. Fails if one cannot be read any more. */
+    /**
+     * Gives the events to keep, in consecutive parts with the ballots that they were written in, and last the mark of the copy's
+     * {@link #rank}. Fails if one cannot be read any more.
+     */
     public void read(Salvage.Reader reader) {
         for (Share<T> share : shares) {
             long end = share.stretch.end.position();
             for (long position = share.stretch.from; position < end; ) {
                 Run run = share.copy.source.readAgain(position);
-                reader.take(position, run.between(position, end), share.copy.source.notes());
+                Ballot ballot = run.end().min(share.stretch.end).ballot();
+                reader.take(new Run(ballot, position, run.between(position, end)), share.copy.source.notes());
                 position = run.endPosition();
             }
         }
-        reader.take(endPoint().position(), EventBlock.EMPTY, CopyNotes.NONE);
+        reader.take(Run.mark(endPoint().ballot(), endPoint().position()), CopyNotes.NONE);
     }
 
     /** The registry's part of a recovery onto the {@link #survivor}, which has that name. */

@@ -1,5 +1,6 @@
 package io.streamlift.node.recovery;
 
+import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.node.call.Caller;
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.Births;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * Takes the copy of a lost stream that an operator has salvaged. The record does not list this node, so the copy serves
  * nobody until the registry's recovery makes this node the quorum: clients go from "lost" to the whole of it in one
  * step. Any other later record drops it.
+ *
+ * <p>Each part keeps the ballot that it was written in, and only the last one brings the copy's rank. So whatever holds some of the
+ * parts, be it this node or later one that copies from it, ranks as the same prefix of the original would.
  *
  * <p>Recoveries may run at once, and their parts may come late. Parts of the same copy agree, whoever sent them. Another
  * copy may replace one that is unfinished, whose next part is then refused. A finished copy stays for this boot, since
@@ -54,15 +58,20 @@ public final class Restorer {
         int bytes = OVERHEAD_BYTES + request.events().sizeBytes();
         Copy copy;
         CopyNotes notes;
+        Ballot ballot;
         try {
-            notes = CopyNotes.decode(request.notes());
+            WireReader in = new WireReader(request.notes());
+            notes = CopyNotes.read(in);
             copy = new Copy(request.epoch(), request.copyStart(), Point.ofRank(request.rank()));
+            ballot = in.hasMore() && shard.membership.hasFourthVersion()
+                    ? Ballot.read(in, Ballot.NONE)
+                    : copy.end.ballot();
         } catch (MalformedException e) {
             caller.send(new Response.Failure(
                     request.id(), ErrorCode.INVALID, "that is not the rank of a copy, or not its notes"));
             return;
         }
-        Run part = new Run(copy.end.ballot(), request.firstPosition(), request.events());
+        Run part = new Run(ballot, request.firstPosition(), request.events());
         if (heldBytes > MAX_HELD_BYTES
                 || finished.size() >= MAX_COPIES
                 || shard.disk.isBehind()
@@ -155,8 +164,9 @@ public final class Restorer {
             return "a part may have no more bytes than an append";
         }
         int count = part.events().count();
-        if (count > 0 && (!part.ballot().isAbove(Ballot.NONE) || part.ballot().epoch() > record.epoch())) {
-            return "no copy of " + stream + " can end in ballot " + part.ballot();
+        Ballot last = copy.end.ballot();
+        if (count > 0 && (!last.isAbove(Ballot.NONE) || last.epoch() > record.epoch())) {
+            return "no copy of " + stream + " can end in ballot " + last;
         }
         // A copy with no events goes only to a node that the operator has named.
         if (copy.start < copy.end.position()
@@ -165,7 +175,10 @@ public final class Restorer {
             return "this node still has a copy of " + stream + " from before it was left out; run the command again";
         }
         long left = copy.end.position() - part.firstPosition();
-        if (part.firstPosition() < copy.start || count > left || (count == 0 && left > 0)) {
+        if (part.firstPosition() < copy.start
+                || count > left
+                || part.ballot().isAbove(last)
+                || (count == 0 && !part.end().equals(copy.end))) {
             return "the part does not fit its copy";
         }
         if (finished.containsKey(stream)) {

@@ -50,7 +50,7 @@ public final class Salvage {
 
     /** Is given consecutive parts of a stream. */
     public interface Reader {
-        void take(long firstPosition, EventBlock events, CopyNotes notes);
+        void take(Run part, CopyNotes notes);
     }
 
     /**

@@ -146,9 +146,9 @@ public final class Door {
                         stream.record().epoch(),
                         rank,
                         part.copyStart(),
-                        part.firstPosition(),
-                        part.events(),
-                        part.notes().encode()),
+                        part.run().firstPosition(),
+                        part.run().events(),
+                        part.notes().encodeWith(part.run())),
                 answer::complete);
         return answer;
     }

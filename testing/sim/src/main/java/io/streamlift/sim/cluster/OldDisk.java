@@ -35,7 +35,7 @@ public final class OldDisk {
     }
 
     /** What goes in one request. */
-    public record Part(long copyStart, long firstPosition, EventBlock events, CopyNotes notes) {}
+    public record Part(long copyStart, Run run, CopyNotes notes) {}
 
     private final MemoryDisk disk;
     private final Hardware hardware;
@@ -99,7 +99,7 @@ public final class OldDisk {
             List<Part> parts = new ArrayList<>();
             for (long at = last.floor(); at < last.intact().position(); ) {
                 Run run = last.source().read(at);
-                parts.add(new Part(last.floor(), at, run.events(), last.source().notes()));
+                parts.add(new Part(last.floor(), run, last.source().notes()));
                 at = run.endPosition();
             }
             return new Copy(remnants, parts);

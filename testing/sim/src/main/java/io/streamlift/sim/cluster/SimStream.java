@@ -197,9 +197,9 @@ public final class SimStream {
         }
         List<UUID> ids = new ArrayList<>();
         AtomicInteger boot = new AtomicInteger();
-        plan.read((first, events, notes) -> {
-            Autopsy.addIds(events, ids);
-            boot.set(OldDisk.send(this, plan.rank(), new OldDisk.Part(plan.start(), first, events, notes), heir)
+        plan.read((part, notes) -> {
+            Autopsy.addIds(part.events(), ids);
+            boot.set(OldDisk.send(this, plan.rank(), new OldDisk.Part(plan.start(), part, notes), heir)
                     .boot());
         });
         if (!heir.disk().autopsy().ids(name, plan.start(), Long.MAX_VALUE).equals(ids)) {

@@ -225,7 +225,7 @@ class SalvageTest {
         stream.appendAndAwaitAck(LONG, "two");
         OldDisk.Copy copy = setAside(a);
         OldDisk.Part last = copy.parts().getLast();
-        OldDisk.Part alone = new OldDisk.Part(last.firstPosition(), last.firstPosition(), last.events(), last.notes());
+        OldDisk.Part alone = new OldDisk.Part(last.run().firstPosition(), last.run(), last.notes());
         OldDisk.send(stream, copy.summary().intact().rank(), alone, b);
 
         stream.salvageOnto("b", copy);
@@ -260,8 +260,8 @@ class SalvageTest {
         assertThatThrownBy(() -> OldDisk.send(stream, end.rank(), last, b)).hasMessageContaining("has begun");
 
         var plan = stream.planRecovery(List.of(copy));
-        plan.read((position, events, notes) ->
-                OldDisk.send(stream, plan.rank(), new OldDisk.Part(0, position, events, notes), b));
+        plan.read((part, notes) ->
+                OldDisk.send(stream, plan.rank(), new OldDisk.Part(0, part, notes), b));
         assertThatThrownBy(() -> OldDisk.send(stream, other, first, b)).hasMessageContaining("another copy");
         stream.recover(plan, b);
 
