@@ -499,3 +499,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A retry after a second restore brought a gone event back](retry-after-a-second-restore.md)
 - [A restored stream that its backup could not read took no appends for four minutes](unread-stream-holds-new-appends.md)
 - [A true vouch joined the two histories of a false one](true-vouch-joins-a-fork.md)
+- [Half of a restored copy outranked a longer one](half-a-restored-copy-outranks-a-longer-one.md)

@@ -2,7 +2,7 @@
 
 **Found by** a reading of `Replicas.restore`, and confirmed in the simulator.
 
-**How it showed.** A recovery broke off because its heir died. The next one was given the heir's directory and that of another member, and kept the heir's few events in place of the member's many. That happened in 12 of 24 seeds.
+**How it showed.** A recovery broke off because its heir died. The next one was given the heir's directory and that of another member, and kept the heir's few events in place of the member's many. That happened in 12 of 24 seeds, and at worst it kept 3 events of 15.
 
 **Cause.** The heir labelled every part with the ballot that the whole copy ended in. Copies rank by ballot first, so any prefix of it outranked every copy of an earlier ballot. The labels stayed after the recovery, so a sync node that had copied part of that stream would rank too high as well.
 

@@ -295,7 +295,9 @@ final class StreamRecoverer {
                                 epoch,
                                 plan.rank(),
                                 plan.start(),
-part.firstPosition(), part.events(), notes.encodeWith(part)))
+                                part.firstPosition(),
+                                part.events(),
+                                notes.encodeWith(part)))
                 .boot()));
         return boot.get();
     }

@@ -1,8 +1,8 @@
 package io.streamlift.node.recovery;
 
-import io.streamlift.node.log.Ballot;
 import io.streamlift.node.clock.Ages;
 import io.streamlift.node.clock.ClockHistory;
+import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.Births;
 import io.streamlift.node.log.Creations;
 import io.streamlift.node.log.ReplicaState;

@@ -1,12 +1,12 @@
 package io.streamlift.node.recovery;
 
-import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.node.log.Lineage;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.log.Run;
 import io.streamlift.node.recovery.RecoveryPlan.Copy;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.wire.WireReader;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;

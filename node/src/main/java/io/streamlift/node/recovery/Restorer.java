@@ -1,6 +1,5 @@
 package io.streamlift.node.recovery;
 
-import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.node.call.Caller;
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.Births;
@@ -17,6 +16,7 @@ import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.MalformedException;
+import io.streamlift.protocol.wire.WireReader;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -71,7 +71,8 @@ public final class Restorer {
                     request.id(), ErrorCode.INVALID, "that is not the rank of a copy, or not its notes"));
             return;
         }
-        Run part = new Run(ballot, request.firstPosition(), request.events());
+        boolean isEarlier = request.events().count() > 0 && copy.end.ballot().isAbove(ballot);
+        Run part = new Run(isEarlier ? ballot : copy.end.ballot(), request.firstPosition(), request.events());
         if (heldBytes > MAX_HELD_BYTES
                 || finished.size() >= MAX_COPIES
                 || shard.disk.isBehind()
@@ -175,10 +176,7 @@ public final class Restorer {
             return "this node still has a copy of " + stream + " from before it was left out; run the command again";
         }
         long left = copy.end.position() - part.firstPosition();
-        if (part.firstPosition() < copy.start
-                || count > left
-                || part.ballot().isAbove(last)
-                || (count == 0 && !part.end().equals(copy.end))) {
+        if (part.firstPosition() < copy.start || count > left || (count == 0 && left > 0)) {
             return "the part does not fit its copy";
         }
         if (finished.containsKey(stream)) {

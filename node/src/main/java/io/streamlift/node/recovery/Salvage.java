@@ -15,7 +15,6 @@ import io.streamlift.node.recovery.RecoveryPlan.Copy;
 import io.streamlift.node.recovery.RecoveryPlan.Hidden;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
-import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;

@@ -129,7 +129,8 @@ class SalvageTest {
 
     private static List<String> events(RecoveryPlan<String> plan) {
         List<String> events = new ArrayList<>();
-        plan.read((part, _) -> part.events().toEvents(part.firstPosition())
+        plan.read((part, _) -> part.events()
+                .toEvents(part.firstPosition())
                 .forEach(stored -> events.add(stored.event().id().getMostSignificantBits() + "@" + stored.position())));
         return events;
     }

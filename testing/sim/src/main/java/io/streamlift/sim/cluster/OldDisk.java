@@ -7,7 +7,6 @@ import io.streamlift.node.recovery.RecoveryPlan;
 import io.streamlift.node.recovery.Salvage;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
-import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.sim.world.Violation;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.disk.SetAsideDirectory;

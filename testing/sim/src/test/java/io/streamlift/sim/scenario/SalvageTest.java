@@ -260,8 +260,7 @@ class SalvageTest {
         assertThatThrownBy(() -> OldDisk.send(stream, end.rank(), last, b)).hasMessageContaining("has begun");
 
         var plan = stream.planRecovery(List.of(copy));
-        plan.read((part, notes) ->
-                OldDisk.send(stream, plan.rank(), new OldDisk.Part(0, part, notes), b));
+        plan.read((part, notes) -> OldDisk.send(stream, plan.rank(), new OldDisk.Part(0, part, notes), b));
         assertThatThrownBy(() -> OldDisk.send(stream, other, first, b)).hasMessageContaining("another copy");
         stream.recover(plan, b);
 
