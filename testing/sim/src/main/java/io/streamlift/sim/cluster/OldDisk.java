@@ -7,7 +7,6 @@ import io.streamlift.node.recovery.RecoveryPlan;
 import io.streamlift.node.recovery.Salvage;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
-import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.sim.world.Violation;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.disk.SetAsideDirectory;
@@ -35,7 +34,7 @@ public final class OldDisk {
     }
 
     /** What goes in one request. */
-    public record Part(long copyStart, long firstPosition, EventBlock events, CopyNotes notes) {}
+    public record Part(long copyStart, Run run, CopyNotes notes) {}
 
     private final MemoryDisk disk;
     private final Hardware hardware;
@@ -99,7 +98,7 @@ public final class OldDisk {
             List<Part> parts = new ArrayList<>();
             for (long at = last.floor(); at < last.intact().position(); ) {
                 Run run = last.source().read(at);
-                parts.add(new Part(last.floor(), at, run.events(), last.source().notes()));
+                parts.add(new Part(last.floor(), run, last.source().notes()));
                 at = run.endPosition();
             }
             return new Copy(remnants, parts);
