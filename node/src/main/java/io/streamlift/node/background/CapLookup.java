@@ -2,7 +2,6 @@ package io.streamlift.node.background;
 
 import io.streamlift.node.pacing.RateLimits;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.registry.Job;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -21,12 +20,12 @@ final class CapLookup {
 
     private record Plan(Replica replica, int epoch) {}
 
-    private final ShardContext shard;
+    private final BackgroundContext shard;
     private long askedMillis;
     private long askedOfCappedMillis;
     private boolean asking;
 
-    CapLookup(ShardContext shard) {
+    CapLookup(BackgroundContext shard) {
         this.shard = shard;
         askedMillis = shard.nowMillis();
         askedOfCappedMillis = askedMillis;

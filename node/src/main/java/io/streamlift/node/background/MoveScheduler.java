@@ -6,7 +6,6 @@ import io.streamlift.node.leader.Leaders;
 import io.streamlift.node.loop.Countdown;
 import io.streamlift.node.pacing.RateLimits;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -68,7 +67,7 @@ public final class MoveScheduler {
 
     private record Open(Task task, long sinceMillis) {}
 
-    private final ShardContext shard;
+    private final BackgroundContext shard;
     private final Leaders leaders;
     private final ReplicaGc replicaGc;
     private final CapLookup capLookup;
@@ -80,7 +79,7 @@ public final class MoveScheduler {
     private final LinkedHashMap<StreamName, Open> open = new LinkedHashMap<>();
     private long taken;
 
-    public MoveScheduler(ShardContext shard, Leaders leaders, ReplicaGc replicaGc) {
+    public MoveScheduler(BackgroundContext shard, Leaders leaders, ReplicaGc replicaGc) {
         this.shard = shard;
         this.leaders = leaders;
         this.replicaGc = replicaGc;

@@ -1,6 +1,5 @@
 package io.streamlift.node.background;
 
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.RecordChange;
@@ -21,11 +20,11 @@ final class Planner {
 
     private record Request(WorkItem item, long wave, Consumer<@Nullable StreamRecord> planned) {}
 
-    private final ShardContext shard;
+    private final BackgroundContext shard;
     private final List<Request> gathered = new ArrayList<>();
     private long gatheringSinceMillis;
 
-    Planner(ShardContext shard) {
+    Planner(BackgroundContext shard) {
         this.shard = shard;
     }
 

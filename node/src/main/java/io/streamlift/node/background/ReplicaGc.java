@@ -6,7 +6,6 @@ import io.streamlift.node.outbox.RegistryClient;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.RecordChange;
@@ -61,11 +60,11 @@ public final class ReplicaGc {
         }
     }
 
-    private final ShardContext shard;
+    private final BackgroundContext shard;
     private final Leaders leaders;
     private final LinkedHashMap<StreamName, Question> questions = new LinkedHashMap<>();
 
-    public ReplicaGc(ShardContext shard, Leaders leaders) {
+    public ReplicaGc(BackgroundContext shard, Leaders leaders) {
         this.shard = shard;
         this.leaders = leaders;
     }

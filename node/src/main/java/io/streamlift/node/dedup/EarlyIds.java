@@ -6,7 +6,6 @@ import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.Role;
 import io.streamlift.node.replica.Sealer;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.row.RowRole;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -29,7 +28,7 @@ public final class EarlyIds implements Role {
     /** More are gathered whenever this many have been committed. */
     private static final int STEP_EVENTS = 512;
 
-    private final ShardContext shard;
+    private final DedupContext shard;
     private final Replica replica;
     private final int recoveryEpoch;
     private long gatheredMillis;
@@ -39,7 +38,7 @@ public final class EarlyIds implements Role {
 
     private @Nullable IdLoader running;
 
-    private EarlyIds(ShardContext shard, Replica replica) {
+    private EarlyIds(DedupContext shard, Replica replica) {
         this.shard = shard;
         this.replica = replica;
         recoveryEpoch = replica.record().recovery().epoch();
@@ -47,7 +46,7 @@ public final class EarlyIds implements Role {
     }
 
     /** Begins or goes on if that is due, after the replica has been sent a piece of its leader's log. */
-    public static void followed(ShardContext shard, Replica replica, LogSlice piece) {
+    public static void followed(DedupContext shard, Replica replica, LogSlice piece) {
         if (replica.role() instanceof EarlyIds early) {
             early.gatherIfDue();
         } else if (replica.role() == null
@@ -65,7 +64,7 @@ public final class EarlyIds implements Role {
     }
 
     /** A failover is less sure to come than the end of a move, so it gets only memory that is to spare, and only for a hot stream. */
-    private static boolean isNextToLead(ShardContext shard, Replica replica) {
+    private static boolean isNextToLead(DedupContext shard, Replica replica) {
         StreamRecord record = replica.record();
         if (record.isMoving()) {
             return record.next().get(0) == shard.self();

@@ -2,7 +2,6 @@ package io.streamlift.node.dedup;
 
 import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.stream.GoneIds;
 import java.util.function.Consumer;
@@ -14,7 +13,7 @@ public final class GoneIdReader {
 
     private GoneIdReader() {}
 
-    public static void read(ShardContext shard, Replica replica, long firstKept, Consumer<GoneIds> done) {
+    public static void read(DedupContext shard, Replica replica, long firstKept, Consumer<GoneIds> done) {
         StreamLog log = replica.log();
         long floor = log.floor();
         long sinceMillis = shard.clock.judged() - Limits.ID_MEMORY_MILLIS;

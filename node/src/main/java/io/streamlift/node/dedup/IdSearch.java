@@ -3,7 +3,6 @@ package io.streamlift.node.dedup;
 import io.streamlift.node.call.Call;
 import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.storage.SealedIds;
 import java.util.ArrayDeque;
@@ -23,7 +22,7 @@ public final class IdSearch {
 
     private static final int MEMORY_PAGE_BYTES = 1 << 20;
 
-    private final ShardContext shard;
+    private final DedupContext shard;
     private final Replica replica;
     private final Call call;
     private final EventBlock append;
@@ -46,7 +45,7 @@ public final class IdSearch {
 
     /** {@code ended} is called only if the search has had to wait for the disk. */
     public IdSearch(
-            ShardContext shard,
+            DedupContext shard,
             Replica replica,
             Call call,
             EventBlock append,

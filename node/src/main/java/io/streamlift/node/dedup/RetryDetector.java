@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.streamlift.node.call.Call;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.cluster.ForcedRecovery;
@@ -23,7 +22,7 @@ public final class RetryDetector {
     /** The search has failed, and the call has been refused. */
     public static final long REFUSED = Long.MIN_VALUE + 1;
 
-    private final ShardContext shard;
+    private final DedupContext shard;
     private final Replica replica;
     private final Runnable progressed;
     private @Nullable RecentIds ids;
@@ -32,7 +31,7 @@ public final class RetryDetector {
     private @Nullable IdSearch search;
 
     /** {@code progressed} runs when a load or a search has ended. */
-    public RetryDetector(ShardContext shard, Replica replica, @Nullable RecentIds ids, Runnable progressed) {
+    public RetryDetector(DedupContext shard, Replica replica, @Nullable RecentIds ids, Runnable progressed) {
         this.shard = shard;
         this.replica = replica;
         this.ids = ids;
@@ -80,7 +79,7 @@ public final class RetryDetector {
     }
 
     /** Whether {@link #find} would say {@link RecentIds#ABSENT} at once. */
-    public static boolean isSurelyNew(ShardContext shard, StreamRecord record, RecentIds known, EventBlock events) {
+    public static boolean isSurelyNew(DedupContext shard, StreamRecord record, RecentIds known, EventBlock events) {
         return !shard.upgrade.mayHoldAppends(record.recovery())
                 && !mayRepeatUnrestored(shard, record, events)
                 && known.find(events) == RecentIds.ABSENT
@@ -88,7 +87,7 @@ public final class RetryDetector {
     }
 
     /** Whether the append may be the retry of one whose events had gone before a backup that the stream was restored from. */
-    public static boolean mayRepeatUnrestored(ShardContext shard, StreamRecord record, EventBlock events) {
+    public static boolean mayRepeatUnrestored(DedupContext shard, StreamRecord record, EventBlock events) {
         for (ForcedRecovery each = record.recovery(); each != null; each = each.earlier()) {
             GoneIds gone = each.goneIds();
             if (!gone.isEmpty() && gone.isCurrentAt(shard.host.wallMillis()) && gone.mayHold(events)) {

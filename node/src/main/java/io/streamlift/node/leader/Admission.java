@@ -3,7 +3,6 @@ package io.streamlift.node.leader;
 import io.streamlift.node.call.Call;
 import io.streamlift.node.dedup.RecentIds;
 import io.streamlift.node.dedup.RetryDetector;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Request;
@@ -30,12 +29,12 @@ final class Admission {
     private Admission() {}
 
     /** Judges an append to a log that ends there. It changes nothing, since one append may be judged twice. */
-    static Verdict judge(ShardContext shard, StreamRecord record, long end, Request.Append append) {
+    static Verdict judge(LeaderContext shard, StreamRecord record, long end, Request.Append append) {
         if (!Request.isAsExpected(append.expected(), record.retention(), end)) {
             return Verdict.WRONG_POSITION;
         }
         // An append that names the end as its position cannot have been stored before it.
-        if (append.expected() != end && RetryDetector.mayRepeatUnrestored(shard, record, append.events())) {
+        if (append.expected() != end && RetryDetector.mayRepeatUnrestored(shard.dedup, record, append.events())) {
             return Verdict.MAY_REPEAT_UNRESTORED;
         }
         if (!shard.disk.hasRoomForAppends()) {
@@ -51,7 +50,7 @@ final class Admission {
     }
 
     /** Gives an admitted append its position, and returns the events that must now be written there. */
-    static EventBlock stamp(ShardContext shard, Call call, Request.Append append, RecentIds known, long end) {
+    static EventBlock stamp(LeaderContext shard, Call call, Request.Append append, RecentIds known, long end) {
         shard.stats.count(Stat.APPENDS);
         shard.meter.appended(append.stream());
 

@@ -2,7 +2,6 @@ package io.streamlift.node.leader;
 
 import io.streamlift.node.move.Move;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.replication.AnswerTimes;
 import io.streamlift.node.replication.LeaderTerm;
 import io.streamlift.node.stats.Stat;
@@ -21,13 +20,13 @@ final class CheckQuorum {
 
     private static final long JOINT_CONFIRM_MILLIS = 500;
 
-    private final ShardContext shard;
+    private final LeaderContext shard;
     private final Leader leader;
     private final Replica replica;
     private long reached;
     private long reachedMillis;
 
-    CheckQuorum(ShardContext shard, Leader leader, Replica replica) {
+    CheckQuorum(LeaderContext shard, Leader leader, Replica replica) {
         this.shard = shard;
         this.leader = leader;
         this.replica = replica;
@@ -94,7 +93,7 @@ final class CheckQuorum {
                 || idleMillis
                         >= ANSWERS_PER_STEP
                                 * AnswerTimes.millisOfMajority(
-                                        shard, replica.record().quorum());
+                                        shard.replication, replica.record().quorum());
     }
 
     private boolean awaitsFlushes(Phase phase) {

@@ -3,7 +3,6 @@ package io.streamlift.node.leader;
 import io.streamlift.node.call.Call;
 import io.streamlift.node.log.Creations;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
@@ -12,7 +11,7 @@ import io.streamlift.protocol.stream.EventBlock;
 
 /** Answers a conditional append that is not stored now. The stored events tell whether an earlier attempt of it was. */
 final class Conflicts {
-    private final ShardContext shard;
+    private final LeaderContext shard;
     private final Replica replica;
     private final Call call;
     private final EventBlock own;
@@ -20,7 +19,7 @@ final class Conflicts {
     private final long end;
     private final long suspect;
 
-    private Conflicts(ShardContext shard, Replica replica, Call call, long end, long suspect) {
+    private Conflicts(LeaderContext shard, Replica replica, Call call, long end, long suspect) {
         Request.Append append = (Request.Append) call.request();
         this.shard = shard;
         this.replica = replica;
@@ -37,7 +36,7 @@ final class Conflicts {
      * @param end where the stream ended when the append was turned down, which must be committed
      * @param suspect where an earlier attempt would be
      */
-    static void answer(ShardContext shard, Replica replica, Call call, long end, long suspect) {
+    static void answer(LeaderContext shard, Replica replica, Call call, long end, long suspect) {
         new Conflicts(shard, replica, call, end, suspect).answer();
     }
 

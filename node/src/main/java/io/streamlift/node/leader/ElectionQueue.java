@@ -3,7 +3,6 @@ package io.streamlift.node.leader;
 import io.streamlift.node.call.Call;
 import io.streamlift.node.call.Subscription;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
@@ -40,7 +39,7 @@ public final class ElectionQueue {
 
     private record Running(Leader candidate, long beganMillis) {}
 
-    private final ShardContext shard;
+    private final LeaderContext shard;
     private final Leaders leaders;
     private final Consumer<Call> route;
     private final ArrayDeque<Running> running = new ArrayDeque<>();
@@ -52,8 +51,8 @@ public final class ElectionQueue {
     private boolean admitting;
 
     /** {@code route} takes a call afresh when its turn has come, since its stream may have found a leader meanwhile. */
-    public ElectionQueue(ShardContext shard, Leaders leaders, Consumer<Call> route) {
-        this.shard = shard;
+    public ElectionQueue(Leaders leaders, Consumer<Call> route) {
+        this.shard = leaders.shard;
         this.leaders = leaders;
         this.route = route;
         shard.turn.atEveryEnd(this::admit);

@@ -3,7 +3,6 @@ package io.streamlift.node.leader;
 import io.streamlift.node.call.Call;
 import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.replica.TimeSearch;
 import io.streamlift.node.replication.LeaderTerm;
 import io.streamlift.protocol.client.ErrorCode;
@@ -31,7 +30,7 @@ final class Expiry {
             "the stream's oldest events may have expired just before the upgrade; retry, or truncate past them";
     private static final TimeSearch.Found NOTHING_FOUND = new TimeSearch.Found(0, 0, false);
 
-    private final ShardContext shard;
+    private final LeaderContext shard;
     private final Replica replica;
     private final Runnable progressed;
 
@@ -53,7 +52,7 @@ final class Expiry {
     private long askedRound;
     private @Nullable LeaderTerm askedIn;
 
-    Expiry(ShardContext shard, Replica replica, Runnable progressed) {
+    Expiry(LeaderContext shard, Replica replica, Runnable progressed) {
         this.shard = shard;
         this.replica = replica;
         this.progressed = progressed;
@@ -241,7 +240,7 @@ final class Expiry {
         long asOf = shard.clock.judged();
         long horizon =
                 retention.maxAgeMillis() == Retention.UNLIMITED ? Long.MIN_VALUE : asOf - retention.maxAgeMillis();
-        TimeSearch.run(shard, replica, firstKept(), horizon, found -> {
+        shard.timeSearch.run(replica, firstKept(), horizon, found -> {
             searching = false;
             if (retention.equals(searchedUnder)) {
                 searchedMillis = asOf;

@@ -3,7 +3,6 @@ package io.streamlift.node.leader;
 import io.streamlift.node.dedup.EarlyIds;
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.replication.LeaderTerm;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.cluster.NodeList;
@@ -37,12 +36,12 @@ public final class Handovers {
 
     final TailPace tailPace;
 
-    private final ShardContext shard;
+    private final LeaderContext shard;
     private final Map<StreamName, Heir> heirs = new HashMap<>();
     private int slowHandoversLeft;
     private long longStreamWonMillis = Long.MIN_VALUE / 2;
 
-    Handovers(ShardContext shard) {
+    Handovers(LeaderContext shard) {
         this.shard = shard;
         tailPace = new TailPace(shard);
     }

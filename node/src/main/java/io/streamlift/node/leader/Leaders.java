@@ -4,7 +4,6 @@ import io.streamlift.node.call.Call;
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.replication.LeaderTerm;
 import io.streamlift.node.replication.LocalNode;
 import io.streamlift.node.replication.ShardNode;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Decides, on demand, who leads each of a shard's streams, and gives time to those leaders that need it. */
 public final class Leaders {
 
-    private final ShardContext shard;
+    final LeaderContext shard;
     private final TickQueue tickQueue = new TickQueue();
     private final List<Leader> toReview = new ArrayList<>();
     public final RowLeaders rows;
@@ -26,11 +25,11 @@ public final class Leaders {
     final LocalNode node;
     final LeadershipCheck leadershipCheck;
 
-    public Leaders(ShardContext shard) {
+    public Leaders(LeaderContext shard) {
         this.shard = shard;
         rows = new RowLeaders(shard, this);
         handovers = new Handovers(shard);
-        node = new ShardNode(shard);
+        node = new ShardNode(shard.replication);
         leadershipCheck = new LeadershipCheck(shard);
     }
 
@@ -42,7 +41,7 @@ public final class Leaders {
     /** As {@link #of}, but also takes up again a ballot that this node still holds. */
     public @Nullable Leader current(Replica replica) {
         Leader leader = of(replica);
-        if (leader == null && LeaderTerm.canResume(shard, replica) && canReachMajority(replica.record())) {
+        if (leader == null && LeaderTerm.canResume(shard.replication, replica) && canReachMajority(replica.record())) {
             leader = new Leader(shard, this, replica);
             leader.resume();
         }

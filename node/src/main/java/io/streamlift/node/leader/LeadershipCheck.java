@@ -1,6 +1,5 @@
 package io.streamlift.node.leader;
 
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.cluster.NodeList;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -53,11 +52,11 @@ final class LeadershipCheck {
         double visitsDue;
     }
 
-    private final ShardContext shard;
+    private final LeaderContext shard;
     private final Map<NodeList, Beat> beats = new LinkedHashMap<>();
     private boolean askingWitnesses;
 
-    LeadershipCheck(ShardContext shard) {
+    LeadershipCheck(LeaderContext shard) {
         this.shard = shard;
     }
 

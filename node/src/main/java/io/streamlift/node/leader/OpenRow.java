@@ -8,7 +8,6 @@ import io.streamlift.node.log.Run;
 import io.streamlift.node.log.StreamRun;
 import io.streamlift.node.outbox.Receipt;
 import io.streamlift.node.peer.Entry;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.replication.Commits;
 import io.streamlift.node.replication.LeaderTerm;
 import io.streamlift.node.replication.Voters;
@@ -80,7 +79,7 @@ final class OpenRow implements Commits.Log {
         }
     }
 
-    private final ShardContext shard;
+    private final LeaderContext shard;
     private final OpenRows open;
     final int row;
     final StreamName stream;
@@ -112,7 +111,7 @@ final class OpenRow implements Commits.Log {
     private @Nullable LeaderTerm successor;
 
     /** The row's log must be committed to its end. */
-    OpenRow(ShardContext shard, int row, StreamName stream, Voters voters, OpenRows open) {
+    OpenRow(LeaderContext shard, int row, StreamName stream, Voters voters, OpenRows open) {
         this.shard = shard;
         this.row = row;
         this.stream = stream;
@@ -259,7 +258,7 @@ final class OpenRow implements Commits.Log {
         if (inSync) {
             shard.rows.markInSync(row);
         }
-        if (LeaderTerm.owesNotice(shard, quorum, unnoticedBytes)) {
+        if (LeaderTerm.owesNotice(shard.replication, quorum, unnoticedBytes)) {
             Entry notice = entryOf(EventBlock.EMPTY);
             send(notice, new Receipt(notice));
         }

@@ -3,7 +3,6 @@ package io.streamlift.node.leader;
 import io.streamlift.node.call.Call;
 import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
@@ -22,7 +21,7 @@ final class PageReader {
     private PageReader() {}
 
     static void serve(
-            ShardContext shard, Replica replica, Call call, Request.Read read, RetentionHandler retentionHandler) {
+            LeaderContext shard, Replica replica, Call call, Request.Read read, RetentionHandler retentionHandler) {
         Expiry expiry = retentionHandler.expiry();
         if (expiry.refusesInDoubt(call)) {
             return;
@@ -69,7 +68,7 @@ final class PageReader {
 
     /** Reads at least one committed event of a range for a call, or else answers the call with the reason. */
     static void fetch(
-            ShardContext shard,
+            LeaderContext shard,
             Replica replica,
             Call call,
             long from,

@@ -1,17 +1,16 @@
 package io.streamlift.node.leader;
 
 import io.streamlift.node.pacing.RateLimits;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.cluster.NodeList;
 
 /** Returns a stream to its preferred leader, where clients look first, once that is fit. */
 final class PreferredLeaderTransfer {
-    private final ShardContext shard;
+    private final LeaderContext shard;
     private final Handovers handovers;
     private final Leader leader;
     private boolean awaitingPacer;
 
-    PreferredLeaderTransfer(ShardContext shard, Handovers handovers, Leader leader) {
+    PreferredLeaderTransfer(LeaderContext shard, Handovers handovers, Leader leader) {
         this.handovers = handovers;
         this.shard = shard;
         this.leader = leader;

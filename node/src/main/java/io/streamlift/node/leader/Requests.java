@@ -4,7 +4,6 @@ import io.streamlift.node.call.Call;
 import io.streamlift.node.call.Subscription;
 import io.streamlift.node.dedup.RecentIds;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.replication.LeaderTerm;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -12,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** All that clients have open at one {@link Leader}: appends, reads, changes of retention and tails. They outlive its ballots. */
 final class Requests {
-    private final ShardContext shard;
+    private final LeaderContext shard;
     private final Leaders leaders;
     private final Leader leader;
     private final Replica replica;
@@ -21,7 +20,7 @@ final class Requests {
     private @Nullable RetentionHandler retentionHandler;
     private @Nullable Tails tails;
 
-    Requests(ShardContext shard, Leaders leaders, Leader leader, Replica replica) {
+    Requests(LeaderContext shard, Leaders leaders, Leader leader, Replica replica) {
         this.shard = shard;
         this.leaders = leaders;
         this.leader = leader;

@@ -8,7 +8,6 @@ import io.streamlift.node.outbox.Receipt;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.Rows;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.replication.Voters;
 import io.streamlift.node.row.RowRole;
 import io.streamlift.node.row.RowTable;
@@ -27,14 +26,14 @@ import org.jspecify.annotations.Nullable;
  * retry, conflict, be refused or belong elsewhere is left for a leader to judge, and so unfolds its row.
  */
 public final class RowLeaders {
-    private final ShardContext shard;
+    private final LeaderContext shard;
     private final Leaders leaders;
     private final OpenRows open;
 
     /** For the groups that were used since the last tick. No row's member needs another, so they can be shared. */
     private final Map<Group, Voters> voters = new HashMap<>();
 
-    RowLeaders(ShardContext shard, Leaders leaders) {
+    RowLeaders(LeaderContext shard, Leaders leaders) {
         this.shard = shard;
         this.leaders = leaders;
         open = new OpenRows(shard.rows);
@@ -61,7 +60,7 @@ public final class RowLeaders {
                 && call.ageMillis(shard.nowMillis()) < OpenRow.LOSS_MILLIS
                 && mayGoOnLeading(record)
                 && !leaders.handovers.isHotBesideJitter(record, idBytes)
-                && RetryDetector.isSurelyNew(shard, record, known, append.events());
+                && RetryDetector.isSurelyNew(shard.dedup, record, known, append.events());
         if (plain) {
             EventBlock events = Admission.stamp(shard, call, append, known, end);
             rows.idsGrew(idBytes, known.sizeBytes());

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.streamlift.node.call.Subscription;
 import io.streamlift.node.dedup.RecentIds;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.row.RowRole;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
@@ -19,7 +18,7 @@ final class RowTails implements RowRole, Subscription.Source, LeadershipCheck.Ta
     /** Removing one takes time in proportion to their number. A stream with more is worth its leader. */
     static final int MAX_TAILS = 128;
 
-    private final ShardContext shard;
+    private final LeaderContext shard;
     private final StreamName stream;
     final List<Subscription> subscriptions;
     final LeadershipCheck.Patrol patrol;
@@ -30,7 +29,7 @@ final class RowTails implements RowRole, Subscription.Source, LeadershipCheck.Ta
     RecentIds ids;
 
     RowTails(
-            ShardContext shard,
+            LeaderContext shard,
             StreamName stream,
             List<Subscription> subscriptions,
             LeadershipCheck.Patrol patrol,

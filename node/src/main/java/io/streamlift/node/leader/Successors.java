@@ -1,6 +1,5 @@
 package io.streamlift.node.leader;
 
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import java.util.function.IntPredicate;
@@ -10,12 +9,12 @@ final class Successors {
     private Successors() {}
 
     /** For a node that is slow or loses packets: a member that would serve the stream better. */
-    static int fitter(ShardContext shard, StreamRecord record, IntPredicate canSucceed) {
+    static int fitter(LeaderContext shard, StreamRecord record, IntPredicate canSucceed) {
         return record.quorum().first(node -> canSucceed.test(node) && isReadyToRelieve(shard, node));
     }
 
     /** For a slow node that refuses requests. Even a busy member serves better, if a majority is no slower than that. */
-    static int ofBackloggedNode(ShardContext shard, StreamRecord record, IntPredicate preferred) {
+    static int ofBackloggedNode(LeaderContext shard, StreamRecord record, IntPredicate preferred) {
         NodeList sound =
                 record.quorum().filter(node -> isPeerWithRoom(shard, node) && !shard.peers.health.isSlow(node));
         if (!record.quorum().majority(sound::contains)) {
@@ -26,41 +25,41 @@ final class Successors {
     }
 
     /** For a node whose disk is full. */
-    static int withRoom(ShardContext shard, StreamRecord record, IntPredicate canSucceed) {
+    static int withRoom(LeaderContext shard, StreamRecord record, IntPredicate canSucceed) {
         return record.quorum().first(node -> isPeerWithRoom(shard, node) && canSucceed.test(node));
     }
 
     /** Whether this node's disk is full, and a majority could take appends without it. */
-    static boolean areNeededForRoom(ShardContext shard, StreamRecord record) {
+    static boolean areNeededForRoom(LeaderContext shard, StreamRecord record) {
         return record.factor() > 1
                 && !shard.disk.hasRoomForAppends()
                 && record.quorum().majority(node -> isPeerWithRoom(shard, node));
     }
 
     /** Only the registry can end a move, so one whose leader cannot reach it goes to a member that can. */
-    static int nearRegistry(ShardContext shard, StreamRecord record, IntPredicate canSucceed) {
+    static int nearRegistry(LeaderContext shard, StreamRecord record, IntPredicate canSucceed) {
         return shard.registryClient.isLongOutOfTouch()
                 ? record.quorum().first(node -> canSucceed.test(node) && shard.peers.health.reachesRegistry(node))
                 : NodeList.NOBODY;
     }
 
     /** Whether the stream's preferred leader is another node, and in a state to be given it back. */
-    static boolean isPreferredReady(ShardContext shard, StreamRecord record) {
+    static boolean isPreferredReady(LeaderContext shard, StreamRecord record) {
         int preferred = record.quorum().get(0);
         return preferred != shard.self() && isReadyToLead(shard, preferred);
     }
 
     /** A full member would only pass the stream on again. */
-    static boolean isReadyToLead(ShardContext shard, int member) {
+    static boolean isReadyToLead(LeaderContext shard, int member) {
         return shard.peers.health.isFit(member) && !shard.peers.health.isFull(member);
     }
 
-    private static boolean isReadyToRelieve(ShardContext shard, int member) {
+    private static boolean isReadyToRelieve(LeaderContext shard, int member) {
         return isReadyToLead(shard, member)
                 || (shard.peers.health.shouldRelieve(shard.self(), member) && !shard.peers.health.isFull(member));
     }
 
-    private static boolean isPeerWithRoom(ShardContext shard, int node) {
+    private static boolean isPeerWithRoom(LeaderContext shard, int node) {
         return node != shard.self() && shard.peers.isAlive(node) && !shard.peers.health.isFull(node);
     }
 }

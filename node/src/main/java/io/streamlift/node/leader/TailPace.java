@@ -1,6 +1,5 @@
 package io.streamlift.node.leader;
 
-import io.streamlift.node.replica.ShardContext;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
@@ -17,13 +16,13 @@ final class TailPace {
 
     private record Step(int tails, Runnable handOver) {}
 
-    private final ShardContext shard;
+    private final LeaderContext shard;
     /** It has at most one step for each leader. */
     private final Queue<Step> waiting = new ArrayDeque<>();
 
     private int tailsLeft;
 
-    TailPace(ShardContext shard) {
+    TailPace(LeaderContext shard) {
         this.shard = shard;
     }
 

@@ -2,7 +2,6 @@ package io.streamlift.node.leader;
 
 import io.streamlift.node.call.Subscription;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.replication.LeaderTerm;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.cluster.NodeList;
@@ -29,7 +28,7 @@ final class Tails implements Subscription.Source {
     /** For how long after its expiry an event may still be sent. With none, a tail would chase the expiry position for ever. */
     private static final long EXPIRY_SLACK_MILLIS = 500;
 
-    private final ShardContext shard;
+    private final LeaderContext shard;
     private final Replica replica;
     private final Expiry expiry;
     private final Consumer<LongConsumer> askExpiry;
@@ -45,7 +44,7 @@ final class Tails implements Subscription.Source {
     private long expiryAskedMillis = Long.MIN_VALUE;
     private long expiryToldMillis = Long.MIN_VALUE;
 
-    Tails(ShardContext shard, Replica replica, Expiry expiry, Consumer<LongConsumer> askExpiry, Runnable needsTicks) {
+    Tails(LeaderContext shard, Replica replica, Expiry expiry, Consumer<LongConsumer> askExpiry, Runnable needsTicks) {
         this.askExpiry = askExpiry;
         this.expiry = expiry;
         this.shard = shard;

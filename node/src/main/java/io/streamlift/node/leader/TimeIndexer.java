@@ -4,7 +4,6 @@ import io.streamlift.node.call.Call;
 import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.log.TimeIndex;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
@@ -17,13 +16,13 @@ import java.util.function.Consumer;
 final class TimeIndexer {
     private record Question(Call call, long first, long end) {}
 
-    private final ShardContext shard;
+    private final LeaderContext shard;
     private final Replica replica;
     private final List<Question> waiting = new ArrayList<>(1);
     private boolean scanning;
     private long firstKept;
 
-    TimeIndexer(ShardContext shard, Replica replica) {
+    TimeIndexer(LeaderContext shard, Replica replica) {
         this.shard = shard;
         this.replica = replica;
     }

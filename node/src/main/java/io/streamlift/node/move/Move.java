@@ -5,7 +5,6 @@ import io.streamlift.node.log.Point;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.Sealer;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.replication.AnswerTimes;
 import io.streamlift.node.replication.LeaderTerm;
 import io.streamlift.node.stats.Stat;
@@ -88,7 +87,7 @@ public final class Move {
         ABORTING
     }
 
-    private final ShardContext shard;
+    private final MoveContext shard;
     private final Replica replica;
     private final StreamRecord plan;
     private final Runnable changed;
@@ -125,7 +124,7 @@ public final class Move {
     private @Nullable RecordChange verdict;
 
     /** {@code changed} is run when an answer from the registry lets the move go on. */
-    public Move(ShardContext shard, Replica replica, Runnable changed) {
+    public Move(MoveContext shard, Replica replica, Runnable changed) {
         this.shard = shard;
         this.replica = replica;
         this.plan = replica.record();
@@ -281,11 +280,12 @@ public final class Move {
             return false;
         }
         long quorumMillis = ANSWERS_TO_GO_JOINT
-                * Math.max(shard.journal.lastWaitMillis(), AnswerTimes.millisOfMajority(shard, plan.quorum()));
+                * Math.max(
+                        shard.journal.lastWaitMillis(), AnswerTimes.millisOfMajority(shard.replication, plan.quorum()));
         long nextMillis = ANSWERS_TO_GO_JOINT * mostExcusedMillis();
         long usualMillis = quorumMillis + patienceMillis;
-        boolean mayCommitInTime =
-                AnswerTimes.millisOfMajority(shard, plan.next()) / FLUSHES_PER_ANSWER < LONGEST_CLIENT_STALL_MILLIS;
+        boolean mayCommitInTime = AnswerTimes.millisOfMajority(shard.replication, plan.next()) / FLUSHES_PER_ANSWER
+                < LONGEST_CLIENT_STALL_MILLIS;
         long extendedMillis = mayCommitInTime ? Math.min(LONGEST_CLIENT_STALL_MILLIS, usualMillis + nextMillis) : 0;
         return jointMillis - quorumMillis > JOINT_STALL_MILLIS + nextMillis
                 || clientWaitMillis > Math.max(usualMillis, extendedMillis);
@@ -319,8 +319,9 @@ public final class Move {
      */
     private boolean mayCatchUpInAHold(LeaderTerm term, int node, int answering) {
         long commitMillis = Math.max(
-                AnswerTimes.millisOfMajority(shard, plan.quorum()), AnswerTimes.millisOfMajority(shard, plan.next()));
-        long lagMillis = AnswerTimes.millisOf(shard, node) - commitMillis;
+                AnswerTimes.millisOfMajority(shard.replication, plan.quorum()),
+                AnswerTimes.millisOfMajority(shard.replication, plan.next()));
+        long lagMillis = AnswerTimes.millisOf(shard.replication, node) - commitMillis;
         boolean isAtItsBest = node == answering || node == shard.self();
         long bestMillis = lagMillis / FLUSHES_PER_ANSWER;
         long flushingMillis = answering == NodeList.NOBODY ? 0 : term.members().stalledMillis(node);
@@ -335,7 +336,7 @@ public final class Move {
     private long excusedMillis(int node) {
         boolean isChosenAgain =
                 shard.setbacks.isAvoided(node) || shard.setbacks.count(replica.stream()) > SETBACKS_BEFORE_BLAME;
-        return isChosenAgain || isLong() ? AnswerTimes.millisOf(shard, node) : 0;
+        return isChosenAgain || isLong() ? AnswerTimes.millisOf(shard.replication, node) : 0;
     }
 
     private boolean isReadyToPromote(LeaderTerm term) {

@@ -1,6 +1,5 @@
 package io.streamlift.node.move;
 
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.cluster.NodeList;
 
 /**
@@ -17,11 +16,11 @@ final class Probation {
     /** Long enough for a node to find itself slow. One that does not is only far away. */
     private static final long LONGEST_MILLIS = 3_000;
 
-    private final ShardContext shard;
+    private final MoveContext shard;
     private NodeList late = NodeList.EMPTY;
     private long lateAtMillis;
 
-    Probation(ShardContext shard) {
+    Probation(MoveContext shard) {
         this.shard = shard;
     }
 

@@ -9,7 +9,6 @@ import io.streamlift.node.log.Runs;
 import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.replica.LogReader;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
@@ -19,10 +18,10 @@ import java.util.function.Consumer;
 public final class CopyReader {
     private static final int MAX_READING = 64;
 
-    private final ShardContext shard;
+    private final RecoveryContext shard;
     private int reading;
 
-    public CopyReader(ShardContext shard) {
+    public CopyReader(RecoveryContext shard) {
         this.shard = shard;
     }
 

@@ -2,7 +2,6 @@ package io.streamlift.node.recovery;
 
 import io.streamlift.node.log.Lineage;
 import io.streamlift.node.log.Point;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.NodeRequest;
@@ -16,7 +15,7 @@ import java.util.ArrayDeque;
 public final class RecoveryCheck {
     private record Sighting(long viewVersion, long millis) {}
 
-    private final ShardContext shard;
+    private final RecoveryContext shard;
 
     /** When each view of the last four minutes was first seen. There is at most one for each tick. */
     private final ArrayDeque<Sighting> recent = new ArrayDeque<>();
@@ -24,7 +23,7 @@ public final class RecoveryCheck {
     private long lastVersion;
     private long agedVersion;
 
-    public RecoveryCheck(ShardContext shard) {
+    public RecoveryCheck(RecoveryContext shard) {
         this.shard = shard;
     }
 

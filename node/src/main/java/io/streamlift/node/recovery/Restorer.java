@@ -7,7 +7,6 @@ import io.streamlift.node.log.Point;
 import io.streamlift.node.log.Run;
 import io.streamlift.node.log.SliceNotes;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
@@ -40,12 +39,12 @@ public final class Restorer {
     /** Names the events of a copy: a point names a whole log. */
     private record Copy(int epoch, long start, Point end) {}
 
-    private final ShardContext shard;
+    private final RecoveryContext shard;
     private final Map<StreamName, Copy> unfinished = new LinkedHashMap<>();
     private final Map<StreamName, Copy> finished = new LinkedHashMap<>();
     private long heldBytes;
 
-    public Restorer(ShardContext shard) {
+    public Restorer(RecoveryContext shard) {
         this.shard = shard;
     }
 

@@ -9,7 +9,6 @@ import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.Rows;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.row.RowTable;
 import io.streamlift.node.stats.Stat;
 
@@ -18,10 +17,10 @@ import io.streamlift.node.stats.Stat;
  * has the entry's record and ballot, and its log ends where the entry begins. Any other entry is for the {@link Acceptor}.
  */
 public final class EntryFollower {
-    private final ShardContext shard;
+    private final ReplicationContext shard;
     private final Landings landings;
 
-    public EntryFollower(ShardContext shard) {
+    public EntryFollower(ReplicationContext shard) {
         this.shard = shard;
         this.landings = new Landings(shard);
     }
@@ -65,7 +64,7 @@ public final class EntryFollower {
             shard.replicas.expire(replica, entry.expiredBelow());
             shard.replicas.accept(replica, slice, SliceNotes.NONE);
             answer(leader, flown, replica.lastBatch());
-            EarlyIds.followed(shard, replica, slice);
+            EarlyIds.followed(shard.dedup, replica, slice);
         }
         return true;
     }

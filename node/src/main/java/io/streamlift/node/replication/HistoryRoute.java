@@ -4,7 +4,6 @@ import io.streamlift.node.log.LogSlice;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.ShardContext;
 
 /**
  * Decides which way one member's messages go. A sync node's sealed history takes the <i>history channel</i>: a connection of its own,
@@ -34,7 +33,7 @@ final class HistoryRoute {
         DONE
     }
 
-    private final ShardContext shard;
+    private final ReplicationContext shard;
     private final Replica replica;
     private final LeaderTerm term;
     private final int member;
@@ -48,7 +47,7 @@ final class HistoryRoute {
     /** The term's count of appended bytes at which the stream has doubled since the first piece. */
     private long outgrownAtBytes;
 
-    HistoryRoute(ShardContext shard, Replica replica, LeaderTerm term, int member) {
+    HistoryRoute(ReplicationContext shard, Replica replica, LeaderTerm term, int member) {
         this.shard = shard;
         this.replica = replica;
         this.term = term;

@@ -2,7 +2,6 @@ package io.streamlift.node.replication;
 
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.cluster.NodeList;
 
 /**
@@ -14,7 +13,7 @@ final class JointRule {
     private JointRule() {}
 
     /** Any plain ballot is allowed. If the answer is no for want of a fresh record, the registry is being asked. */
-    static boolean admit(ShardContext shard, Replica replica, Ballot ballot) {
+    static boolean admit(ReplicationContext shard, Replica replica, Ballot ballot) {
         if (!ballot.joint()) {
             return true;
         }

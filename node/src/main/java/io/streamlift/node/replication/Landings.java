@@ -2,7 +2,6 @@ package io.streamlift.node.replication;
 
 import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.node.peer.Sender;
-import io.streamlift.node.replica.ShardContext;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -43,11 +42,11 @@ final class Landings {
         }
     }
 
-    private final ShardContext shard;
+    private final ReplicationContext shard;
     private @Nullable Part lastDurable;
     private @Nullable Part lastWaiting;
 
-    Landings(ShardContext shard) {
+    Landings(ReplicationContext shard) {
         this.shard = shard;
     }
 

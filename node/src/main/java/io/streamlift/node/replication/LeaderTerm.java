@@ -12,7 +12,6 @@ import io.streamlift.node.peer.Entry;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.EventBlock;
@@ -35,7 +34,7 @@ public final class LeaderTerm implements Commits.Log {
         void progressed();
     }
 
-    private final ShardContext shard;
+    private final ReplicationContext shard;
     private final Replica replica;
     private final Ballot ballot;
     private final Listener listener;
@@ -66,7 +65,7 @@ public final class LeaderTerm implements Commits.Log {
     /** The last batch of the journal with an entry that witnesses are not given, and so can vouch for only by its position. */
     private long uncarriedBatch;
 
-    private LeaderTerm(ShardContext shard, Replica replica, Ballot ballot, Listener listener) {
+    private LeaderTerm(ReplicationContext shard, Replica replica, Ballot ballot, Listener listener) {
         this.shard = shard;
         this.replica = replica;
         this.ballot = ballot;
@@ -90,14 +89,14 @@ public final class LeaderTerm implements Commits.Log {
     }
 
     /** Starts the term of a ballot that has just been won, by writing its mark. */
-    public static LeaderTerm begin(ShardContext shard, Replica replica, Ballot ballot, Listener listener) {
+    public static LeaderTerm begin(ReplicationContext shard, Replica replica, Ballot ballot, Listener listener) {
         LeaderTerm term = new LeaderTerm(shard, replica, ballot, listener);
         term.append(EventBlock.EMPTY);
         return term;
     }
 
     /** Whether this node won the promised ballot in this boot, and left nothing uncommitted when it last led. */
-    public static boolean canResume(ShardContext shard, Replica replica) {
+    public static boolean canResume(ReplicationContext shard, Replica replica) {
         Ballot promised = replica.state().promised();
         StreamLog log = replica.log();
         return promised.node() == shard.self()
@@ -109,7 +108,7 @@ public final class LeaderTerm implements Commits.Log {
     }
 
     /** Takes up a term again, after the replica was evicted or lost touch, with no election. */
-    public static LeaderTerm resume(ShardContext shard, Replica replica, Listener listener) {
+    public static LeaderTerm resume(ReplicationContext shard, Replica replica, Listener listener) {
         shard.stats.count(Stat.BALLOTS_RESUMED);
         LeaderTerm term = new LeaderTerm(shard, replica, replica.state().promised(), listener);
         term.committed = replica.log().committed().position();
@@ -125,7 +124,7 @@ public final class LeaderTerm implements Commits.Log {
      *
      * @param held how far each member of the quorum is known to hold the log
      */
-    public static LeaderTerm takeUp(ShardContext shard, Replica replica, long[] held, Listener listener) {
+    public static LeaderTerm takeUp(ReplicationContext shard, Replica replica, long[] held, Listener listener) {
         LeaderTerm term = new LeaderTerm(shard, replica, replica.state().promised(), listener);
         term.committed = replica.log().committed().position();
         for (Progress member : term.members.all) {
@@ -138,7 +137,7 @@ public final class LeaderTerm implements Commits.Log {
      * Whether a member that has been sent so many bytes is told of their commit, though no entry follows. Beside a full member it always
      * is, since it could not commit them anew if it had to take over.
      */
-    public static boolean owesNotice(ShardContext shard, NodeList quorum, long unnoticedBytes) {
+    public static boolean owesNotice(ReplicationContext shard, NodeList quorum, long unnoticedBytes) {
         return unnoticedBytes >= NOTICE_BYTES || (unnoticedBytes > 0 && shard.peers.health.hasFullPeer(quorum));
     }
 

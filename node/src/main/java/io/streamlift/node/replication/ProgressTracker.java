@@ -1,6 +1,5 @@
 package io.streamlift.node.replication;
 
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.DiskWatermark;
 import java.util.ArrayList;
@@ -10,14 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Those whom a leader ships its log to under one ballot, and the leader itself: how far each has come. */
 public final class ProgressTracker {
-    private final ShardContext shard;
+    private final ReplicationContext shard;
     private final boolean joint;
     final Progress own;
     final List<Progress> all = new ArrayList<>(3);
     final List<LogSender> logSenders = new ArrayList<>(2);
     Voters voters;
 
-    ProgressTracker(ShardContext shard, StreamRecord record, boolean joint) {
+    ProgressTracker(ReplicationContext shard, StreamRecord record, boolean joint) {
         this.shard = shard;
         this.joint = joint;
         voters = new Voters(record, joint);

@@ -8,14 +8,13 @@ import io.streamlift.node.log.SliceNotes;
 import io.streamlift.node.pacing.Pacer;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.cluster.NodeList;
 import java.util.List;
 import java.util.function.BiConsumer;
 
 /** The {@link LocalNode} of a running shard. */
-public record ShardNode(ShardContext shard) implements FollowerNode {
+public record ShardNode(ReplicationContext shard) implements FollowerNode {
     @Override
     public int self() {
         return shard.self();

@@ -2,14 +2,13 @@ package io.streamlift.node.replication;
 
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.ShardContext;
 
 /** Takes the pieces of a log that the {@link Acceptor} admits: into the journal, or by the {@link Importer} past it. */
 public final class SliceFollower {
     private final Acceptor acceptor;
     private final Importer importer;
 
-    public SliceFollower(ShardContext shard, Acceptor acceptor) {
+    public SliceFollower(ReplicationContext shard, Acceptor acceptor) {
         this.acceptor = acceptor;
         this.importer = new Importer(shard, acceptor::follow, acceptor::askFrom);
     }

@@ -3,7 +3,6 @@ package io.streamlift.node.replication;
 import io.streamlift.node.log.LogSlice;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.replica.SharedPieces;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the log for all the members of a term. Sync nodes want the same pieces at about the same time, so they share. */
 final class SliceReader {
-    private final ShardContext shard;
+    private final ReplicationContext shard;
     private final Replica replica;
     private final SharedPieces.Key key = new SharedPieces.Key();
 
@@ -22,7 +21,7 @@ final class SliceReader {
 
     private record Reading(Point after, List<Consumer<@Nullable LogSlice>> waiting) {}
 
-    SliceReader(ShardContext shard, Replica replica) {
+    SliceReader(ReplicationContext shard, Replica replica) {
         this.shard = shard;
         this.replica = replica;
     }

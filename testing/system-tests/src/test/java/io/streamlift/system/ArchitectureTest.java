@@ -68,6 +68,24 @@ class ArchitectureTest {
     }
 
     @Test
+    void thePackagesThatWorkOnStreamsSeeOnlyTheirOwnContext() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages(
+                        "io.streamlift.node",
+                        "io.streamlift.node.agent",
+                        "io.streamlift.node.rejoin",
+                        "io.streamlift.node.shard",
+                        "io.streamlift.node.replica")
+                .and()
+                .areNotAssignableTo("io.streamlift.node.replica.LoopContext")
+                .should()
+                .dependOnClassesThat()
+                .haveFullyQualifiedName("io.streamlift.node.replica.ShardContext")
+                .check(CODE);
+    }
+
+    @Test
     void theCoreHasNoThreadsAndDoesNoIo() {
         noClasses()
                 .that()
