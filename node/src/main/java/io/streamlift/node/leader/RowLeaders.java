@@ -8,7 +8,6 @@ import io.streamlift.node.outbox.Receipt;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.Rows;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.replication.Voters;
 import io.streamlift.node.row.RowRole;
 import io.streamlift.node.row.RowTable;
@@ -27,14 +26,14 @@ import org.jspecify.annotations.Nullable;
  * retry, conflict, be refused or belong elsewhere is left for a leader to judge, and so unfolds its row.
  */
 public final class RowLeaders {
-    private final ShardContext shard;
+    private final LeaderContext shard;
     private final Leaders leaders;
     private final OpenRows open;
 
     /** For the groups that were used since the last tick. No row's member needs another, so they can be shared. */
     private final Map<Group, Voters> voters = new HashMap<>();
 
-    RowLeaders(ShardContext shard, Leaders leaders) {
+    RowLeaders(LeaderContext shard, Leaders leaders) {
         this.shard = shard;
         this.leaders = leaders;
         open = new OpenRows(shard.rows);
@@ -55,15 +54,15 @@ public final class RowLeaders {
         long idBytes = known.sizeBytes();
         boolean plain = !append.isImport()
                 && append.epoch() <= record.epoch()
-                && Request.isAsExpected(append.expected(), record.retention(), end)
+                && Admission.judge(shard, record, end, append) == Admission.Verdict.ADMITTED
                 && rows.hasRoomFor(row, append.events())
                 && shard.idBudget.mayGrow(idBytes)
                 && call.ageMillis(shard.nowMillis()) < OpenRow.LOSS_MILLIS
                 && mayGoOnLeading(record)
                 && !leaders.handovers.isHotBesideJitter(record, idBytes)
-                && RetryDetector.isSurelyNew(shard, record, known, append.events());
+                && RetryDetector.isSurelyNew(shard.dedup, record, known, append.events());
         if (plain) {
-            EventBlock events = Appends.stamp(shard, call, append, known, end);
+            EventBlock events = Admission.stamp(shard, call, append, known, end);
             rows.idsGrew(idBytes, known.sizeBytes());
             shard.stats.count(Stat.APPENDS_ON_ROWS);
             OpenRow opened = open.of(row);
@@ -107,7 +106,7 @@ public final class RowLeaders {
         open.select(test).forEach(row -> shard.cache.get(row.stream));
     }
 
-    /** Whether a leader would neither refuse appends, nor hold them back, nor give the stream to another member. */
+    /** Whether a leader would neither hold appends back nor give the stream to another member. */
     private boolean mayGoOnLeading(StreamRecord record) {
         NodeList quorum = record.quorum();
         for (int i = 0; i < quorum.size(); i++) {
@@ -118,7 +117,6 @@ public final class RowLeaders {
         }
         return leaders.canReachMajority(record)
                 && !shard.membership.view().needsRecovery(record)
-                && Appends.overload(shard, record) == null
                 && !Successors.isPreferredReady(shard, record)
                 && !leaders.handovers.wouldAsSlow(record);
     }

@@ -6,6 +6,7 @@ import io.streamlift.node.log.Run;
 import io.streamlift.node.recovery.RecoveryPlan.Copy;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.wire.WireReader;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -65,6 +66,6 @@ public final class LiveCopy implements RecoveryPlan.Source {
 
     @Override
     public CopyNotes notes() {
-        return CopyNotes.decode(first.notes());
+        return CopyNotes.read(new WireReader(first.notes()));
     }
 }

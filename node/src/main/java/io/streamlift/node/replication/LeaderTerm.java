@@ -12,10 +12,10 @@ import io.streamlift.node.peer.Entry;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamName;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Every message to a member has a higher round than the last, and a member's answer to round n shows that it still
  * accepted the ballot at some time after round n began.
  */
-public final class LeaderTerm {
+public final class LeaderTerm implements Commits.Log {
     /** A member that has this much uncommitted is told the commit point, so that it can seal it. */
     private static final int NOTICE_BYTES = 2 << 10;
 
@@ -34,7 +34,7 @@ public final class LeaderTerm {
         void progressed();
     }
 
-    private final ShardContext shard;
+    private final ReplicationContext shard;
     private final Replica replica;
     private final Ballot ballot;
     private final Listener listener;
@@ -65,7 +65,7 @@ public final class LeaderTerm {
     /** The last batch of the journal with an entry that witnesses are not given, and so can vouch for only by its position. */
     private long uncarriedBatch;
 
-    private LeaderTerm(ShardContext shard, Replica replica, Ballot ballot, Listener listener) {
+    private LeaderTerm(ReplicationContext shard, Replica replica, Ballot ballot, Listener listener) {
         this.shard = shard;
         this.replica = replica;
         this.ballot = ballot;
@@ -89,14 +89,14 @@ public final class LeaderTerm {
     }
 
     /** Starts the term of a ballot that has just been won, by writing its mark. */
-    public static LeaderTerm begin(ShardContext shard, Replica replica, Ballot ballot, Listener listener) {
+    public static LeaderTerm begin(ReplicationContext shard, Replica replica, Ballot ballot, Listener listener) {
         LeaderTerm term = new LeaderTerm(shard, replica, ballot, listener);
         term.append(EventBlock.EMPTY);
         return term;
     }
 
     /** Whether this node won the promised ballot in this boot, and left nothing uncommitted when it last led. */
-    public static boolean canResume(ShardContext shard, Replica replica) {
+    public static boolean canResume(ReplicationContext shard, Replica replica) {
         Ballot promised = replica.state().promised();
         StreamLog log = replica.log();
         return promised.node() == shard.self()
@@ -108,7 +108,7 @@ public final class LeaderTerm {
     }
 
     /** Takes up a term again, after the replica was evicted or lost touch, with no election. */
-    public static LeaderTerm resume(ShardContext shard, Replica replica, Listener listener) {
+    public static LeaderTerm resume(ReplicationContext shard, Replica replica, Listener listener) {
         shard.stats.count(Stat.BALLOTS_RESUMED);
         LeaderTerm term = new LeaderTerm(shard, replica, replica.state().promised(), listener);
         term.committed = replica.log().committed().position();
@@ -124,7 +124,7 @@ public final class LeaderTerm {
      *
      * @param held how far each member of the quorum is known to hold the log
      */
-    public static LeaderTerm takeUp(ShardContext shard, Replica replica, long[] held, Listener listener) {
+    public static LeaderTerm takeUp(ReplicationContext shard, Replica replica, long[] held, Listener listener) {
         LeaderTerm term = new LeaderTerm(shard, replica, replica.state().promised(), listener);
         term.committed = replica.log().committed().position();
         for (Progress member : term.members.all) {
@@ -137,7 +137,7 @@ public final class LeaderTerm {
      * Whether a member that has been sent so many bytes is told of their commit, though no entry follows. Beside a full member it always
      * is, since it could not commit them anew if it had to take over.
      */
-    public static boolean owesNotice(ShardContext shard, NodeList quorum, long unnoticedBytes) {
+    public static boolean owesNotice(ReplicationContext shard, NodeList quorum, long unnoticedBytes) {
         return unnoticedBytes >= NOTICE_BYTES || (unnoticedBytes > 0 && shard.peers.health.hasFullPeer(quorum));
     }
 
@@ -282,11 +282,25 @@ public final class LeaderTerm {
     }
 
     private void advanceCommit() {
-        long before = committed;
-        committed = holdingCommits ? before : members.commitPoint(before);
-        if (committed > before) {
-            shard.replicas.commit(replica, new Point(ballot, committed));
+        if (!holdingCommits) {
+            Commits.raise(this, members.commitPoint(committed));
         }
+    }
+
+    @Override
+    public StreamName stream() {
+        return replica.stream();
+    }
+
+    @Override
+    public long committed() {
+        return committed;
+    }
+
+    @Override
+    public void setCommitted(long position) {
+        committed = position;
+        shard.replicas.commit(replica, new Point(ballot, position));
     }
 
     /** P5: proven on holding the whole log as of a round that everyone it needs accepted. */
