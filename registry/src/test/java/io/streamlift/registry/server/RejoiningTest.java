@@ -22,7 +22,7 @@ class RejoiningTest {
     Path root;
 
     /** A member that dies while another has no vote leaves no majority, so this first waits as an operator must. */
-    private static void stopAndAwaitSuspension(Members members, String name) throws IOException {
+    static void stopAndAwaitSuspension(Members members, String name) throws IOException {
         members.await(
                 "every member to be up",
                 () -> members.status().members().stream().allMatch(member -> member.up()));

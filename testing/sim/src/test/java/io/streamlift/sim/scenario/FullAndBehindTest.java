@@ -106,7 +106,7 @@ class FullAndBehindTest {
     }
 
     /** A commit point reaches the disk only with the next seal. */
-    void loseTheCommitPoint() {
+    private void loseTheCommitPoint() {
         stream.appendAndAwaitAck("acknowledged, and not yet sealed");
         b.crash();
         a.killProcess();
@@ -114,7 +114,7 @@ class FullAndBehindTest {
         cluster.runFor(ofSeconds(10));
     }
 
-    Optional<List<StoredEvent>> read(long from, int limit, boolean backward) {
+    private Optional<List<StoredEvent>> read(long from, int limit, boolean backward) {
         CompletableFuture<Optional<List<StoredEvent>>> page = new CompletableFuture<>();
         cluster.client().read(stream, from, limit, backward, page::complete);
         return cluster.await(page);

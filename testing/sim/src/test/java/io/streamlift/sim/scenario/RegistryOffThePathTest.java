@@ -18,7 +18,6 @@ import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -192,14 +191,10 @@ class RegistryOffThePathTest {
     /** A real client and node, under the load and the bound of the client's own test of this. */
     @Test
     void norDoTheyHoldUpALightLoadUnderTheLeastWindow() {
-        requireALightLoadServedBesideCreations(RegistryOffThePathTest::addAWitness);
-    }
-
-    static void requireALightLoadServedBesideCreations(Consumer<SimulatedCluster> prepare) {
         var cluster = SimulatedCluster.of(1, "a");
         cluster.client().keepToTheLeastWindow();
         SimStream settled = cluster.createStreamOn("a");
-        prepare.accept(cluster);
+        addAWitness(cluster);
         cluster.registry().slowBy(ofSeconds(1));
 
         for (int round = 0; round < 200; round++) {
