@@ -1,20 +1,5 @@
-# Runs test classes with JUnit's launcher, and sums up their reports. Part of bin/test, which sets $root, $reports, $cores and $own_network.
-# A class is given as a line "MODULE CLASS". Maven must have built the modules with the profile "launcher".
-
-slow_classes=$root/testing/slow-classes.txt
-slow_seconds=10
-hung_after=40m
-# It runs the README's "npm install". Every other class has only a loopback network of its own, where that is permitted.
-needs_the_internet=io.streamlift.system.ReadmeTest
-
-# Every test class, the slowest first, each followed by "slow" or "quick".
-test_classes() {
-  (cd "$root" && find {.,tools,testing}/*/src/test/java -name '*Test.java' -not -path '*/kafka-comparison/*') |
-    sed 's|^\./||; s|/src/test/java/| |; s|\.java$||' |
-    awk 'NR == FNR { seconds[$2] = $1; next }
-      { gsub("/", ".", $2); kind = $2 in seconds ? "slow" : "quick"; print seconds[$2] + 0, $1, $2, kind }' "$slow_classes" - |
-    sort -k1,1nr -k3 | cut -d' ' -f2-
-}
+# Runs tests with JUnit's launcher, and reads their reports. Part of bin/test, which sets $root and $reports.
+# Maven must have built the modules with the profile "launcher".
 
 # in_module MODULE ARGUMENT... runs a JVM with the module's tests on its class path, in the module's directory.
 # If $wrapper is set, that command runs it.
@@ -27,16 +12,18 @@ in_module() {
 # launch NAME MODULE HEAP_GIB ARGUMENT... runs tests in one JVM. Its output is shown only if it fails.
 # Left alone, each would grow to a quarter of the machine's memory before it collected much.
 launch() {
-  local name=$1 began=$SECONDS log=$reports/$1/output.log
-  mkdir -p "$reports/$name"
+  local name=$1 dir=$reports/$1 began=$SECONDS TIMEFORMAT='%0R %0U %0S'
+  mkdir -p "$dir"
+  printf '%s\n' "${@:4}" >"$dir/arguments"
   # A build only replays a fuzz test's inputs, so Jazzer need not instrument anything.
-  if in_module "$2" "-Xmx$3g" -Djazzer.hooks=false "-Dstreamlift.version=$(sed -n 's|^  <version>\(.*\)</version>|\1|p' "$root/pom.xml")" \
+  if { time in_module "$2" "-Xmx$3g" -Djazzer.hooks=false "-Dstreamlift.logs=$dir/cluster-logs" \
+    "-Dstreamlift.version=$(sed -n 's|^  <version>\(.*\)</version>|\1|p' "$root/pom.xml")" \
     org.junit.platform.console.ConsoleLauncher execute --disable-banner --disable-ansi-colors --details=testfeed \
-    --fail-if-no-tests --reports-dir "$reports/$name" "${@:4}" >"$log" 2>&1 && [ -f "$reports/$name/TEST-junit-jupiter.xml" ]; then
+    --reports-dir "$dir" "${@:4}" >"$dir/output.log" 2>&1; } 2>"$dir/time" && [ -f "$dir/TEST-junit-jupiter.xml" ]; then
     [ $((SECONDS - began)) -lt $slow_seconds ] || echo "passed $name in $((SECONDS - began)) s"
   else
     echo "$name" >>"$reports/failed"
-    printf 'FAILED %s; all its output is in %s\n%s\n' "$name" "$log" "$(assertions_in "$log")"
+    printf 'FAILED %s; all its output is in %s\n%s\n' "$name" "$dir/output.log" "$(assertions_in "$dir/output.log")"
   fi
 }
 
@@ -70,41 +57,15 @@ print_failures() {
   done <"$reports/failed"
 }
 
-# The cores that this process may use, one a line. There are none where taskset is missing, as on macOS.
-allowed_cores() {
-  { LC_ALL=C taskset -cp $$ 2>/dev/null || true; } | sed 's/.* //' | tr , '\n' | awk -F- '{ for (core = $1; core <= $NF; core++) print core }'
-}
-
-# each_in_its_own_jvm CORES runs the classes on its input, as many at a time as can have that many cores to themselves.
-# So how long a class takes does not depend on which others run beside it.
-each_in_its_own_jvm() {
-  local queue allowed=($(allowed_cores)) slot
-  queue=$(cat)
-  for ((slot = 0; slot == 0 || (slot + 1) * $1 <= cores; slot++)); do
-    run_unclaimed "$(IFS=,; echo "${allowed[*]+${allowed[*]:slot * $1:$1}}")" <<<"$queue" &
-  done
-  wait
-}
-
-# run_unclaimed CORE_LIST runs, one after another, the classes on its input that no other call has begun.
-run_unclaimed() {
-  local module class wrapper
-  while read -r module class _; do
-    mkdir "$reports/$class" 2>/dev/null || continue
-    wrapper=()
-    # A JVM answers SIGQUIT by printing its threads.
-    [ -z "$1" ] || wrapper=(taskset -c "$1" timeout --foreground --signal QUIT --kill-after 5 "$hung_after")
-    [ "$class" = "$needs_the_internet" ] || wrapper+=(${own_network[@]+"${own_network[@]}"})
-    launch "$class" "$module" 4 --select-class "$class"
-  done
-}
-
-# all_in_one_jvm MODULE THREADS runs the classes on its input concurrently. That suits tests that share nothing and read no
-# real clock, as the simulator's: the compiler warms up once, and no long class is left to run alone at the end.
+# all_in_one_jvm MODULE THREADS runs the classes on its input, each given as "MODULE CLASS", concurrently.
+# That suits tests that share nothing and read no real clock, as the simulator's:
+# the compiler warms up once, and no long class is left to run alone at the end.
 all_in_one_jvm() {
   local class selected=() parallel=junit.jupiter.execution.parallel
-  while read -r _ class _; do selected+=(--select-class "$class"); done
-  launch "${1##*/}" "$1" $((4 + $2 / 2)) "${selected[@]}" --config "$parallel.enabled=true" --config "$parallel.mode.default=concurrent" \
+  while read -r _ class _; do selected+=("--select-class=${class%%#*}"); done
+  [ ${#selected[@]} -gt 0 ] || return 0
+  launch "${1##*/}" "$1" $((4 + $2 / 2)) --fail-if-no-tests "${selected[@]}" \
+    --config "$parallel.enabled=true" --config "$parallel.mode.default=concurrent" \
     --config "$parallel.config.strategy=fixed" --config "$parallel.config.fixed.parallelism=$2" \
     --config "$parallel.config.fixed.max-pool-size=$2"
 }
@@ -113,11 +74,39 @@ all_reports() { find "$reports" -name TEST-junit-jupiter.xml -exec cat {} +; }
 
 attribute='function attribute(name) { return match($0, " " name "=\"[^\"]*") ? substr($0, RSTART + length(name) + 3, RLENGTH - length(name) - 3) : "" }'
 
-# The classes whose tests took $slow_seconds or more, in the form of testing/slow-classes.txt.
+# What this run measured, in the form of testing/slow-classes.txt. A long method of a long class has a line of its own.
 measured_slow_classes() {
-  all_reports | awk -v least=$slow_seconds "$attribute"'
-    /^<testcase / { class = attribute("classname"); sub(/\$.*/, "", class); seconds[class] += attribute("time") }
-    END { for (class in seconds) if (seconds[class] >= least) printf "%d %s\n", seconds[class], class }' | sort -k1,1nr -k2
+  local report
+  for report in "$reports"/*/TEST-junit-jupiter.xml; do
+    [ ! -f "$report" ] || { echo; echo "time $(tail -n 1 "${report%/*}/time")"; cat "$report"; }
+  done | awk -v least=$slow_seconds -v long_class=90 -v long_method=25 "$attribute"'
+    /^time [0-9]+ [0-9]+ [0-9]+$/ { cores = ($3 + $4) / ($2 + 1) }
+    /^<testcase / { class = attribute("classname"); sub(/\$.*/, "", class); method = attribute("name"); sub(/\(.*/, "", method)
+      total[class] += attribute("time"); seconds[class "#" method] += attribute("time"); busy[class "#" method] = cores }
+    END {
+      for (test in seconds) {
+        class = test; sub(/#.*/, "", class)
+        job = total[class] >= long_class && seconds[test] >= long_method && class !~ /^io\.streamlift\.sim\./ ? test : class
+        job_seconds[job] += seconds[test]; cpu_seconds[job] += seconds[test] * busy[test]
+      }
+      for (job in job_seconds) {
+        class = job; sub(/#.*/, "", class)
+        if (class ~ /^io\.streamlift\.sim\./) { if (total[class] >= least) printf "%d %s\n", job_seconds[job], job }
+        else if (total[class] >= least || class ~ /^io\.streamlift\.system\./)
+          printf "%d %s %.1f\n", job_seconds[job], job, cpu_seconds[job] / (job_seconds[job] + 0.001)
+      }
+    }' | sort -k1,1nr -k2
+}
+
+# What failed in the last run: the classes with a failed case, all classes of a JVM that named none, and the checks.
+failed_last() {
+  local name classes
+  while read -r name; do
+    [ -d "$reports/$name" ] || { echo "$name"; continue; }
+    classes=$(awk "$attribute"'/^<testcase / { class = attribute("classname"); sub(/\$.*/, "", class) }
+      /^<(failure|error)/ { print class }' "$reports/$name/TEST-junit-jupiter.xml" 2>/dev/null || true)
+    echo "${classes:-$(sed -n 's/^--select-class=//p' "$reports/$name/arguments")}"
+  done <"$reports/failed" | sort -u
 }
 
 print_skipped() {

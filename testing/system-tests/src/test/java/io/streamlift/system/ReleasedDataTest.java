@@ -41,11 +41,14 @@ class ReleasedDataTest {
 
     private FileChannel turn;
 
-    /** The directories hold their processes' ports, so runs on one machine take turns. */
+    /** The directories hold their processes' ports, so runs in one network take turns. */
     @BeforeEach
     void takeTurn() throws IOException {
+        Path namespace = Path.of("/proc/self/ns/net");
+        String network =
+                Files.exists(namespace) ? Files.readSymbolicLink(namespace).toString() : "net";
         turn = FileChannel.open(
-                Path.of("/tmp/streamlift-released-data-" + System.getProperty("user.name") + ".lock"),
+                Path.of("/tmp/streamlift-released-data-%s-%s.lock".formatted(System.getProperty("user.name"), network)),
                 StandardOpenOption.CREATE,
                 StandardOpenOption.WRITE);
         turn.lock();

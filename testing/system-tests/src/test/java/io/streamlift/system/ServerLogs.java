@@ -22,6 +22,9 @@ import org.junit.jupiter.api.io.TempDirFactory;
 public final class ServerLogs implements AfterTestExecutionCallback, TempDirFactory {
     private static final int LINES = 7;
 
+    /** bin/test names one for each JVM, since the methods of a class may run side by side. */
+    private static final Path KEPT = Path.of(System.getProperty("streamlift.logs", "target/cluster-logs"));
+
     private static final Set<Path> IN_USE = new CopyOnWriteArraySet<>();
     private static final Set<Path> KEPT_BY_THIS_TEST = new CopyOnWriteArraySet<>();
 
@@ -33,7 +36,7 @@ public final class ServerLogs implements AfterTestExecutionCallback, TempDirFact
 
     /** Makes a directory for copies of logs, which outlasts the run. */
     static Path keptAs(String label) throws IOException {
-        Path kept = Files.createDirectories(Path.of("target", "cluster-logs", label));
+        Path kept = Files.createDirectories(KEPT.resolve(label));
         KEPT_BY_THIS_TEST.add(kept);
         return kept;
     }

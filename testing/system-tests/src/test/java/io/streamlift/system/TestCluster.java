@@ -31,8 +31,8 @@ import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /**
- * A local cluster and a client, with the steps that tests share. Closing it keeps each process's log under
- * {@code target/cluster-logs}, and fails if any process stopped itself.
+ * A local cluster and a client, with the steps that tests share. Closing it keeps each process's log (see
+ * {@link ServerLogs}), and fails if any process stopped itself.
  */
 final class TestCluster implements AutoCloseable {
     /** Long enough for a small, busy machine. Nothing here measures speed. */
