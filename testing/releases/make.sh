@@ -79,8 +79,8 @@ write_history() {
 
 # A node's reserve is a file of noise that only holds room, and is made again at each start.
 pack() {
-  forget_shared_memory node-{1..4} registry-{1..3}
-  (cd "$dir" && tar --create --owner=0 --group=0 --exclude=reserve cluster.json ./*.txt ./*.token ./*/data) | xz -9 >"$here/$1.tar.xz"
+  for name in "$dir"/*/shared-memory; do xargs rm -f <"$name"; done
+  (cd "$dir" && shopt -s nullglob && tar --create --owner=0 --group=0 --exclude=reserve cluster.json ./*.txt ./*.token ./*/data) | xz -9 >"$here/$1.tar.xz"
 }
 
 pin_stopped() {
@@ -107,4 +107,20 @@ pin_client() {
   "$JAVA_HOME/bin/javac" -cp "$jars" -d "$work/classes" "$release"/protocol/src/test/java/io/streamlift/protocol/fuzz/Samples.java \
     "$root"/protocol/src/test/java/io/streamlift/protocol/fuzz/GoldenMessages.java
   "$JAVA_HOME/bin/java" -cp "$jars:$work/classes" io.streamlift.protocol.fuzz.GoldenMessages | gzip -9n >"$here/client-protocol.txt.gz"
+}
+
+# Four generations, of which the third is full, and a digest of what each must give back.
+pin_backup() {
+  dir=$work/saved node=127.0.0.1:9106
+  cli cluster up --nodes 3 --base-port 9100 --loops 2 --heap-mib 512
+  for generation in 1 2 3 4; do
+    program BackupHistory "$node" $generation
+    [ $generation != 1 ] || cli wave start --prefix three --factor 3 --watch
+    # By now the large appends are sealed, and an age of one second has taken its events.
+    sleep 3
+    if [ $generation = 3 ]; then cli backup create "$work/backup" --full; else cli backup create "$work/backup"; fi
+    cli export - | sha256sum | cut -d' ' -f1 >"$work/export-$generation.sha256"
+  done
+  cli cluster down
+  (cd "$work" && tar --create --owner=0 --group=0 backup export-*.sha256) | xz -9 >"$here/backup.tar.xz"
 }

@@ -19,27 +19,27 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * After an upgrade, members replay the first release's log from different snapshots, so each command must have the effects that it had
+ * After an upgrade, members replay a release's log from different snapshots, so each command must have the effects that it had
  * there. The transcript has every command of a real log, with the rows that the release's own state machine wrote for it.
  */
 class ReleasedLogTest {
-    private static final Path TRANSCRIPT = Path.of("../testing/releases/fc342921/registry-log.txt.gz");
+    private static final String FIRST = "fc342921";
     private static final HexFormat HEX = HexFormat.of();
 
     /** The row of clocks and counters. Whatever depends on it shows in the other rows. */
     private static final String GLOBALS = "meta:000000000000000000";
 
-    @ParameterizedTest(name = "from the release's own state after every {0} commands")
-    @ValueSource(ints = {Integer.MAX_VALUE, 37})
-    void eachCommandWritesTheRowsThatTheReleaseWrote(int commandsPerSnapshot) throws IOException {
+    @ParameterizedTest(name = "{0}, from its own state after every {1} commands")
+    @CsvSource({FIRST + ", 1000000", FIRST + ", 37", "8f5231ee, 1000000", "8f5231ee, 37"})
+    void eachCommandWritesTheRowsThatTheReleaseWrote(String release, int commandsPerSnapshot) throws IOException {
         Map<String, String> released = new TreeMap<>();
         MemoryStore store = new MemoryStore();
         Registry registry = new Registry(store);
         int commands = 0;
-        for (String line : transcript()) {
+        for (String line : transcript(release)) {
             String[] words = line.split(" ", -1);
             switch (words[0]) {
                 case "put" -> released.put(words[1], words[2]);
@@ -47,7 +47,13 @@ class ReleasedLogTest {
                 default -> {
                     Command command = Command.read(new WireReader(HEX.parseHex(words[2])));
                     registry.apply(Long.parseLong(words[1]), command);
-                    assertSameRows(rowsOf(store), released, command);
+                    if (release.equals(FIRST)) {
+                        assertSameOrLongerRows(rowsOf(store), released, command);
+                    } else {
+                        assertThat(rowsOf(store))
+                                .as("the rows after %s", command)
+                                .isEqualTo(released);
+                    }
                     if (++commands % commandsPerSnapshot == 0) {
                         store = storeOf(released);
                         registry = new Registry(store);
@@ -60,8 +66,9 @@ class ReleasedLogTest {
         assertThat(registry.failure()).isNull();
     }
 
-    /** A row may have gained fields at its end. */
-    private static void assertSameRows(Map<String, String> rows, Map<String, String> released, Command command) {
+    /** A row of the first release may have gained fields at its end. */
+    private static void assertSameOrLongerRows(
+            Map<String, String> rows, Map<String, String> released, Command command) {
         assertThat(rows.keySet()).as("the rows after %s", command).isEqualTo(released.keySet());
         rows.forEach((key, row) -> {
             if (!key.equals(GLOBALS)) {
@@ -97,8 +104,9 @@ class ReleasedLogTest {
         return store;
     }
 
-    private static List<String> transcript() throws IOException {
-        try (InputStream in = new GZIPInputStream(Files.newInputStream(TRANSCRIPT))) {
+    private static List<String> transcript(String release) throws IOException {
+        Path file = Path.of("../testing/releases", release, "registry-log.txt.gz");
+        try (InputStream in = new GZIPInputStream(Files.newInputStream(file))) {
             return new String(in.readAllBytes(), StandardCharsets.UTF_8).lines().toList();
         }
     }

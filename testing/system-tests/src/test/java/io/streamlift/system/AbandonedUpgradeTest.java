@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 class AbandonedUpgradeTest {
     @Test
     void aNodeThatWentBackAfterAnUnansweredStartHoldsUpFinalize(@TempDir Path scratch) throws Exception {
-        Build older = Release.SECOND.build(scratch);
+        Build older = Release.LAST.build(scratch);
         ClusterOptions options =
                 ClusterOptions.of(2).withLoops(2).withHeapMib(512).withFaults();
         try (TestCluster cluster =

@@ -15,7 +15,11 @@ import java.util.stream.Stream;
 /** The files that pin each release. */
 enum Release {
     FIRST("fc342921", 40_000),
-    SECOND("70ac8b2b", 16_000);
+    SECOND("70ac8b2b", 16_000),
+    THIRD("8f5231ee", 16_000);
+
+    /** The one from which a cluster can roll onto this build. */
+    static final Release LAST = THIRD;
 
     private static final Path HOME = Path.of("../releases").toAbsolutePath();
 

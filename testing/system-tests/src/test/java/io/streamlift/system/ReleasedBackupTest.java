@@ -19,8 +19,10 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** The backup that the release 70ac8b2b made has four generations, of which the third is full. */
+/** The backup that each release since the second has made has four generations, of which the third is full. */
 class ReleasedBackupTest {
     @TempDir
     Path dir;
@@ -57,9 +59,10 @@ class ReleasedBackupTest {
         }
     }
 
-    @Test
-    void everyGenerationIsVerifiedAndRestoredAndTheLastIsExtended() throws Exception {
-        Path archive = Path.of("../releases/70ac8b2b/backup.tar.xz").toAbsolutePath();
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "FIRST")
+    void everyGenerationIsVerifiedAndRestoredAndTheLastIsExtended(Release release) throws Exception {
+        Path archive = release.file("backup.tar.xz");
         assertThat(new ProcessBuilder("tar", "xf", archive.toString())
                         .directory(dir.toFile())
                         .start()

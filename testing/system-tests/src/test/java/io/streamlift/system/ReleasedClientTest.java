@@ -6,15 +6,12 @@ import java.io.BufferedReader;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
-/** Runs the Java client's jars as each release built them. */
+/** Runs the Java client's jars as the last release built them. */
 class ReleasedClientTest {
-    @ParameterizedTest
-    @EnumSource
-    void itAppendsAndTailsThroughAWaveAndAFailover(Release release, @TempDir Path scratch) throws Exception {
-        Path jars = release.unpack("java-client", scratch);
+    @Test
+    void itAppendsAndTailsThroughAWaveAndAFailover(@TempDir Path scratch) throws Exception {
+        Path jars = Release.LAST.unpack("java-client", scratch);
         try (TestCluster cluster = new TestCluster("released-client", 4)) {
             Process chatter = Release.start("Chatter", jars + "/*", cluster.local.addresses());
             try (BufferedReader output = chatter.inputReader()) {
@@ -36,7 +33,7 @@ class ReleasedClientTest {
         assertThat(Cli.run("--version").succeeded().out())
                 .contains(
                         "streamlift " + System.getProperty("streamlift.version"),
-                        "cluster version 2",
+                        "cluster version 3 to 4",
                         "client protocol 8");
     }
 }

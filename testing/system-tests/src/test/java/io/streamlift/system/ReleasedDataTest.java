@@ -8,6 +8,7 @@ import io.streamlift.authority.Holder;
 import io.streamlift.client.EventCursor;
 import io.streamlift.local.LocalCluster;
 import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.protocol.tls.Role;
@@ -31,8 +32,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** Starts this build on the data directories that each release wrote. */
 class ReleasedDataTest {
@@ -56,11 +55,59 @@ class ReleasedDataTest {
         turn.close();
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void aClusterThatWasStoppedIsUntouchedByLoneProcessesAndThenOpensWhole(Release release) throws Exception {
+    @Test
+    void aStoppedClusterOfTheFirstReleaseIsUntouchedByLoneProcessesAndThenOpensWhole() throws Exception {
+        assertStoppedClusterOpensWhole(Release.FIRST);
+    }
+
+    @Test
+    void aStoppedClusterOfTheSecondReleaseOpensWhole() throws Exception {
+        assertStoppedClusterOpensWhole(Release.SECOND);
+    }
+
+    @Test
+    void aStoppedClusterOfTheThirdReleaseOpensWhole() throws Exception {
+        assertStoppedClusterOpensWhole(Release.THIRD);
+    }
+
+    @Test
+    void aClusterOfTheFirstReleaseThatLostPowerOpensWhole() throws Exception {
+        assertKilledClusterOpensWhole(Release.FIRST);
+    }
+
+    @Test
+    void aClusterOfTheSecondReleaseThatLostPowerOpensWhole() throws Exception {
+        assertKilledClusterOpensWhole(Release.SECOND);
+    }
+
+    @Test
+    void aClusterOfTheThirdReleaseThatLostPowerOpensWhole() throws Exception {
+        assertKilledClusterOpensWhole(Release.THIRD);
+    }
+
+    /** Its streams went on without the third node after a vouch, which was true. That node returns with the upgrade. */
+    @Test
+    void aVouchOfTheThirdReleaseOutlivesTheUpgrade() throws Exception {
+        try (TestCluster cluster = open(Release.THIRD, "vouched")) {
+            cluster.local.start(cluster.local.processes());
+            assertContents(cluster.local);
+
+            cluster.cli("cluster finalize").succeeded();
+
+            eventually("the cluster is healthy", () -> cluster.status().isHealthy());
+            cluster.wave("", 3);
+            cluster.local.nodes().getFirst().kill();
+            cluster.local.nodes().getFirst().start();
+            assertContents(cluster.local);
+            cluster.appendToEach(TestCluster.names("three/", 12));
+            assertThat(cluster.status().nodes())
+                    .as("no disk has been set aside")
+                    .hasSize(3);
+        }
+    }
+
+    private void assertStoppedClusterOpensWhole(Release release) throws Exception {
         try (TestCluster cluster = open(release, "stopped")) {
-            // From the second release on, the way back is a restart, which RollingUpgradeTest tries.
             if (release == Release.FIRST) {
                 assertLoneProcessesChangeNothing(cluster.local);
             }
@@ -84,9 +131,7 @@ class ReleasedDataTest {
         }
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void aClusterThatLostPowerOpensWhole(Release release) throws Exception {
+    private void assertKilledClusterOpensWhole(Release release) throws Exception {
         try (TestCluster cluster = open(release, "killed")) {
             cluster.local.start(cluster.local.processes());
 
@@ -155,6 +200,13 @@ class ReleasedDataTest {
                 Map.of("CLUSTER", processes, "LARGE_METADATA", Integer.toString(release.largeMetadata)));
         assertThat(cluster.blocking.describe("recovered/0").record().recovery()).isNotEqualTo(ForcedRecovery.NONE);
         assertThat(cluster.blocking.describe("three/0").factor()).isEqualTo(3);
+        assertThat(cluster.json("cluster versions").get("cluster").asInt())
+                .isEqualTo(release == Release.LAST ? ClusterVersion.SERVED.oldest() : ClusterVersion.CURRENT);
+        if (release == Release.THIRD) {
+            assertRestoredStreamsKeepTheirCuts(cluster);
+            cluster.cli("cluster finalize").succeeded();
+            assertRestoredStreamsKeepTheirCuts(cluster);
+        }
 
         assertThat(cluster.blocking.describe("moving/0").factor()).isEqualTo(1);
         long wave = cluster.client.admin().waves().join().getLast().id();
@@ -177,6 +229,19 @@ class ReleasedDataTest {
             assertThat(Files.readAllLines(member.dataDir().resolve("member.properties")))
                     .contains("format=6");
         }
+    }
+
+    /** The subscribers of "plain" were reset after its restore. Those of the others may hold positions of another history. */
+    private static void assertRestoredStreamsKeepTheirCuts(TestCluster cluster) {
+        assertThat(Stream.of("plain", "truncated", "three", "copied", "recovered/0")
+                        .filter(stream -> cluster.blocking
+                                .describe(stream)
+                                .record()
+                                .recovery()
+                                .awaitsReset()))
+                .containsExactly("truncated", "three", "recovered/0");
+        assertThat(cluster.blocking.describe("truncated").record().recovery().cut())
+                .isEqualTo(16);
     }
 
     private static void assertContents(LocalCluster local) throws Exception {

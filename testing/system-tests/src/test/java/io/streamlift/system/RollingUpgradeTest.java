@@ -44,7 +44,7 @@ import org.junit.jupiter.api.io.TempDir;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RollingUpgradeTest {
     private static final Build NEWER = Build.own();
-    private static final int FROM = ClusterVersion.SECOND;
+    private static final int FROM = ClusterVersion.SERVED.oldest();
     private static final String REFUSAL = "the cluster is at version " + (FROM + 1) + ", ";
 
     /** At this cap the wave would take about an hour. */
@@ -65,7 +65,7 @@ class RollingUpgradeTest {
 
     @BeforeAll
     static void start() throws Exception {
-        older = Release.SECOND.build(scratch);
+        older = Release.LAST.build(scratch);
         ClusterOptions options =
                 ClusterOptions.of(3).withLoops(2).withHeapMib(512).withFaults();
         cluster = new TestCluster("rolling-upgrade", LocalCluster.start(scratch.resolve("cluster"), options, older));

@@ -30,10 +30,9 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Members replay a release's log from different snapshots, so each command must have the effects that it had there. The logs are those
@@ -41,29 +40,49 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 class ReleasedSeedsTest {
     private static final String FIRST = "fc342921";
+    private static final String LAST = "8f5231ee";
     private static final int FIRST_SEED = Integer.getInteger("firstSeed", 1);
     private static final int SEEDS = Integer.getInteger("seeds", 20);
     private static final int COMMANDS_PER_SNAPSHOT = 150;
     private static final HexFormat HEX = HexFormat.of();
 
-    /** The first rare seed has a recovery that loses ids. */
-    @ParameterizedTest
-    @CsvSource({FIRST + ", 34", "70ac8b2b, 22"})
+    @TempDir
+    Path jars;
+
+    /** Its rare seed has a recovery that loses ids. */
+    @Test
     @Timeout(3600)
-    void eachCommandOfARandomHistoryReplaysAsItRan(String release, int rareSeed, @TempDir Path jars) throws Exception {
+    void eachCommandOfTheFirstReleaseReplaysAsItRan() throws Exception {
+        replaySeeds(FIRST, 34);
+    }
+
+    @Test
+    @Timeout(3600)
+    void eachCommandOfTheSecondReleaseReplaysAsItRan() throws Exception {
+        replaySeeds("70ac8b2b", 22);
+    }
+
+    @Test
+    @Timeout(3600)
+    void eachCommandOfTheLastReleaseReplaysAsItRanAndIsAnsweredAlike() throws Exception {
+        replaySeeds(LAST);
+    }
+
+    private void replaySeeds(String release, int... rareSeeds) throws Exception {
         try (ReleasedSimulator simulator = ReleasedSimulator.unpack(release, jars)) {
-            for (int seed : IntStream.concat(IntStream.range(FIRST_SEED, FIRST_SEED + SEEDS), IntStream.of(rareSeed))
+            for (int seed : IntStream.concat(IntStream.range(FIRST_SEED, FIRST_SEED + SEEDS), IntStream.of(rareSeeds))
                     .distinct()
                     .toArray()) {
                 List<Step> steps = simulator.transcriptOf(seed);
                 assertThat(steps).isNotEmpty();
-                replay(steps, seed, release.equals(FIRST));
+                replay(steps, seed, release);
             }
         }
     }
 
     /** One member starts whenever the release's did, and another takes over the release's rows at random points. */
-    private static void replay(List<Step> steps, int seed, boolean firstRelease) {
+    private static void replay(List<Step> steps, int seed, String release) {
+        boolean firstRelease = release.equals(FIRST);
         Random random = new Random(seed);
         MemoryStore released = new MemoryStore();
         Member twin = new Member(released);
@@ -88,9 +107,9 @@ class ReleasedSeedsTest {
                 List<RegistryReply> replies = member.registry.apply(step.position(), command);
                 member.written.addAll(step.writes().changes());
                 member.written.forEach(change -> assertSameRows(change, member.rows, released, firstRelease, where));
-                if (!firstRelease) {
+                if (release.equals(LAST)) {
                     boolean sameJobs = member.equals(twin) || !jobsAreFresher;
-                    assertSameMessages(step, command, replies, sameJobs, where);
+                    assertSameMessages(step, command, replies, member.equals(twin), sameJobs, where);
                 }
             }
         }
@@ -204,9 +223,14 @@ class ReleasedSeedsTest {
         return bytes == null ? "absent" : HEX.formatHex(bytes);
     }
 
-    /** The second release's servers run beside this build's, so an answer may differ only in its wording, and in what no row holds. */
+    /** The last release's servers run beside this build's, so an answer may differ only in its wording, and in what no row holds. */
     private static void assertSameMessages(
-            Step step, Command command, List<RegistryReply> replies, boolean sameJobs, Supplier<String> where) {
+            Step step,
+            Command command,
+            List<RegistryReply> replies,
+            boolean isTwin,
+            boolean sameJobs,
+            Supplier<String> where) {
         assertThat(bytesOf(command::write)).as(where).isEqualTo(step.command().bytes());
         for (int i = 0; i < replies.size(); i++) {
             byte[] bytes = step.replies().get(i).bytes();
@@ -214,11 +238,12 @@ class ReleasedSeedsTest {
             assertThat(bytesOf(out -> RegistryCodec.writeReply(theirs, out)))
                     .as(where)
                     .isEqualTo(bytes);
-            // Whether a view is sent whole depends on when the member started.
-            RegistryReply ours =
-                    replies.get(i) instanceof RegistryReply.Pulse pulse && theirs instanceof RegistryReply.Pulse sent
-                            ? pulse.withView(sent.view(), pulse.sought(), pulse.tokensVersion())
-                            : replies.get(i);
+            // Whether a view is sent whole, and when the lookouts are worked out anew, depends on when the member
+            // started.
+            RegistryReply ours = replies.get(i) instanceof RegistryReply.Pulse pulse
+                            && theirs instanceof RegistryReply.Pulse sent
+                    ? pulse.withView(sent.view(), isTwin ? pulse.sought() : sent.sought(), pulse.tokensVersion())
+                    : replies.get(i);
             switch (theirs) {
                 case RegistryReply.Done _,
                         RegistryReply.Time _,

@@ -1,8 +1,8 @@
 import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.registry.command.Command;
 import io.streamlift.registry.kv.Cursor;
 import io.streamlift.registry.kv.Family;
 import io.streamlift.registry.kv.MemoryStore;
-import io.streamlift.registry.state.Command;
 import io.streamlift.registry.state.Registry;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
