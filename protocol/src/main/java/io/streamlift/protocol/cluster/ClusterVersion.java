@@ -5,13 +5,14 @@ package io.streamlift.protocol.cluster;
  * effects, so each command in its log is applied under the rules of the cluster's version at that point, however late it is replayed.
  *
  * <p>A build serves two adjacent versions, and writes, sends and applies everything in the cluster's. So builds can be mixed, and
- * exchanged in either direction, until the operator raises that version.
+ * exchanged in either direction, until the operator raises that version. An older cluster is restarted as a whole, and the first command
+ * of the new build then raises its version to {@link #CURRENT}.
  */
 public final class ClusterVersion {
-    /** The first release, fc342921. No later build serves it: the first command that one logs raises it to {@link #SECOND}. */
+    /** The first release, fc342921. No later build serves it. */
     public static final int FIRST = 1;
 
-    /** The second release, 70ac8b2b. It is the first that a cluster can leave by a rolling upgrade. */
+    /** The second release, 70ac8b2b. This build only replays its log. */
     public static final int SECOND = 2;
 
     /** The third release, 8f5231ee. */

@@ -7,6 +7,7 @@ import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.protocol.registry.PeerCut;
 import io.streamlift.protocol.registry.Readiness;
 import io.streamlift.protocol.registry.RegistryReply.MissedLeaders;
+import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.RecordCounts;
@@ -96,7 +97,7 @@ public final class Availability {
 
     /** A retired node never returns, so its report is heeded only if its peers have another way to end it. */
     private boolean isDown(NodeEntry node) {
-        return !node.isUp() && (!node.isRetired() || nodes.canCatchUpWithoutLeaders());
+        return !node.isUp() && !(node.isRetired() && nodes.replays(OldRule.LAG_ENDS_WITH_ITS_LEADER));
     }
 
     private Readiness of(int node, BitSet behindDownPeer) {

@@ -6,6 +6,9 @@ import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.NodeRequest.Boot;
 import io.streamlift.protocol.registry.NodeRequest.Heartbeat;
 import io.streamlift.protocol.registry.WitnessSet;
+import io.streamlift.registry.replay.FirstReleaseWitnesses;
+import io.streamlift.registry.replay.OldRule;
+import io.streamlift.registry.replay.SecondReleaseVouch;
 import io.streamlift.registry.table.DiskEvidence;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
@@ -108,7 +111,7 @@ final class DiskVerification {
      */
     private int bootToReach(NodeEntry node, DiskWatermark disk) {
         UnverifiedDisk copy = node.disk.unverified;
-        return tables.globals.hasThirdVersion()
+        return !tables.globals.replays(OldRule.COPIES_DISPLACE_ORIGINALS)
                         && copy != null
                         && copy.isSupersededBy(disk)
                         && node.witnessedPosition == copy.found().position()
@@ -201,7 +204,7 @@ final class DiskVerification {
 
     /** Notes a request to start, whatever its answer will be. */
     void asked(NodeEntry node, Boot boot) {
-        if (tables.globals.isFirstRelease()) {
+        if (tables.globals.replays(OldRule.ADMITTED_AT_BOOT)) {
             return;
         }
         DiskEvidence disk = nodes.edit(node.id()).disk;
@@ -211,7 +214,7 @@ final class DiskVerification {
             disk.firstAskedMillis = tables.globals.nowMillis;
         }
         disk.lastAskedMillis = tables.globals.nowMillis;
-        if (!tables.globals.hasThirdVersion()) {
+        if (tables.globals.replays(OldRule.TESTIMONY_STANDS)) {
             noteLostFile(node, boot);
         }
     }
@@ -223,12 +226,13 @@ final class DiskVerification {
     }
 
     private UUID processOf(Boot boot) {
-        return tables.globals.hasThirdVersion() ? boot.process() : boot.attempt();
+        return tables.globals.replays(OldRule.VOUCHES_BY_ATTEMPT) ? boot.attempt() : boot.process();
     }
 
     /** The last boot is being given out again. A process that takes it over from one that never began takes over no vouch. */
     void repeating(NodeEntry node, Boot boot) {
-        if (tables.globals.hasThirdVersion() && !node.process().equals(boot.process())) {
+        if (!tables.globals.replays(OldRule.VOUCHES_BY_ATTEMPT)
+                && !node.process().equals(boot.process())) {
             nodes.edit(node.id()).bootedMillis = tables.globals.nowMillis;
             node.disk.bootedProcess = boot.process();
             node.disk.vouchedBoot = 0;
@@ -241,7 +245,7 @@ final class DiskVerification {
      */
     @Nullable
     String obstacle(NodeEntry node, Boot boot, boolean whole) {
-        if (tables.globals.hasThirdVersion()) {
+        if (!tables.globals.replays(OldRule.TESTIMONY_STANDS)) {
             noteLostFile(node, boot);
             nodes.edit(node.id()).disk.restartPosition = tables.globals.position;
             // This disk may know more than the one that it testified from.
@@ -259,7 +263,7 @@ final class DiskVerification {
             nodes.edit(node.id()).closedPanel = node.panel.version();
             node.testified = NodeList.EMPTY;
             node.disk.holders = NodeList.EMPTY;
-            node.disk.closedMillis = tables.globals.isFirstRelease() ? 0 : tables.globals.nowMillis;
+            node.disk.closedMillis = tables.globals.replays(OldRule.ADMITTED_AT_BOOT) ? 0 : tables.globals.nowMillis;
             closed.set(node.id());
         }
         NodeList unheard = testimonies.unheard(node);
@@ -276,7 +280,7 @@ final class DiskVerification {
 
     /** Were a copy booted beside such an original, each disk would come to have what the other lacks, and both would count as old. */
     private boolean mayDisplaceAServingOriginal(NodeEntry node, Boot boot, NodeList unheard) {
-        return tables.globals.hasThirdVersion()
+        return !tables.globals.replays(OldRule.COPIES_DISPLACE_ORIGINALS)
                 && !boot.address().equals(node.info.address())
                 && !node.awaitsTestimony()
                 && !node.disk.askerVouched
@@ -287,9 +291,9 @@ final class DiskVerification {
                                 >= panel.needed());
     }
 
-    /** To be called once the boot is issued. The first release chose witnesses only then, by the new process's zone and health. */
+    /** To be called once the boot is issued. */
     void booted(NodeEntry node) {
-        if (tables.globals.isFirstRelease()) {
+        if (tables.globals.replays(OldRule.ADMITTED_AT_BOOT)) {
             admit(node);
         }
     }
@@ -300,7 +304,7 @@ final class DiskVerification {
             node.vouchedSinceBoot = node.boot + 1;
         }
         DiskEvidence disk = node.disk;
-        if (tables.globals.hasThirdVersion()) {
+        if (!tables.globals.replays(OldRule.VOUCHES_BY_ATTEMPT)) {
             disk.bootedProcess = boot.process();
         }
         if (disk.askerVouched) {
@@ -308,7 +312,7 @@ final class DiskVerification {
             disk.vouchedBoot = node.boot + 1;
         }
         DiskWatermark found = diskOf(node, boot);
-        if (tables.globals.hasThirdVersion()
+        if (!tables.globals.replays(OldRule.VOUCHES_BY_ATTEMPT)
                 && (disk.unproven == null || isProven(node) || found.boot() <= disk.unproven.boot())) {
             disk.unproven = found;
         }
@@ -319,7 +323,7 @@ final class DiskVerification {
         if (disk.vouchedBoot == node.boot + 1 && !node.bootedCompared) {
             noteVouch(disk, tables.globals.nowMillis);
         }
-        if (tables.globals.isFirstRelease()) {
+        if (tables.globals.replays(OldRule.ADMITTED_AT_BOOT)) {
             return;
         }
         if (!needsTestimony(node)) {
@@ -339,7 +343,7 @@ final class DiskVerification {
     /** Takes the latest heartbeat of a node whose disk is not known to be old. */
     void heard(Heartbeat beat) {
         NodeEntry node = nodes.edit(beat.disk().node());
-        if (tables.globals.hasThirdVersion() && node.isPanelClosed() && !node.awaitsTestimony()) {
+        if (!tables.globals.replays(OldRule.TESTIMONY_STANDS) && node.isPanelClosed() && !node.awaitsTestimony()) {
             // A process that asked to take this one's place has testified in its name.
             withdrawTestimony(node.id());
         }
@@ -356,33 +360,24 @@ final class DiskVerification {
      * then. It covers only those that are running or starting, and returns their nodes.
      */
     List<NodeEntry> vouch(long beforeMillis) {
+        if (tables.globals.replays(OldRule.VOUCHES_BY_ATTEMPT)) {
+            return SecondReleaseVouch.apply(tables, beforeMillis, this::isStarting);
+        }
         List<NodeEntry> covered = new ArrayList<>();
         for (NodeEntry node : nodes.all()) {
             DiskEvidence disk = nodes.edit(node.id()).disk;
             boolean askerRuns = disk.asker.equals(node.process());
             boolean bootedBefore =
                     node.bootedMillis < beforeMillis || (askerRuns && disk.firstAskedMillis < beforeMillis);
-            if (tables.globals.hasThirdVersion()) {
-                if (bootedBefore && node.mayBeRunning(tables.globals.nowMillis)) {
-                    disk.vouchedBoot = node.boot;
-                    if (!isProven(node)) {
-                        noteVouch(disk, node.bootedMillis);
-                    }
-                }
-                disk.askerVouched |= isStarting(node) && disk.firstAskedMillis < beforeMillis;
-                if ((isStarting(node) && disk.askerVouched)
-                        || (node.mayBeRunning(tables.globals.nowMillis) && disk.vouchedBoot == node.boot)) {
-                    covered.add(node);
-                }
-                continue;
-            }
-            if (bootedBefore) {
+            if (bootedBefore && node.mayBeRunning(tables.globals.nowMillis)) {
                 disk.vouchedBoot = node.boot;
+                if (!isProven(node)) {
+                    noteVouch(disk, node.bootedMillis);
+                }
             }
-            disk.askerVouched |= !askerRuns && disk.firstAskedMillis < beforeMillis;
-            if (isStarting(node)
-                    ? disk.askerVouched
-                    : node.mayBeRunning(tables.globals.nowMillis) && disk.vouchedBoot == node.boot) {
+            disk.askerVouched |= isStarting(node) && disk.firstAskedMillis < beforeMillis;
+            if ((isStarting(node) && disk.askerVouched)
+                    || (node.mayBeRunning(tables.globals.nowMillis) && disk.vouchedBoot == node.boot)) {
                 covered.add(node);
             }
         }
@@ -467,7 +462,7 @@ final class DiskVerification {
 
     private void admit(NodeEntry node) {
         UnverifiedDisk disk = node.disk.unverified;
-        if (tables.globals.hasThirdVersion() && disk != null && !testimonies.suffice(node)) {
+        if (!tables.globals.replays(OldRule.TESTIMONY_STANDS) && disk != null && !testimonies.suffice(node)) {
             OwedTestimony owed = new OwedTestimony(node.closedPanel, testimonies.uncounted(node), disk);
             setOwed(node, Stream.concat(node.disk.owed.stream(), Stream.of(owed)));
         }
@@ -494,7 +489,7 @@ final class DiskVerification {
 
     private boolean isWorthWaitingFor(NodeEntry witness, NodeEntry owner, boolean whole) {
         long now = tables.globals.nowMillis;
-        if (tables.globals.isFirstRelease()) {
+        if (tables.globals.replays(OldRule.ADMITTED_AT_BOOT)) {
             return FirstReleaseWitnesses.waitedFor(witness, whole, now);
         }
         return now - owner.disk.closedMillis < TESTIMONY_PATIENCE_MILLIS
@@ -541,7 +536,7 @@ final class DiskVerification {
         }
         DiskEvidence evidence = nodes.edit(node.id()).disk;
         // Events from before the last admitted boot are settled, and the disk need not be long enough for them.
-        boolean isSettled = tables.globals.hasThirdVersion()
+        boolean isSettled = !tables.globals.replays(OldRule.TESTIMONY_STANDS)
                 && evidence.unverified != null
                 && disk.boot() < evidence.unverified.witnessedBoot();
         boolean mustHandBack = testimony.holdsEvents() && !isSettled;

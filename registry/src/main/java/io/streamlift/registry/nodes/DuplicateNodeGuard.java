@@ -4,6 +4,7 @@ import static io.streamlift.registry.command.Rejection.require;
 
 import io.streamlift.protocol.registry.NodeRequest.Boot;
 import io.streamlift.protocol.registry.NodeRequest.Heartbeat;
+import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.Claim;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
@@ -87,11 +88,11 @@ final class DuplicateNodeGuard {
                                 peer.isUp() && !peer.health.unreachable().contains(holder.id()));
     }
 
-    /** Before the third cluster version, every node pings each that is down. */
     private Stream<NodeEntry> lookoutsOf(NodeEntry holder) {
         Lookouts lookouts = new Lookouts(nodes, tables.census);
         return nodes.all().stream()
-                .filter(peer -> !tables.globals.hasThirdVersion() || lookouts.looksFor(peer, holder));
+                .filter(peer ->
+                        tables.globals.replays(OldRule.EVERY_NODE_LOOKS_OUT) || lookouts.looksFor(peer, holder));
     }
 
     /**

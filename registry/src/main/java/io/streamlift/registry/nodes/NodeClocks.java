@@ -2,10 +2,10 @@ package io.streamlift.registry.nodes;
 
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.registry.ClockReport;
-import io.streamlift.protocol.registry.NodeRequest.CompareClocks;
 import io.streamlift.protocol.registry.NodeRequest.GetClock;
 import io.streamlift.protocol.registry.NodeRequest.ReportClock;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.registry.replay.FirstReleaseBounds;
 import io.streamlift.registry.table.Globals;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Stores each node's age clock for its next boot, and finds the nodes whose time of day is far off. */
 public final class NodeClocks {
-    /** The first release ignored a vote that took longer to arrive. */
-    private static final long MAX_VOTE_DELAY_MILLIS = 3_000;
-
     /** A node pings so many of those that follow it, and so knows their timers. */
     private static final int SUCCESSORS = 4;
 
@@ -41,7 +38,7 @@ public final class NodeClocks {
         if (nodes.exists(request.node())
                 && nodes.get(request.node()).boot == request.report().boot()) {
             NodeEntry node = nodes.edit(request.node());
-            if (globals.hasThirdVersion() && node.clockReport.boot() != node.boot) {
+            if (node.clockReport.boot() != node.boot) {
                 replacedAgeMillis = lastOf(node).ageMillis();
             }
             node.clockReport = request.report();
@@ -88,24 +85,6 @@ public final class NodeClocks {
         long agreeing =
                 Arrays.stream(skews).filter(skew -> isClose(skew, median)).count();
         return 2 * agreeing > skews.length ? median : 0;
-    }
-
-    /** Applies a vote from a log of the first release, with the effects on the stored state that it had there. */
-    public void replay(CompareClocks vote, long leader) {
-        if (!nodes.exists(vote.node())
-                || (vote.leader() != leader && vote.leader() != 0)
-                || Math.abs(vote.registryMillis() - globals.timerMillis) > MAX_VOTE_DELAY_MILLIS) {
-            return;
-        }
-        if (vote.earliestMillis() != 0 || vote.latestMillis() != 0) {
-            globals.heardAheadMillis = 0;
-            globals.agreedAheadMillis = vote.latestMillis() - globals.nowMillis;
-        } else {
-            globals.heardAheadMillis = Math.max(globals.heardAheadMillis, vote.wallMillis() - globals.nowMillis);
-        }
-        if (vote.confirmed()) {
-            globals.reachedMillis = vote.earliestMillis();
-        }
     }
 
     /** The timer that was last reported by one of the running nodes that follow this one in the ring of ids. */

@@ -9,6 +9,7 @@ import io.streamlift.registry.placement.HotSlotHistory;
 import io.streamlift.registry.placement.HotSlots;
 import io.streamlift.registry.placement.Placement;
 import io.streamlift.registry.placement.SlotTables;
+import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Restarts;
@@ -38,7 +39,7 @@ public final class NodeLifecycle {
 
     public void tick() {
         long now = tables.globals.nowMillis;
-        if (tables.globals.isFirstRelease() || !isFilling(now)) {
+        if (tables.globals.replays(OldRule.SLOTS_DEALT_AT_ONCE) || !isFilling(now)) {
             dealOwedSlots();
         }
         for (NodeEntry node : nodes.all()) {
@@ -73,7 +74,10 @@ public final class NodeLifecycle {
 
     /** To be called before the node is given its next boot. */
     void restarting(NodeEntry node) {
-        if (nodes.hasThirdVersion() && node.boot > 0 && !node.farewell && !Restarts.isSteady(node, tables.globals)) {
+        if (!nodes.replays(OldRule.CRASH_LOOPS_UNNOTICED)
+                && node.boot > 0
+                && !node.farewell
+                && !Restarts.isSteady(node, tables.globals)) {
             nodes.setRestarts(node.id(), node.restarts.plus(node.bootedMillis, tables.globals));
         }
     }
@@ -143,9 +147,9 @@ public final class NodeLifecycle {
                 .map(node -> node.traffic)
                 .toList());
         // A node that is only restarting keeps its share, or the rebalance would empty it.
-        Placement among = nodes.hasThirdVersion()
-                ? nodes.placement(node -> nodes.takesStreamsWhileUp(node) && !nodes.isOverdue(node.id()))
-                : nodes.placement();
+        Placement among = nodes.replays(OldRule.WAVES_GO_BY_WHO_IS_UP)
+                ? nodes.placement()
+                : nodes.placement(node -> nodes.takesStreamsWhileUp(node) && !nodes.isOverdue(node.id()));
         setSlots(SlotTables.spread(nodes.slots(), among, heat, bulk(among)));
     }
 
@@ -165,12 +169,13 @@ public final class NodeLifecycle {
         nodes.edit(id).downMillis = tables.globals.nowMillis;
         nodes.setState(id, NodeInfo.State.RETIRED);
         nodes.edit(id).lossViewVersion = tables.globals.viewVersion;
-        nodes.edit(id).retiredViewVersion = tables.globals.isFirstRelease() ? 0 : tables.globals.viewVersion;
-        if (nodes.hasThirdVersion()) {
+        nodes.edit(id).retiredViewVersion =
+                tables.globals.replays(OldRule.NODE_HISTORY_UNKEPT) ? 0 : tables.globals.viewVersion;
+        if (!nodes.replays(OldRule.RETIRED_NODES_FORGOTTEN)) {
             nodes.edit(id).disk.witnessesKeepEvents = true;
             nodes.edit(id).disk.unprovenPeers = SoleCopies.peersThatNeed(nodes, id);
         }
-        if (nodes.hasThirdVersion() && !nodes.get(id).isPanelClosed()) {
+        if (!nodes.replays(OldRule.RETIRED_NODES_FORGOTTEN) && !nodes.get(id).isPanelClosed()) {
             nodes.edit(id).testified = NodeList.EMPTY;
         }
         tables.drops.removeAll(id);

@@ -2,6 +2,7 @@ package io.streamlift.registry.nodes;
 
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.NodeHealth;
+import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Shape;
@@ -227,14 +228,17 @@ public final class SoleCopies {
             boolean replacesIt = replacesWitnesses(owner) && !isPassedOver(owner);
             witnessed += replacesIt ? 0 : streams;
             witnessPending |= replacesIt;
-        } else if (quorum.size() == 1 && nodes.hasThirdVersion() && Testimonies.mayBeAsked(node, owner)) {
+        } else if (quorum.size() == 1
+                && !nodes.replays(OldRule.TESTIMONY_STANDS)
+                && Testimonies.mayBeAsked(node, owner)) {
             spareWitnessOf.add(owner);
         }
     }
 
     /** The last report of a peer that has just been vouched for may be from before that. */
     private static boolean isNeededBy(NodeTable nodes, int node, NodeEntry peer) {
-        boolean isVouchedFor = nodes.hasThirdVersion() && peer.isUp() && peer.disk.vouchedBoot == peer.boot;
+        boolean isVouchedFor =
+                !nodes.replays(OldRule.VOUCHES_BY_ATTEMPT) && peer.isUp() && peer.disk.vouchedBoot == peer.boot;
         return !isVouchedFor && needsWordOf(node, peer);
     }
 
@@ -272,7 +276,7 @@ public final class SoleCopies {
      * hears of the retirement, its next boot makes it need the retired disk: see {@link RetirementCheck#part}.
      */
     private boolean isPassedOver(NodeEntry peer) {
-        return byForce && nodes.hasThirdVersion() && peer.isUnanswered();
+        return byForce && !nodes.replays(OldRule.FORCE_AWAITS_EVERY_PEER) && peer.isUnanswered();
     }
 
     /** Nodes that fail together all look up and proven for some seconds, and longer if their heartbeats are late. */

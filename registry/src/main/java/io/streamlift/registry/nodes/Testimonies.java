@@ -2,6 +2,7 @@ package io.streamlift.registry.nodes;
 
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.WitnessSet;
+import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.UnverifiedDisk;
@@ -69,7 +70,10 @@ public final class Testimonies {
 
     /** The witnesses of a retired node that have yet to say how far its journal came, by which a recovery judges its copies. */
     public static NodeList owingLastWord(NodeTable nodes, NodeEntry owner) {
-        return nodes.hasThirdVersion() && owner.isRetired() && !owner.farewell && !owner.isPanelClosed()
+        return !nodes.replays(OldRule.RETIRED_NODES_FORGOTTEN)
+                        && owner.isRetired()
+                        && !owner.farewell
+                        && !owner.isPanelClosed()
                 ? owner.panel
                         .members()
                         .union(owner.formerPanel.members())
@@ -77,13 +81,13 @@ public final class Testimonies {
                 : NodeList.EMPTY;
     }
 
-    /** Whether it has restarted since the owner last reported all of its journal. Never so before the third version. */
+    /** Whether it has restarted since the owner last reported all of its journal. */
     static boolean hasRestarted(NodeEntry witness, NodeEntry owner) {
         return witness.disk.restartPosition > reportedPositionOf(owner);
     }
 
     private NodeList counted(NodeEntry owner) {
-        return nodes.hasThirdVersion() ? credibleAmong(owner, owner.testified) : owner.testified;
+        return nodes.replays(OldRule.TESTIMONY_STANDS) ? owner.testified : credibleAmong(owner, owner.testified);
     }
 
     NodeList credibleAmong(NodeEntry owner, NodeList members) {

@@ -2,6 +2,7 @@ package io.streamlift.registry.nodes;
 
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.WitnessSet;
+import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Shape;
@@ -92,7 +93,7 @@ public final class UnfencedQuorum {
     /** The retired nodes that pass the test may have acknowledged appends until now, so the wait for their retries begins again. */
     static void mayHaveServedUntilNow(Tables tables, Predicate<NodeEntry> test) {
         for (NodeEntry node : tables.nodes.all()) {
-            if (tables.globals.hasThirdVersion()
+            if (!tables.globals.replays(OldRule.RETIRED_NODES_FORGOTTEN)
                     && !node.farewell
                     && node.knownViewVersion < node.retiredViewVersion
                     && test.test(node)) {

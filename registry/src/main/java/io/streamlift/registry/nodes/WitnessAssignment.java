@@ -2,6 +2,8 @@ package io.streamlift.registry.nodes;
 
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.WitnessSet;
+import io.streamlift.registry.replay.FirstReleaseWitnesses;
+import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Tables;
@@ -67,7 +69,7 @@ final class WitnessAssignment {
 
     private NodeList chooseFit(NodeEntry node) {
         IntPredicate fit = id -> isFit(nodes.get(id), node);
-        return tables.globals.isFirstRelease()
+        return tables.globals.replays(OldRule.ADMITTED_AT_BOOT)
                 ? FirstReleaseWitnesses.choose(nodes, node, fit)
                 : nodes.ring().witnessesOf(node.id(), fit, WitnessSet.MAX_MEMBERS);
     }

@@ -9,6 +9,7 @@ import io.streamlift.registry.command.Rejection;
 import io.streamlift.registry.nodes.NodeLifecycle;
 import io.streamlift.registry.nodes.RetirementCheck;
 import io.streamlift.registry.nodes.SoleCopies;
+import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Tables;
@@ -74,7 +75,7 @@ final class ClusterCommands {
         }
         if (!request.acceptDataLoss()) {
             nodes.setUnvouched(node.id(), dependents.unvouched());
-            node.disk.vouchCanStandIn = tables.globals.hasThirdVersion();
+            node.disk.vouchCanStandIn = !tables.globals.replays(OldRule.VOUCHES_BY_ATTEMPT);
             departures.part(node, dependents.partners());
         }
         lifecycle.retire(node.id());

@@ -1,7 +1,6 @@
 package io.streamlift.registry.state;
 
 import io.streamlift.protocol.Limits;
-import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest.ListByPrefix;
 import io.streamlift.protocol.registry.AdminRequest.ListStreams;
@@ -102,7 +101,7 @@ final class ClusterReports {
         Rejection.require(nodes.exists(node) && nodes.isUp(node), "the node is not up");
         Availability availability = new Availability(nodes, tables.census);
         RegistryReply missed = availability.missedLeaders(node, tables.census);
-        if (missed != null && nodes.get(node).versions.newest() >= ClusterVersion.THIRD) {
+        if (missed != null) {
             return missed;
         }
         Readiness readiness = availability.ofStarting(node);

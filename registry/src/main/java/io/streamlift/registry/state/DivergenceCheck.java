@@ -1,26 +1,21 @@
 package io.streamlift.registry.state;
 
-import io.streamlift.protocol.cluster.ClusterVersion;
-import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.NodeRequest.Heartbeat;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.command.StateDigest;
+import io.streamlift.registry.replay.OldRule;
+import io.streamlift.registry.replay.SecondReleaseDivergence;
 import io.streamlift.registry.table.Meta;
 import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.Tables;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Stops a member whose state differs from that of the leader, from which clients were answered. Ticks extend a chain of digests on
  * every member, and the leader logs its latest with each command.
- *
- * <p>The second release logs no digest, and is the one that let members diverge. Until the cluster is finalized, the heartbeats in the
- * log show instead how the leader answered.
  *
  * <p>A digest covers decoded values and not rows, since members that took over the first release's rows at different positions hold the
  * same state in different bytes. See journal/registry-digest.md.
@@ -31,12 +26,8 @@ final class DivergenceCheck {
     /** A pass over 38 million records takes about four hours. Their number is in every digest. */
     static final int RECORDS_PER_DIGEST = 1024;
 
-    private record Refusal(int boot, long position) {}
-
     private final Tables tables;
-
-    /** By node, the first heartbeat of a boot that is not the current one here. It is not stored, since the next two show the same. */
-    private final Map<Integer, Refusal> refusals = new HashMap<>();
+    private final SecondReleaseDivergence beforeDigests;
 
     private volatile StateDigest latest = StateDigest.NONE;
     private long dueMillis;
@@ -44,6 +35,7 @@ final class DivergenceCheck {
 
     DivergenceCheck(Tables tables) {
         this.tables = tables;
+        beforeDigests = new SecondReleaseDivergence(tables);
         tables.meta.load(Meta.Kind.DIGEST, in -> {
             latest = StateDigest.read(in);
             dueMillis = in.varlong();
@@ -65,16 +57,9 @@ final class DivergenceCheck {
         }
     }
 
-    /** Takes a heartbeat of a boot that is not current here. Its sender echoes the position of the last one that the leader accepted. */
+    /** Takes a heartbeat of a boot that is not current here. */
     void refused(Heartbeat beat) {
-        DiskWatermark disk = beat.disk();
-        if (tables.globals.clusterVersion != ClusterVersion.SECOND || !tables.nodes.exists(disk.node())) {
-            return;
-        }
-        Refusal first = refusals.get(disk.node());
-        if (first == null || first.boot() != disk.boot()) {
-            refusals.put(disk.node(), new Refusal(disk.boot(), tables.globals.position));
-        } else if (beat.registryPosition() > first.position()) {
+        if (beforeDigests.isShownBy(beat)) {
             throw differenceAt(beat.registryPosition());
         }
     }
@@ -85,7 +70,7 @@ final class DivergenceCheck {
     }
 
     void tick() {
-        if (!tables.globals.hasThirdVersion() || tables.globals.nowMillis < dueMillis) {
+        if (tables.globals.replays(OldRule.NO_DIGESTS) || tables.globals.nowMillis < dueMillis) {
             return;
         }
         WireWriter state = new WireWriter();

@@ -20,6 +20,7 @@ import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.command.Rejection;
 import io.streamlift.registry.nodes.UnfencedQuorum;
+import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
@@ -48,7 +49,9 @@ final class RecoveryCommands {
 
     /** A recovery that no node has checked. The logs of the first release have only such. */
     RegistryReply recover(Recover request) {
-        return recover(request, tables.globals.isFirstRelease() ? null : new CheckedRecovery(request, 0, 0, 0));
+        return recover(
+                request,
+                tables.globals.replays(OldRule.RECOVERIES_UNCHECKED) ? null : new CheckedRecovery(request, 0, 0, 0));
     }
 
     private RegistryReply recover(Recover request, @Nullable CheckedRecovery checked) {
@@ -80,7 +83,8 @@ final class RecoveryCommands {
             return new RegistryReply.Unavailable("a majority of the nodes of stream '" + stream
                     + "' has yet to report that it has stopped serving it");
         }
-        RegistryReply obstacle = tables.globals.hasThirdVersion() ? obstacleFromOldNodes(stream) : null;
+        RegistryReply obstacle =
+                tables.globals.replays(OldRule.RETIRED_NODES_FORGOTTEN) ? null : obstacleFromOldNodes(stream);
         if (obstacle != null) {
             return obstacle;
         }
@@ -201,7 +205,7 @@ final class RecoveryCommands {
     }
 
     RegistryReply markRestored(String prefix) {
-        requireThirdVersion();
+        requireRestoresRecorded();
         require(
                 tables.restoredPrefixes.add(prefix),
                 "too many restored prefixes await `streamlift stream confirm-reset --all`");
@@ -209,13 +213,13 @@ final class RecoveryCommands {
     }
 
     RegistryReply unmarkRestored() {
-        requireThirdVersion();
+        requireRestoresRecorded();
         tables.restoredPrefixes.clear();
         return new RegistryReply.Done("");
     }
 
     RegistryReply recordRestore(AdminRequest.RecordRestore request) {
-        requireThirdVersion();
+        requireRestoresRecorded();
         ForcedRecovery restore = request.restore();
         Row row = tables.records.current(request.stream());
         StreamRecord record = row.record();
@@ -230,8 +234,8 @@ final class RecoveryCommands {
         return record.recovery().equals(next) ? new Records(List.of(record)) : remember(request.stream(), row, next);
     }
 
-    private void requireThirdVersion() {
-        require(tables.globals.hasThirdVersion(), "this needs cluster version 3");
+    private void requireRestoresRecorded() {
+        require(!tables.globals.replays(OldRule.RESTORES_UNRECORDED), "this needs cluster version 3");
     }
 
     /** The new epoch keeps the quorum, as a change of retention does. A move is left for its leader to end. */

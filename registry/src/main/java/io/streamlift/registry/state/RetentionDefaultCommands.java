@@ -19,7 +19,7 @@ record RetentionDefaultCommands(RetentionDefaultTable table) {
 
     static final int MAX_OF_ONE_TOKEN = 100;
 
-    RetentionDefaults set(SetRetentionDefault request, boolean hasThirdVersion) {
+    RetentionDefaults set(SetRetentionDefault request, boolean mayBeAbsent) {
         RetentionDefault wanted = request.wanted();
         // An empty one would most likely come from a script's unset variable.
         require(!wanted.prefix().isEmpty(), "a default for retention needs a prefix that is not empty");
@@ -31,7 +31,7 @@ record RetentionDefaultCommands(RetentionDefaultTable table) {
         }
         if (request.action() == SetRetentionDefault.Action.REMOVE) {
             require(
-                    !hasThirdVersion
+                    mayBeAbsent
                             || table.all().stream()
                                     .anyMatch(each -> each.prefix().equals(wanted.prefix())),
                     "there is no default for retention with the prefix '" + wanted.prefix() + "'");

@@ -25,6 +25,7 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Ticket;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.command.Rejection;
+import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.Tables;
 import io.streamlift.registry.table.TicketTable;
@@ -72,7 +73,7 @@ final class Sequencer {
         if (used != null) {
             return used.reply();
         }
-        long delegate = tables.globals.hasThirdVersion() ? request.delegate() : 0;
+        long delegate = tables.globals.replays(OldRule.ONE_ORDER_OF_TICKETS) ? 0 : request.delegate();
         if (delegate != 0 && tables.tokens.get(delegate) == null) {
             return new RegistryReply.Unavailable("the request's token has been revoked");
         }
@@ -111,7 +112,7 @@ final class Sequencer {
 
     /** If another change has passed such a one, it meets a conflict, which tells its caller more. */
     private boolean isOrderedByVersion(Sequenced change) {
-        return tables.globals.hasThirdVersion()
+        return !tables.globals.replays(OldRule.ONE_ORDER_OF_TICKETS)
                 && change instanceof SetRetentionDefault set
                 && set.expectedVersion() != SetRetentionDefault.ANY_VERSION;
     }

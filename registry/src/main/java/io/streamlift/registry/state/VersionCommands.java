@@ -9,7 +9,7 @@ import io.streamlift.protocol.registry.RegistryReply.Done;
 import io.streamlift.protocol.wire.UnsupportedFormatException;
 import io.streamlift.registry.command.Command;
 import io.streamlift.registry.command.Rejection;
-import io.streamlift.registry.nodes.FirstReleaseBounds;
+import io.streamlift.registry.replay.FirstReleaseBounds;
 import io.streamlift.registry.table.Globals;
 import io.streamlift.registry.table.Tables;
 import java.util.List;
@@ -38,10 +38,18 @@ final class VersionCommands {
         leader = command.versions();
         if (globals.position == 0) {
             set(leader.newest());
-        } else if (globals.isFirstRelease() && !leader.equals(VersionRange.FIRST_RELEASE)) {
-            new FirstReleaseBounds(tables).upgrade();
-            set(ClusterVersion.SECOND);
+        } else if (globals.clusterVersion < leader.oldest()) {
+            takeOver();
         }
+    }
+
+    /**
+     * The cluster has been restarted as a whole on a build that does not serve its version. It goes straight to that build's own, which
+     * every earlier release refuses. Only the second and third releases went no further than the oldest that they served.
+     */
+    private void takeOver() {
+        new FirstReleaseBounds(tables).upgrade();
+        set(leader.oldest() == ClusterVersion.SECOND ? ClusterVersion.SECOND : leader.newest());
     }
 
     /** Without the registry's members, which only the server knows. */

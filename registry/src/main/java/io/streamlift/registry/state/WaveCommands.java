@@ -17,6 +17,7 @@ import io.streamlift.protocol.registry.WaveStatus.Kind;
 import io.streamlift.protocol.registry.WaveStatus.State;
 import io.streamlift.registry.command.Rejection;
 import io.streamlift.registry.nodes.NodeLifecycle;
+import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
@@ -144,7 +145,9 @@ final class WaveCommands {
 
     RegistryReply setState(long id, State state) {
         return withWave(id, wave -> {
-            if (state == State.CANCELLED && isFinishedDrainInForce(wave) && !tables.globals.isFirstRelease()) {
+            if (state == State.CANCELLED
+                    && isFinishedDrainInForce(wave)
+                    && !tables.globals.replays(OldRule.FINISHED_DRAINS_STAND)) {
                 var _ = undrain(nodes.get(wave.drained()).name());
             } else if (wave.state() != state) {
                 requireActive(wave);

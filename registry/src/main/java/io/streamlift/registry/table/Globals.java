@@ -3,6 +3,7 @@ package io.streamlift.registry.table;
 import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.wire.UnsupportedFormatException;
 import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.registry.replay.OldRule;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -68,17 +69,9 @@ public final class Globals {
         meta.load(Meta.Kind.GLOBALS, this::read);
     }
 
-    /**
-     * Whether the command being applied was logged by the first release. It must then have exactly the effects that it had there, so
-     * every rule that has changed since tests this.
-     */
-    public boolean isFirstRelease() {
-        return clusterVersion == ClusterVersion.FIRST;
-    }
-
-    /** Whether the rules and rows that came after the second release are in force. */
-    public boolean hasThirdVersion() {
-        return clusterVersion >= ClusterVersion.THIRD;
+    /** Whether the command being applied is from an old log, in which that rule held. It is never so for a command of this build. */
+    public boolean replays(OldRule rule) {
+        return rule.holdsAt(clusterVersion);
     }
 
     /** Whether the rules that came after the third release apply. */

@@ -7,6 +7,7 @@ import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.registry.replay.OldRule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -116,7 +117,7 @@ public final class MetadataTable {
                 ringKey,
                 out -> kept.forEach(each -> {
                     out.uuid(each.id());
-                    if (globals.hasThirdVersion()) {
+                    if (!globals.replays(OldRule.METADATA_IGNORES_LIMITS)) {
                         out.varint(each.keptUntilMillis());
                     }
                 }));

@@ -10,6 +10,7 @@ import io.streamlift.protocol.registry.PeerCut;
 import io.streamlift.registry.placement.Placement;
 import io.streamlift.registry.placement.Site;
 import io.streamlift.registry.placement.SlotTables;
+import io.streamlift.registry.replay.OldRule;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -86,9 +87,9 @@ public final class NodeTable {
         return isInTouchWith(quorum, id) && !get(id).restarts.isLoop();
     }
 
-    /** The nodes that it cannot reach, though the registry hears from them. No rule asked before the third version. */
+    /** The nodes that it cannot reach, though the registry hears from them. */
     public NodeList cutFrom(int id) {
-        if (!hasThirdVersion()) {
+        if (replays(OldRule.CUT_LINKS_UNNOTICED)) {
             return NodeList.EMPTY;
         }
         return get(id).health
@@ -100,7 +101,7 @@ public final class NodeTable {
     public boolean isInTouchWith(NodeList quorum, int id) {
         NodeEntry node = get(id);
         // A sole owner needs no peer to serve, and only one to be drained.
-        if (hasThirdVersion() && quorum.size() == 1 && quorum.contains(id)) {
+        if (!replays(OldRule.CUT_LINKS_UNNOTICED) && quorum.size() == 1 && quorum.contains(id)) {
             return node.isUp();
         }
         return node.isConnected()
@@ -109,13 +110,14 @@ public final class NodeTable {
                                 && node.health.unreachable().contains(peer)));
     }
 
-    public boolean hasThirdVersion() {
-        return globals.hasThirdVersion();
+    /** See {@link Globals#replays}. */
+    public boolean replays(OldRule rule) {
+        return globals.replays(rule);
     }
 
-    /** Whether its disk has room for appends, for every rule that gives it a stream or a duty. None asked before the third version. */
+    /** Whether its disk has room for appends, for every rule that gives it a stream or a duty. */
     public boolean takesAppends(int id) {
-        return !globals.hasThirdVersion() || get(id).health.takesAppends();
+        return globals.replays(OldRule.FULL_DISKS_UNNOTICED) || get(id).health.takesAppends();
     }
 
     /** Whether a move would stop a stream from taking appends, or adds nodes that are too full for it to take any. */
@@ -176,7 +178,9 @@ public final class NodeTable {
 
     /** The grace period is for a node that will come back by itself, and a full disk seldom does. */
     private long fullGraceMillis() {
-        return hasThirdVersion() ? Math.min(FULL_GRACE_MILLIS, globals.graceMillis) : globals.graceMillis;
+        return replays(OldRule.FULL_DISKS_UNNOTICED)
+                ? globals.graceMillis
+                : Math.min(FULL_GRACE_MILLIS, globals.graceMillis);
     }
 
     /** Such a member still votes and gives its streams away, but cannot stand in for one that dies. */
@@ -199,7 +203,7 @@ public final class NodeTable {
         index(new NodeEntry(token, predecessor == null ? id : predecessor.seat, info));
         viewChanged();
         ring = null;
-        edit(id).joinedViewVersion = globals.isFirstRelease() ? 0 : globals.viewVersion;
+        edit(id).joinedViewVersion = globals.replays(OldRule.NODE_HISTORY_UNKEPT) ? 0 : globals.viewVersion;
         return get(id);
     }
 
@@ -237,10 +241,6 @@ public final class NodeTable {
         edit(id).restarts = restarts;
     }
 
-    public boolean canCatchUpWithoutLeaders() {
-        return globals.hasThirdVersion();
-    }
-
     public void strikeFromLagging(int leader, int peer) {
         NodeEntry node = edit(leader);
         node.health = node.health.withLagging(node.health.lagging().filter(id -> id != peer));
@@ -251,9 +251,9 @@ public final class NodeTable {
         boolean wasLastResort = node.isLastResort();
         PeerCut cutBefore = node.health.cut();
         boolean tookAppends = takesAppends(id);
-        boolean hasFilled = health.full() && !node.health.full() && !globals.isFirstRelease();
+        boolean hasFilled = health.full() && !node.health.full() && !globals.replays(OldRule.NODE_HISTORY_UNKEPT);
         // Until a node has been through its replicas, only its last process knows who lags behind it.
-        node.health = health.audited() || !canCatchUpWithoutLeaders()
+        node.health = health.audited() || replays(OldRule.LAG_ENDS_WITH_ITS_LEADER)
                 ? health
                 : health.withLagging(health.lagging().union(node.health.lagging()));
         if (cutBefore == PeerCut.NONE && (health.cut() != PeerCut.NONE || hasFilled)) {

@@ -3,6 +3,7 @@ package io.streamlift.registry.work;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.placement.Placement;
+import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Shape;
 import java.util.HashMap;
@@ -164,8 +165,8 @@ final class Targets {
     }
 
     private boolean mayStayIn(NodeList quorum, int id) {
-        // Creations during a wave depend on this, so earlier versions' must replay as they ran.
-        return !(nodes.hasThirdVersion() && nodes.isOverdueIn(quorum, id)) && !avoidedAndFull.contains(id);
+        return (!nodes.isOverdueIn(quorum, id) || nodes.replays(OldRule.WAVES_GO_BY_WHO_IS_UP))
+                && !avoidedAndFull.contains(id);
     }
 
     private boolean canReplace(NodeList quorum, int leaving) {

@@ -10,6 +10,7 @@ import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.placement.Placement;
 import io.streamlift.registry.placement.SlotTables;
+import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.Meta;
 import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.NodeTable;
@@ -101,7 +102,7 @@ public final class Wave {
         range = NameRange.of(spec.selection());
         onto = new HashSet<>(spec.onto());
         nodes = tables.nodes;
-        moved = tables.globals.hasThirdVersion() ? 0 : UNCOUNTED;
+        moved = tables.globals.replays(OldRule.WAVES_KEEP_NO_ACCOUNT) ? UNCOUNTED : 0;
         pending = new RecordCounts(tables.meta, Meta.key(Meta.Kind.WAVE_TALLY, id));
         overruled = new RecordCounts(tables.meta, Meta.key(Meta.Kind.WAVE_OVERRULED, id));
         reached = new RecordCounts(tables.meta, Meta.key(Meta.Kind.WAVE_REACHED, id));

@@ -3,6 +3,7 @@ package io.streamlift.registry.work;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveStatus.Kind;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.RecordCounts;
 import io.streamlift.registry.table.RecordTable;
@@ -32,7 +33,7 @@ final class WaveCounter {
 
     /** Takes an upgrade that has just become the latest. */
     void begin(Wave upgrade) {
-        if (tables.globals.isFirstRelease()) {
+        if (tables.globals.replays(OldRule.WAVES_SWEPT_IN_ORDER)) {
             return;
         }
         upgrade.sweepsNode = upgrade.spec.selection().node() != null;
@@ -64,7 +65,7 @@ final class WaveCounter {
         List<Wave> due = waves.active().stream().filter(wave -> !wave.counted).toList();
         if (!due.isEmpty()) {
             sweep(
-                    tables.globals.isFirstRelease()
+                    tables.globals.replays(OldRule.WAVES_SWEPT_IN_ORDER)
                             ? due.getFirst()
                             : due.get(new SplittableRandom(tables.globals.position).nextInt(due.size())));
         }

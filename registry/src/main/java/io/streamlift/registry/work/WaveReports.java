@@ -7,6 +7,7 @@ import io.streamlift.protocol.registry.WaveEstimate;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.RecordTable;
@@ -152,7 +153,7 @@ public final class WaveReports {
                 })
                 .limit(NAMES_SHOWN)
                 .forEach(obstacles::add);
-        long slowed = nodes.hasThirdVersion() ? countNeedingSlowNodes(wave, targets) : 0;
+        long slowed = nodes.replays(OldRule.WAVES_KEEP_NO_ACCOUNT) ? 0 : countNeedingSlowNodes(wave, targets);
         if (slowed > 0) {
             obstacles.add(slowed + " streams may wait while they are written, since they need a node that is slow: "
                     + names(nodes, node -> isSlowTarget(wave, node)));

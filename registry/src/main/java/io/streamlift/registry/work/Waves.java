@@ -8,6 +8,7 @@ import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus.Kind;
 import io.streamlift.protocol.registry.WaveStatus.State;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.Meta;
 import io.streamlift.registry.table.RecordCounts;
 import io.streamlift.registry.table.Row;
@@ -257,7 +258,8 @@ public final class Waves {
             return usual;
         }
         NodeList goal = new Targets(tables.nodes, this).forWave(wave, stream, usual);
-        return goal.isEmpty() || (tables.globals.hasThirdVersion() && tables.nodes.awaitsTestimony(goal))
+        return goal.isEmpty()
+                        || (!tables.globals.replays(OldRule.NEW_STREAMS_MAY_WAIT) && tables.nodes.awaitsTestimony(goal))
                 ? usual
                 : goal;
     }
@@ -289,7 +291,9 @@ public final class Waves {
         long last = choiceFor(row.chosen(), quorum);
         if (ruler != null
                 && ruler.isActive()
-                && (last == 0 || !tables.globals.hasThirdVersion() || !ruler.isShort(stream, row.record()))) {
+                && (last == 0
+                        || tables.globals.replays(OldRule.WAVES_KEEP_NO_ACCOUNT)
+                        || !ruler.isShort(stream, row.record()))) {
             return row.withChosen(choiceFor(ruler.chosen, quorum));
         }
         return row.withChosen(last);

@@ -150,15 +150,11 @@ public final class WorkFinder {
     private Work drops() {
         int limit = Math.clamp(request.limit(), 1, MAX_READS);
         long nowMillis = tables.globals.nowMillis;
-        // Before the third cluster version, a node cannot say which pass is its first.
-        boolean firstPass = tables.globals.hasThirdVersion()
-                ? request.firstPass()
-                : nowMillis - tables.nodes.get(request.node()).bootedMillis < 2 * Limits.LEFT_COPY_MILLIS;
         List<LeftCopy> due = new ArrayList<>();
         Optional<StreamName> last = beside.read(() ->
                 Optional.ofNullable(tables.drops.scan(request.node(), request.after(), (stream, note) -> {
                     boolean ripe = nowMillis - note.sinceMillis() >= Limits.LEFT_COPY_MILLIS;
-                    boolean untold = !note.learnt() || firstPass;
+                    boolean untold = !note.learnt() || request.firstPass();
                     if (ripe || untold) {
                         due.add(new LeftCopy(
                                 stream, tables.records.stored(stream).record(), ripe, untold));

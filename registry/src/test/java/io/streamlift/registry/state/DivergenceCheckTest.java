@@ -7,7 +7,6 @@ import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.VersionRange;
-import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.WitnessSet;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireReader;
@@ -64,19 +63,19 @@ class DivergenceCheckTest {
     }
 
     @Test
-    void aDifferenceFromBeforeTheUpgradeIsFoundOnceTheClusterIsFinalized() {
+    void aDifferenceFromBeforeTheUpgradeIsFoundOnceThisBuildLeads() {
         Scene scene = new Scene(0);
         scene.versions = VersionRange.ofBuild(ClusterVersion.SECOND);
         scene.add();
         scene.add();
         follow(scene);
         tamper(DivergenceCheckTest::raisePanel);
-        scene.versions = ClusterVersion.SERVED;
         scene.pass(2_000);
         follow(scene);
         assertThat(scene.log).allMatch(command -> command.digest().equals(StateDigest.NONE));
 
-        scene.ask(new AdminRequest.FinalizeVersion(ClusterVersion.THIRD));
+        scene.nodes.forEach(node -> node.running = false);
+        scene.versions = ClusterVersion.SERVED;
         scene.pass(2_000);
 
         assertStops(scene);

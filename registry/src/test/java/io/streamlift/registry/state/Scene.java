@@ -56,6 +56,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A registry on an in-memory store, and pretend nodes that send heartbeats and do their jobs. */
 final class Scene {
@@ -83,7 +84,9 @@ final class Scene {
         List<WitnessSet.Closing> inquiries = List.of();
         List<DiskWatermark> witnessed = List.of(new DiskWatermark(NodeList.NOBODY, 0, 0));
         boolean whole;
-        VersionRange versions = ClusterVersion.SERVED;
+        /** Those of its build, or null if it runs the same as the registry. */
+        @Nullable
+        VersionRange versions;
 
         Node(UUID token, String name, String zone) {
             this.token = token;
@@ -155,7 +158,7 @@ final class Scene {
                 node.whole,
                 node.witnessed,
                 NodeList.EMPTY,
-                node.versions);
+                node.versions != null ? node.versions : versions);
     }
 
     Booted start(Node node) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.streamlift.protocol.cluster.ClusterVersion;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.registry.AdminRequest.FinalizeVersion;
 import io.streamlift.protocol.registry.AdminRequest.GetVersions;
@@ -15,6 +16,8 @@ import io.streamlift.registry.table.Tables;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A cluster at this build's version, whose registry has been restarted on the next release. */
 class VersionCommandsTest {
@@ -93,6 +96,25 @@ class VersionCommandsTest {
                         .versions()
                         .cluster())
                 .isEqualTo(NEXT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "2, 2", "2, 3"})
+    void aClusterThatIsTooOldToRollGoesStraightToThisBuildsVersionAndStopsItsOldNodes(int oldest, int newest) {
+        Scene old = new Scene(0);
+        old.versions = new VersionRange(oldest, oldest);
+        Scene.Node node = old.add();
+        node.versions = new VersionRange(oldest, newest);
+        old.start(node);
+
+        old.versions = ClusterVersion.SERVED;
+
+        assertThat(old.rejection(old.heartbeatOf(node, NodeList.EMPTY, false, true)))
+                .contains("start the newer release");
+        node.versions = ClusterVersion.SERVED;
+        node.running = false;
+        old.pass(3_000);
+        assertThat(old.start(node).clusterVersion()).isEqualTo(ClusterVersion.CURRENT);
     }
 
     private void finalizeVersion() {

@@ -1,4 +1,4 @@
-package io.streamlift.registry.nodes;
+package io.streamlift.registry.replay;
 
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.WitnessSet;
@@ -9,11 +9,11 @@ import java.util.Optional;
 import java.util.function.IntPredicate;
 
 /** The first release's rules for witnesses. A log that it wrote must be replayed under them, so they never change. */
-final class FirstReleaseWitnesses {
+public final class FirstReleaseWitnesses {
     private FirstReleaseWitnesses() {}
 
     /** It kept the members that were fit, and added others from as many zones as it could, and else the next by id. */
-    static NodeList choose(NodeTable nodes, NodeEntry node, IntPredicate fit) {
+    public static NodeList choose(NodeTable nodes, NodeEntry node, IntPredicate fit) {
         NodeList chosen = node.panel.members().filter(fit);
         while (chosen.size() < WitnessSet.MAX_MEMBERS) {
             NodeList taken = chosen.union(NodeList.of(node.id()));
@@ -32,7 +32,7 @@ final class FirstReleaseWitnesses {
     }
 
     /** A boot waited for as long as it took, but for no retired witness. If its machine had not rebooted, it waited only for those that ran. */
-    static boolean waitedFor(NodeEntry witness, boolean whole, long nowMillis) {
+    public static boolean waitedFor(NodeEntry witness, boolean whole, long nowMillis) {
         return !witness.isRetired() && (!whole || witness.mayBeRunning(nowMillis));
     }
 }

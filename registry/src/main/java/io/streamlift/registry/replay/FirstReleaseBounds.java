@@ -1,6 +1,7 @@
-package io.streamlift.registry.nodes;
+package io.streamlift.registry.replay;
 
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.registry.FirstReleaseEnd;
 import io.streamlift.registry.table.Globals;
 import io.streamlift.registry.table.NodeEntry;
@@ -20,8 +21,11 @@ public final class FirstReleaseBounds {
         globals = tables.globals;
     }
 
-    /** Runs before the first command of a later release, while the state is as the first release left it. */
+    /** Runs before the first command of a later release, while the state is as the first release left it. It does nothing in any other. */
     public void upgrade() {
+        if (globals.clusterVersion != ClusterVersion.FIRST) {
+            return;
+        }
         globals.firstReleaseServedUntilMillis = globals.reachedMillis;
         for (NodeEntry node : nodes.all()) {
             if (node.isRetired()) {
@@ -36,7 +40,7 @@ public final class FirstReleaseBounds {
         globals.firstReleaseHoldUntilWorkedMillis = globals.nowMillis + Limits.ID_MEMORY_MILLIS;
     }
 
-    FirstReleaseEnd atBoot() {
+    public FirstReleaseEnd atBoot() {
         if (globals.firstReleaseServedUntilMillis == UNTIL_FIRST_BOOT) {
             globals.firstReleaseServedUntilMillis = globals.wallMillis;
         }
@@ -53,8 +57,8 @@ public final class FirstReleaseBounds {
     }
 
     /** When the first release logged its last command, by the registry's own clock. */
-    static long upgradedMillis(Globals globals) {
-        return globals.isFirstRelease()
+    public static long upgradedMillis(Globals globals) {
+        return globals.clusterVersion == ClusterVersion.FIRST
                 ? globals.nowMillis
                 : globals.firstReleaseHoldUntilWorkedMillis - Limits.ID_MEMORY_MILLIS;
     }
