@@ -1,11 +1,8 @@
 package io.streamlift.node.move;
 
-import io.streamlift.node.call.Call;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.Sealer;
-import io.streamlift.node.replication.AnswerTimes;
 import io.streamlift.node.replication.LeaderTerm;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.cluster.NodeList;
@@ -33,49 +30,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Most streams are so short that the whole log costs no more than the mark. A lone owner skips their syncing, and
  * sends the two together.
+ *
+ * <p>{@link MoveTiming} says how long each step may take.
  */
 public final class Move {
-    /** A client may wait this long for each flush that a joint ballot needs of others: well inside the two seconds of P4. */
-    private static final long CLIENT_STALL_MILLIS = 300;
-
-    /** The same in all, for a long stream. An abort would throw its copy away, since none may be kept across plans. */
-    private static final long LONG_CLIENT_STALL_MILLIS = 1_000;
-
-    /** The most for any targets, even if there are no others. A node keeps no request for much longer. */
-    private static final long LONGEST_CLIENT_STALL_MILLIS = Call.DEADLINE_MILLIS - 100;
-
-    /**
-     * A client also waits for the old quorum: for the write under way, the promises, and the mark. An abort would spare it
-     * none of those, and a stream on slow disks or links would never get away from them.
-     */
-    private static final int ANSWERS_TO_GO_JOINT = 3;
-
-    /** A long stream goes joint no sooner than this after its sync nodes first caught up, by when they have stored what they were sent. A repair does not wait. */
-    private static final long LONG_STEADY_MILLIS = 1_000;
-
-    /** How long a joint ballot may take when nobody is waiting. */
-    private static final long JOINT_STALL_MILLIS = 5_000;
-
-    private static final long SYNC_STALL_MILLIS = 10_000;
     private static final int SHORT_BYTES = 16 << 10;
 
     /** The same under a cap. Such a log is sent without waiting for the cap, so it must be small beside what its start is charged. */
     private static final int CAPPED_SHORT_BYTES = 1 << 10;
-
-    private static final long HOLD_AFTER_MILLIS = 100;
-    private static final long HOLD_MILLIS = 200;
-
-    /** Ends a hold before the first append that it keeps waiting times out. */
-    private static final long LONGEST_HOLD_MILLIS = LONGEST_CLIENT_STALL_MILLIS - 100;
-
-    /** An answer time counts the flush under way and the write's own. At best, a write waits only for its own. */
-    private static final int FLUSHES_PER_ANSWER = 2;
-
-    private static final long RETRY_MILLIS = 100;
-    private static final long VERIFY_AGAIN_MILLIS = 1_000;
-
-    /** A short stall can be anyone's fault. Only after this many in a row are the sync nodes taken to be the cause. */
-    private static final int SETBACKS_BEFORE_BLAME = 2;
 
     private static final String RESTARTED = "its only node restarted";
 
@@ -101,6 +63,8 @@ public final class Move {
      */
     private final boolean inherited;
 
+    private final LiveConditions conditions;
+    private final MoveTiming timing;
     private final Probation probation;
     private @Nullable SyncNodeSurvey survey;
 
@@ -111,15 +75,9 @@ public final class Move {
     /** A move that only drops copies, or that ends with a single one, must not rely on one with damage that nobody has met. */
     private boolean needsVerifying;
 
-    private long verifyAgainMillis = Long.MIN_VALUE;
     private boolean unsynced;
     private boolean asking;
-    private long askAgainMillis = Long.MIN_VALUE;
-    private long allHadRoomMillis;
-    private long jointSinceMillis;
     private long jointSincePosition;
-    private long heldSinceMillis = Long.MAX_VALUE;
-    private long firstSyncedMillis = Long.MAX_VALUE;
     private @Nullable LeaderTerm syncingIn;
     private @Nullable RecordChange verdict;
 
@@ -129,9 +87,10 @@ public final class Move {
         this.replica = replica;
         this.plan = replica.record();
         this.changed = changed;
+        conditions = new LiveConditions(shard, replica);
+        timing = new MoveTiming(plan.quorum(), plan.next(), conditions);
         probation = new Probation(shard);
         beganMillis = shard.nowMillis();
-        allHadRoomMillis = beganMillis;
         beganPosition = replica.log().last().position();
         shelterMillis = shard.setbacks.shelterMillis(replica.stream());
         inherited = plan.factor() == 1 && !replica.isRecordFresh();
@@ -155,7 +114,7 @@ public final class Move {
         ask();
         if (joint && phase == Phase.SYNCING) {
             phase = Phase.JOINT;
-            jointSinceMillis = shard.nowMillis();
+            timing.wentJoint();
             jointSincePosition = replica.log().last().position();
             shard.stats.count(Stat.MOVES_JOINT);
         }
@@ -205,17 +164,17 @@ public final class Move {
      * @param clientWaitMillis how long the oldest request has been held up by a joint ballot, or by the lack of one
      */
     public void tick(@Nullable LeaderTerm term, long clientWaitMillis) {
-        long jointMillis = phase == Phase.JOINT ? shard.nowMillis() - jointSinceMillis : 0;
+        long jointMillis = phase == Phase.JOINT ? timing.jointMillis() : 0;
         if (phase == Phase.SYNCING && term != null) {
             // A member may die after the move has begun.
             term.setSyncUrgent(isCopyUrgent());
             askToVerify(term);
             dismiss(
-                    node -> term.members().stalledMillis(node) >= SYNC_STALL_MILLIS + excusedMillis(node),
+                    node -> timing.hasStalled(node, term.members().stalledMillis(node)),
                     " took nothing for a long time");
             dismissIfFull(term);
             dismiss(node -> isFallingBehind(node, term), " could not keep up with its appends");
-            if (isLong() && isSteady(term)) {
+            if (conditions.isLong() && isSteady(term)) {
                 shard.turn.defer(changed);
             }
         }
@@ -240,8 +199,8 @@ public final class Move {
             // No answer may come to end the probation.
             shard.turn.defer(changed);
         }
-        if (isTakingTooLong(jointMillis, clientWaitMillis)) {
-            if (phase == Phase.JOINT && shard.setbacks.count(replica.stream()) >= SETBACKS_BEFORE_BLAME) {
+        if (timing.isTakingTooLong(jointMillis, clientWaitMillis)) {
+            if (phase == Phase.JOINT && timing.blamesTargets()) {
                 dismiss(
                         node -> !plan.quorum().contains(node)
                                 && (term == null || !term.members().isCaughtUp(node)),
@@ -274,96 +233,45 @@ public final class Move {
         return plan.factor() == 1;
     }
 
-    private boolean isTakingTooLong(long jointMillis, long clientWaitMillis) {
-        long patienceMillis = isLong() ? LONG_CLIENT_STALL_MILLIS : (isFromLoneOwner() ? 1 : 2) * CLIENT_STALL_MILLIS;
-        if (jointMillis <= JOINT_STALL_MILLIS && clientWaitMillis <= patienceMillis) {
-            return false;
-        }
-        long quorumMillis = ANSWERS_TO_GO_JOINT
-                * Math.max(
-                        shard.journal.lastWaitMillis(), AnswerTimes.millisOfMajority(shard.replication, plan.quorum()));
-        long nextMillis = ANSWERS_TO_GO_JOINT * mostExcusedMillis();
-        long usualMillis = quorumMillis + patienceMillis;
-        boolean mayCommitInTime = AnswerTimes.millisOfMajority(shard.replication, plan.next()) / FLUSHES_PER_ANSWER
-                < LONGEST_CLIENT_STALL_MILLIS;
-        long extendedMillis = mayCommitInTime ? Math.min(LONGEST_CLIENT_STALL_MILLIS, usualMillis + nextMillis) : 0;
-        return jointMillis - quorumMillis > JOINT_STALL_MILLIS + nextMillis
-                || clientWaitMillis > Math.max(usualMillis, extendedMillis);
-    }
-
     /**
      * A move has one hold, which begins only when every member could catch up before it ends.
      *
      * @param answering the member whose answer has just come, and whose next flush is therefore beginning; or nobody
      */
     private boolean mustHoldCommits(LeaderTerm term, int answering) {
-        long now = shard.nowMillis();
-        if (phase != Phase.JOINT
-                || now - jointSinceMillis < HOLD_AFTER_MILLIS
-                || !term.hasCommittedMark()
-                || isReadyToPromote(term)) {
+        if (phase != Phase.JOINT || !timing.isLingering() || !term.hasCommittedMark() || isReadyToPromote(term)) {
             return false;
         }
-        if (heldSinceMillis > now
+        if (!timing.hasBegunHold()
                 && plan.next()
                         .all(node -> term.members().isCaughtUp(node) || mayCatchUpInAHold(term, node, answering))) {
-            heldSinceMillis = now;
+            timing.beginHold();
         }
-        return heldSinceMillis <= now
-                && now - heldSinceMillis < Math.min(LONGEST_HOLD_MILLIS, HOLD_MILLIS + mostExcusedMillis());
+        return timing.isHolding();
     }
 
-    /**
-     * A member needs the rest of the flush that began with its last answer, and one more. This node sends itself no answers, so any
-     * moment may be its best.
-     */
+    /** This node sends itself no answers, so any moment may be its best. */
     private boolean mayCatchUpInAHold(LeaderTerm term, int node, int answering) {
-        long commitMillis = Math.max(
-                AnswerTimes.millisOfMajority(shard.replication, plan.quorum()),
-                AnswerTimes.millisOfMajority(shard.replication, plan.next()));
-        long lagMillis = AnswerTimes.millisOf(shard.replication, node) - commitMillis;
-        boolean isAtItsBest = node == answering || node == shard.self();
-        long bestMillis = lagMillis / FLUSHES_PER_ANSWER;
         long flushingMillis = answering == NodeList.NOBODY ? 0 : term.members().stalledMillis(node);
-        return (isAtItsBest ? bestMillis : Math.max(bestMillis, lagMillis - flushingMillis)) < LONGEST_HOLD_MILLIS;
-    }
-
-    private long mostExcusedMillis() {
-        return plan.next().stream().mapToLong(this::excusedMillis).max().orElse(0);
-    }
-
-    /** A slow member of next is given the time that its answers take, once the registry has shown that it has no better one. A long copy is worth more than that choice. */
-    private long excusedMillis(int node) {
-        boolean isChosenAgain =
-                shard.setbacks.isAvoided(node) || shard.setbacks.count(replica.stream()) > SETBACKS_BEFORE_BLAME;
-        return isChosenAgain || isLong() ? AnswerTimes.millisOf(shard.replication, node) : 0;
+        return timing.mayCatchUpInAHold(node, node == answering || node == shard.self(), flushingMillis);
     }
 
     private boolean isReadyToPromote(LeaderTerm term) {
         return term.isMarkHeld() && plan.next().all(term.members()::isCaughtUp) && canStandAlone(term);
     }
 
-    /**
-     * Only appends show how a disk goes on. A repair does not wait, and a long copy is worth more than the choice. A stream that has
-     * been turned back often enough for its targets to be blamed has no better ones.
-     */
+    /** Only appends show how a disk goes on. A repair does not wait, and a long copy is worth more than the choice. */
     private boolean isOnProbation() {
         return replica.log().last().position() > jointSincePosition
-                && probation.isPending(shard.nowMillis() - jointSinceMillis)
-                && shard.setbacks.count(replica.stream()) <= SETBACKS_BEFORE_BLAME
+                && probation.isPending(timing.jointMillis())
+                && !timing.hasNoBetterTargets()
                 && !isRepair()
-                && !isLong();
-    }
-
-    private boolean isLong() {
-        return replica.state().copyBytes() >= Sealer.LONG_BYTES;
+                && !conditions.isLong();
     }
 
     private boolean isSteady(LeaderTerm term) {
-        long now = shard.nowMillis();
         boolean synced = plan.next().all(node -> term.members().isSynced(node) && shard.peers.isAlive(node));
-        firstSyncedMillis = synced ? Math.min(firstSyncedMillis, now) : firstSyncedMillis;
-        return synced && (!isLong() || isRepair() || now - firstSyncedMillis >= LONG_STEADY_MILLIS);
+        return timing.isSteady(synced, synced && isRepair());
     }
 
     /** After a setback the sync nodes must show that they work before appends depend on them. */
@@ -390,9 +298,9 @@ public final class Move {
     private void askToVerify(LeaderTerm term) {
         int holder = plan.next().get(0);
         if (needsVerifying
-                && shard.nowMillis() >= verifyAgainMillis
+                && timing.mayAskToVerify()
                 && (plan.quorum().contains(holder) || term.members().isSynced(holder))) {
-            verifyAgainMillis = shard.nowMillis() + VERIFY_AGAIN_MILLIS;
+            timing.askedToVerify();
             if (holder == shard.self()) {
                 shard.history.verify(replica, holder, intact -> verified(holder, intact));
             } else {
@@ -448,9 +356,7 @@ public final class Move {
 
     /** A promotion needs every member of next, also those that it keeps. */
     private void dismissIfFull(LeaderTerm term) {
-        if (plan.next().count(term.members()::isLeftBehind) == 0) {
-            allHadRoomMillis = shard.nowMillis();
-        } else if (!isLong() || shard.nowMillis() - allHadRoomMillis >= SYNC_STALL_MILLIS) {
+        if (timing.isFullForTooLong(plan.next().count(term.members()::isLeftBehind) > 0)) {
             dismiss(term.members()::isLeftBehind, " ran out of room");
         }
     }
@@ -463,8 +369,8 @@ public final class Move {
     }
 
     private boolean isWithinReach(int node) {
-        // Nobody waits for a sync node, so a long copy is not thrown away for a broken connection.
-        long patienceMillis = phase == Phase.SYNCING && replica.log().memoryStart() > 0 ? SYNC_STALL_MILLIS : 0;
+        long patienceMillis =
+                MoveTiming.absenceMillis(phase == Phase.SYNCING && replica.log().memoryStart() > 0);
         return shard.peers.isAlive(node) || shard.peers.isLatelyLost(node, patienceMillis);
     }
 
@@ -480,7 +386,7 @@ public final class Move {
 
     private void ask() {
         RecordChange change = verdict;
-        if (asking || (change == null && phase != Phase.WITNESSING) || shard.nowMillis() < askAgainMillis) {
+        if (asking || (change == null && phase != Phase.WITNESSING) || !timing.mayAskRegistry()) {
             return;
         }
         if (change != null && survey == null && shard.soleMember.mustAskSyncNodes(replica)) {
@@ -517,10 +423,9 @@ public final class Move {
 
     private void witnessed(boolean done) {
         if (phase == Phase.WITNESSING) {
-            pause();
+            asked(done);
             if (done) {
                 phase = Phase.SYNCING;
-                askAgainMillis = Long.MIN_VALUE;
                 changed.run();
             }
         }
@@ -534,7 +439,7 @@ public final class Move {
             }
             shard.replicas.learn(replica.stream(), record);
         } else if (change.equals(verdict)) {
-            pause();
+            asked(false);
             if (record != null) {
                 // The promotion was refused: a node that it relied on has restarted, is down or has been retired.
                 abort("one of its nodes restarted, was down or was retired");
@@ -542,9 +447,9 @@ public final class Move {
         }
     }
 
-    private void pause() {
+    private void asked(boolean succeeded) {
         asking = false;
-        askAgainMillis = shard.nowMillis() + RETRY_MILLIS;
+        timing.askedRegistry(succeeded);
     }
 
     /** A member that is silent may only be restarting, so it takes the registry's word that the stream needs repair to lift a cap. */
