@@ -10,8 +10,10 @@ import io.streamlift.cli.cluster.NodeCommand;
 import io.streamlift.cli.cluster.RegistryCommand;
 import io.streamlift.cli.cluster.SettingsCommand;
 import io.streamlift.cli.session.Exit;
+import io.streamlift.cli.session.LocalPath;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.RegistrySession;
+import io.streamlift.cli.session.Target;
 import io.streamlift.cli.stream.AppendCommand;
 import io.streamlift.cli.stream.ReadCommand;
 import io.streamlift.cli.stream.StreamCommand;
@@ -29,6 +31,7 @@ import io.streamlift.server.ThreadPriorities;
 import io.streamlift.server.memory.HeapPager;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -119,6 +122,7 @@ public final class Main {
         CommandLine root = new CommandLine(new Main());
         commands.forEach(root::addSubcommand);
         return root.setCaseInsensitiveEnumValuesAllowed(true)
+                .registerConverter(Path.class, new LocalPath())
                 .setExpandAtFiles(false)
                 // Or an event that begins with "-h" would ask for help, and exit with 0.
                 .setPosixClusteredShortOptionsAllowed(false)
@@ -156,10 +160,14 @@ public final class Main {
         }
         boolean unknown = cause instanceof RegistrySession.Unknown
                 || (cause instanceof StreamliftException error && error.code() == ErrorCode.UNKNOWN);
+        boolean changed = command.getMixins().values().stream()
+                .anyMatch(mixin -> mixin instanceof Target target && target.hasChanged());
         if (unknown) {
             command.getErr().println("The outcome is unknown: any change that was asked for may have been made.");
+        } else if (changed) {
+            command.getErr().println("Before this failure, the command had already changed the cluster.");
         }
         command.getErr().flush();
-        return unknown ? Exit.UNKNOWN : 1;
+        return unknown || changed ? Exit.UNKNOWN : 1;
     }
 }
