@@ -6,6 +6,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 
 - [A log with no index](log-without-an-index.md)
 - [Remembering event ids](recent-ids.md)
+- [One admission, one commit, and a context for each package](one-admission.md)
 - [Wrong clocks](clocks.md)
 - [One machine with any clock](one-wrong-machine.md)
 - [Ages without a time of day](ages.md)
