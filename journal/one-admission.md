@@ -4,7 +4,7 @@
 
 Erasure, new rules for restores and a feed of all streams each need a new condition on appends or a new step at each commit. `RowLeaders.append` restated the conditions of `Appends.admit`, and `OpenRow` and `LeaderTerm` each raised the commit point alone. A condition that was added only to `Appends` would have held for the rare append, and not for the usual one, which a row takes.
 
-Besides, 88 files could reach all 36 parts of `ShardContext`, and `Move` mixed its phases with 13 limits that only a simulated cluster could test.
+Besides, 88 files could reach all 36 parts of `ShardContext`, and `Move` mixed its phases with 14 limits that only a simulated cluster could test.
 
 ## Admission and commit
 
