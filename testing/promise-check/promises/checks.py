@@ -601,11 +601,16 @@ class Stream:
             elif "age" in e and end:
                 self.check_default(e)
 
+    def is_beyond_a_recovered_end(self, e):
+        """Whether it is a tail that promise 83 tells "lost": it was given nothing, and began beyond what was known of a stream that had been recovered."""
+        return (e["t"] == "tail" and not e["got"] and (e["from"] or 0) > self.length.before(e["t0"])
+                and any(self.name in recovery["streams"] and recovery["t0"] < e["t1"] for recovery in self.verdict.kinds["recovery"]))
+
     def check_answers(self):
         verdict, moving = self.verdict, not self.name.startswith(("steady", "quiet", "keep"))
         for e in self.history:
             self.hold(35, (e["r"] in ALLOWED[e["t"]] or (e.get("mixed") and e["r"] == "invalid")) and not e.get("no_ids"), f"a valid {e['t']} got the answer '{e['r']}'", e)
-            if e["r"] == "lost":
+            if e["r"] == "lost" and not self.is_beyond_a_recovered_end(e):
                 self.hold(26, any(self.name in loss["streams"] and loss["t0"] < e["t1"] and e["t0"] < loss["t1"] for loss in verdict.kinds["loss"]),
                           "a stream was called lost though a majority of its disks was sound", e)
             if "api" in e and not verdict.absent(e["via"], e["t0"] - 0.1, e["t1"] + 0.5):

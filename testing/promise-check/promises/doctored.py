@@ -40,7 +40,10 @@ def true_record():
         "emptied": of("xlife/1", op("change", 3, op="delete", amount=None, exp="stream_exists", first=1, next=1)),
         "too late": of("xlife/1", op("change", 3, op="delete", amount=None, exp="stream_exists", r="conflict", next=1)),
         "anew": of("xlife/1", append(4, 2, 2, exp="no_stream", first=1, next=3, api="grpc"))}
-    return wider | {
+    allowed = {
+        "recovery": {"t": "recovery", "streams": ["xplain/1"], "t0": 2}, "recovered": of("xplain/1", append(1, 1, first=0, next=1)),
+        "beyond the end": of("xplain/1", op("tail", 3, opened=None, r="lost", got=[])) | {"from": 2}}
+    return wider | allowed | {
         "first": append(1, 1, first=0, next=1), "pair": append(2, 2, 2, first=1, next=3), "winner": append(3, 3, exp=3, first=3, next=4),
         "loser": append(3, 4, exp=3, r="conflict", next=4), "refused": append(4, 5, r="refused"), "retry": append(5, 2, 2, first=1, next=3),
         "mixed": append(5, 6, mixed=True, r="invalid"), "read": read(6, 0, (0, 1, 2, 3)), "backward": read(6, None, (3, 2, 1, 0), True),
@@ -83,6 +86,10 @@ LIES += [(107, "head", {"next": 3}), (107, "heads", {"ordered": False}), (109, "
          (51, "young", {"ev": ev((2, 129))}), (51, "expired", {"ev": ev((1, 128), (2, 129))}), (16, "exists", {"r": "no_such_stream"}), (82, "too late", {"r": "ok", "first": 1}),
          (136, "anew", {"exp": "stream_exists"}), (5, "emptied", {"r": "refused"}), (87, "read", {"saved": [87], "ev": ev((0, 64), (1, 128), (2, 129))}),
          (2, "read", {"ev": ev((0, 64), (1, 128), (2, 129))}), (134, "metadata", {"rev": 7})]
+
+# Each of these lies just outside something that the check allows.
+LIES += [(26, "beyond the end", {"from": 1}), (26, "beyond the end", {"from": None}), (26, "beyond the end", {"t0": 1.5, "t1": 1.9}), (26, "recovery", {"streams": ["xplain/2"]}),
+         (26, "beyond the end", {"opened": 3.01, "got": [[3.05, ev((0, 64))]]}), (26, "beyond the end", {"t": "read", "limit": 1, "back": False})]
 
 
 def self_test():
