@@ -306,7 +306,7 @@ class Stream:
                         self.true_end(6, e["next"], e)
                     if base is not None:
                         self.hold(retry, max(e["next"], self.length.before(e["t0"])) <= base, "the retry of a stored append was told of a conflict with itself", e, *attempts[:3])
-                        if not any(other["r"] in MAYBE and other["t1"] > e["t0"] for other in attempts):
+                        if not any(other["r"] == "unknown" or (other["r"] in MAYBE and other["t1"] > e["t0"]) for other in attempts):
                             self.hold(7, max(e["next"], self.length.before(e["t0"])) > base, "an append was stored after its last attempt had been told of a conflict", e, *attempts[:3])
                 else:
                     self.verdict.tested[7] += 1
@@ -383,8 +383,8 @@ class Stream:
                 self.verdict.tested[82] += 1
                 shown = self.floor.first_above(amount - 1)
                 if shown < INFINITE and not any(other is not e and cut >= amount and other["t0"] < shown for other, cut in self.cuts):
-                    late = [later for later in self.kept if later["t0"] > e["t1"] + PROMPT and later["first"] < amount]
-                    self.hold(51, not late, "a deletion that ended unknown took effect after the stream had been served without it", e, *late[-1:])
+                    late = [later for later in self.kept if later["t0"] > e["t1"] and later["first"] < amount and later["r"] == "ok" and later["op"] not in ("get", "head")]
+                    self.hold(51, not late, "a deletion that ended unknown took effect after a later change had been answered without it", e, *late[-1:])
         deleted = [e for e in self.history if e["r"] == "deleted"]
         for e in deleted:
             self.hold(53, any(order["t0"] < e["t1"] for order in self.for_good), "'deleted' is said of a stream that nobody deleted for good", e)
