@@ -3,6 +3,7 @@
 Every event is unique and every answer names positions, so there is no search: it builds the one sequence that all answers claim, and looks for a contradiction.
 """
 import bisect, collections, itertools, json
+from waits import Circumstances, is_forced
 
 PROMPT = 3.0    # seconds that stand for "about a second at worst" (21, 28, 29, 44, 45)
 SLACK = 0.3     # added to each documented time, for the clients' own scheduling
@@ -66,6 +67,8 @@ class Verdict:
             self.absences[absence["who"]].append((absence["t0"], absence["t1"]))
         for finding in self.kinds["finding"]:
             self.hold(finding["promise"], finding["held"], finding["text"], at=finding["t0"])
+        for wait in self.kinds["wait"]:
+            self.hold(wait["promise"], is_forced(Circumstances(**wait["circumstances"])), f"{wait['text']}, and no such wait is forced", wait)
         self.wall = self.kinds["begin"][0].get("wall", 0) if self.kinds["begin"] else 0
         self.clocks_right_until = min((e["t0"] for e in self.kinds["clock"]), default=INFINITE)
         self.streams = streams

@@ -2,6 +2,11 @@
 import copy
 from checks import PLACE_IS_GONE, Verdict
 
+FORCED = {"reboot": (28, {"factor": 3, "member_dead": True, "rebooted_after_seconds": 10}), "outage": (30, {"member_dead": True, "all_were_down": True}),
+          "no witness": (28, {"factor": 1, "owner_restarted": True, "witnesses_in_reach": False}), "alone": (29, {"factor": 1, "witnesses_in_reach": False, "registry_in_reach": False}),
+          "changing": (29, {"factor": 3, "retention_changing": True, "registry_in_reach": False}),
+          "away": (29, {"factor": 3, "member_dead": True, "member_was_away_seconds": 10.1, "registry_in_reach": False})}
+
 
 def true_record():
     def op(kind, t0, **fields):
@@ -20,6 +25,9 @@ def true_record():
 
     def kept(t0, kind, epoch, count, first, end, **fields):
         return op("change", t0, op=kind, exp=None, first=first, next=end, epoch=epoch, age=0, count=count) | fields
+
+    def wait(promise, **circumstances):
+        return {"t": "wait", "promise": promise, "text": "it waited", "circumstances": circumstances, "t0": 1}
     wider = {
         "head": op("change", 6, op="head", exp=None, first=0, next=4), "heads": {"t": "heads", "via": "n1", "t0": 6, "t1": 6.1, "r": "ok", "ordered": True},
         "since": read(6, None, (2, 3)) | {"time": 1002}, "until": read(6, None, (1, 0), True) | {"time": 1001}, "at": op("at", 6, time=1002, start=2),
@@ -47,7 +55,7 @@ def true_record():
         "makes room": of("del/1", append(3, 1, first=0, next=1)), "stored late": of("del/1", read(4, 0, (0, 1, 2))),
         "late truncation": of("del/1", op("change", 5, op="truncate", amount=1, exp=None, r="unknown")),
         "not yet": of("del/1", op("change", 10, op="get", amount=None, exp=None, first=0, next=3)), "taken late": of("del/1", read(12, 0, (1, 2)))}
-    return wider | allowed | {
+    return wider | allowed | {name: wait(promise, **circumstances) for name, (promise, circumstances) in FORCED.items()} | {
         "first": append(1, 1, first=0, next=1), "pair": append(2, 2, 2, first=1, next=3), "winner": append(3, 3, exp=3, first=3, next=4),
         "loser": append(3, 4, exp=3, r="conflict", next=4), "refused": append(4, 5, r="refused"), "retry": append(5, 2, 2, first=1, next=3),
         "mixed": append(5, 6, mixed=True, r="invalid"), "read": read(6, 0, (0, 1, 2, 3)), "backward": read(6, None, (3, 2, 1, 0), True),
@@ -96,6 +104,13 @@ LIES += [(26, "beyond the end", {"from": 1}), (26, "beyond the end", {"from": No
          (26, "beyond the end", {"opened": 3.01, "got": [[3.05, ev((0, 64))]]}), (26, "beyond the end", {"t": "read", "limit": 1, "back": False}),
          (7, "in doubt", {"r": "refused"}), (7, "in doubt", {"r": "other"}), (8, "too early", {"t0": 4.5, "t1": 4.6, "next": 3}),
          (14, "late truncation", {"r": "refused"}), (51, "taken late", {"ev": ev((2, 129))}), (51, "not yet", {"op": "truncate", "amount": 0})]
+LIES += [(FORCED[name][0], name, {"circumstances": FORCED[name][1] | change}) for name, change in (
+    ("reboot", {"rebooted_after_seconds": 10.1}), ("reboot", {"rebooted_after_seconds": None}), ("reboot", {"member_dead": False}),
+    ("outage", {"factor": 3}), ("outage", {"member_dead": False}), ("outage", {"all_were_down": False}),
+    ("no witness", {"factor": 3}), ("no witness", {"owner_restarted": False}), ("no witness", {"witnesses_in_reach": True}),
+    ("alone", {"factor": 2}), ("alone", {"witnesses_in_reach": True}), ("alone", {"registry_in_reach": True}),
+    ("changing", {"retention_changing": False}), ("changing", {"registry_in_reach": True}),
+    ("away", {"member_was_away_seconds": 10}), ("away", {"member_dead": False}), ("away", {"registry_in_reach": True}))]
 
 
 def self_test():

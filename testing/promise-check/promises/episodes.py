@@ -212,19 +212,26 @@ class Operator:
                 await c.down()
                 c.file.close()
 
-    async def vouch(self, promise, *words, advised=False):
-        """Says that no disk has been restored, which the episode must know to be true. The promise is broken, since it needed a command."""
-        self.finding(promise, False, "it held only after a vouch")
+    def served_or_forced(self, promise, served, text, **circumstances):
+        """A wait breaks the promise, unless waits.py finds it forced."""
+        if served:
+            self.finding(promise, True)
+        else:
+            (self.c.beside or self.c).record(t="wait", promise=promise, text=text, circumstances=circumstances, t0=now())
+
+    async def vouch(self, promise, *words, advised=False, **circumstances):
+        """Says that no disk has been restored, which the episode must know to be true."""
+        self.served_or_forced(promise, False, "it held only after a vouch", **circumstances)
         if advised:
             self.finding(promise, "cluster vouch" in (await self.c.status()).get("vouch_advice", ""), "streams wait for a vouch, and the status does not name the command")
         code, lines = await self.c.command("cluster", "vouch", *words)
         self.finding(promise, code == 0, f"the vouch was not taken: {lines}")
 
-    async def vouch_for_members(self, *members):
+    async def vouch_for_members(self, *members, **circumstances):
         async def advised():
             return all(["cluster vouch" in (await member.http("GET", "/healthz"))[1].get("obstacle", "") for member in members])
         self.finding(30, await self.c.until(advised, 60), f"{members} rebooted beside a dead member, and do not name the command that ends their wait")
-        await self.vouch(30, "--registry", self.c.addresses(self.c.members))
+        await self.vouch(30, "--registry", self.c.addresses(self.c.members), **circumstances)
 
     async def leader_of(self, stream):
         replicas = (await self.c.ask("GET", path(stream, "/replicas")))[1].get("replicas", [])
@@ -272,6 +279,10 @@ class Operator:
     async def placed(self, streams=None):
         streams = streams or self.steady
         return dict(zip(streams, await gather(*map(self.quorum, streams))))
+
+    async def without_both(self, a, b):
+        """The steady streams that have a majority without these two nodes."""
+        return [stream for stream, quorum in (await self.placed()).items() if not {a, b} <= set(quorum)]
 
     async def own_stream(self, factor, onto=(), recorded=True):
         """A stream that only the episode uses."""
@@ -559,13 +570,17 @@ async def rebalance(o):
 
 async def crash_beside(o, seconds, promise):
     dead, crashed = o.random.sample(await o.quorum(), 2)
+    spared = await o.without_both(dead, crashed)
     await dead.stop()
+    died = now()
     await sleep(seconds)
     await crashed.stop()
+    apart = now() - died
     await o.restart(crashed)
     if o.c.rebooting and seconds < 10:
-        await sleep(6)
-        await o.vouch(promise, advised=True)
+        with o.must_serve(promise, dead, crashed, streams=spared):
+            await sleep(6)
+        await o.vouch(promise, advised=True, factor=3, member_dead=True, rebooted_after_seconds=apart)
     with o.must_serve(promise, dead):
         await sleep(8)
 
@@ -713,11 +728,12 @@ async def registry_rolling_restart(o):
 async def registry_crash_beside_dead_member(o):
     dead, crashed = o.random.sample(o.c.members, 2)
     await dead.stop()
+    died = now()
     await sleep(1)
     await crashed.stop()
     crashed.start()
     if o.c.rebooting:
-        await o.vouch_for_members(crashed)
+        await o.vouch_for_members(crashed, member_dead=True, rebooted_after_seconds=now() - died)
     await o.registry_works(30 if o.c.rebooting else (30, 66), 25, f"while two of three registry members ran on sound disks ({crashed} had restarted 1 s after {dead} died)")
 
 

@@ -4,6 +4,9 @@ from asyncio import ensure_future, gather, sleep
 from cluster import Server, SetUpFailed, now, sh
 from episodes import CARVE_OUTS, EPISODES, carve_out, episode
 from load import path
+from waits import WAIT_ENDS_SECONDS
+
+ALONE = {"factor": 1, "witnesses_in_reach": False, "registry_in_reach": False}
 
 
 def with_reboots(name):
@@ -124,7 +127,8 @@ async def copy_of_a_lone_node(o):
         twin = await twin_of(node)
         await o.c.cut([node], [*o.c.members, twin])
         await sleep(7)
-        o.finding(29, (await o.post("t", "new", 0))[0] != 200 and (await node.http("GET", path("s", "/events")))[0] == 200, "a lone node served no read without the registry")
+        o.finding(29, (await o.post("t", "new", 0))[0] != 200, "a lone node created a stream without the registry")
+        o.served_or_forced(29, (await node.http("GET", path("s", "/events")))[0] == 200, "a lone node served no read without the registry", **ALONE)
         twin.start()
         if await twin.serving(15) and (await o.post("s", "later", 5, [twin]))[0] == 200:
             status, reply = await node.http("GET", path("s", "/events"))
@@ -136,7 +140,9 @@ async def lone_node_without_the_registry(o):
     async with o.aside(nodes=1) as o:
         await o.post("s", "base")
         await o.c.members[0].stop()
-        o.finding(29, (await o.post("s", "next", 6))[0] == 200, "a cluster of one node took no append to a settled stream while the registry was down")
+        o.served_or_forced(29, (await o.post("s", "next", 6))[0] == 200, "a cluster of one node took no append to a settled stream while the registry was down", **ALONE)
+        await o.restart(*o.c.members)
+        o.finding(29, (await o.post("s", "last", WAIT_ENDS_SECONDS))[0] == 200, f"a cluster of one node took no append for {WAIT_ENDS_SECONDS} s after the registry was back")
 
 
 @episode
@@ -170,14 +176,20 @@ async def two_old_disks_of_five(o):
 async def long_absent_node_returns_without_the_registry(o):
     c = o.c
     absent, second = o.random.sample(await o.quorum(), 2)
+    spared = await o.without_both(absent, second)
     absent.signal("STOP")
-    await sleep(16)
+    await sleep(away := 16)
     await gather(*(member.stop() for member in c.members))
     absent.signal("CONT")
     await sleep(4)
-    with o.must_serve(29, second):
+    with o.must_serve(29, second, streams=spared):
         await second.stop()
         await sleep(7)
+    stream = next(stream for stream in o.steady if stream not in spared)
+    o.served_or_forced(29, (await o.load.insist(o.load.new(stream), 0, absent.name))["r"] == "ok", f"{stream} took no append with two of its three nodes up",
+                       factor=3, member_dead=True, member_was_away_seconds=away, registry_in_reach=False)
+    await o.restart(*c.members)
+    o.finding(29, (await o.load.insist(o.load.new(stream), WAIT_ENDS_SECONDS, absent.name))["r"] == "ok", f"{stream} took no append for {WAIT_ENDS_SECONDS} s after the registry was back")
 
 
 @episode
@@ -190,7 +202,7 @@ async def owner_reboots_with_its_witness(o):
         owner.start()
         o.finding(28, await owner.serving(15), "a node did not start after a reboot, while its witness was down")
         o.finding(24, await o.get(stream, 3) != ["base"], "a stream at factor 1 was read from a disk that no witness had spoken for")
-        await o.vouch(28, advised=True)
+        await o.vouch(28, advised=True, factor=1, owner_restarted=True, witnesses_in_reach=False)
         o.finding(28, await o.get(stream, 5) == ["base"], "a stream at factor 1 did not serve within 5 s of a vouch")
 
 
@@ -205,8 +217,8 @@ async def power_cut_that_two_do_not_survive(o):
 
     async def asking():
         return all("Waiting for the registry" in node.last_words() for node in o.others(*dead))
-    o.finding(28, not await c.until(asking, 60), "it held only after a vouch")
-    await o.vouch_for_members(*o.others(*dead, among=c.members))
+    o.served_or_forced(28, not await c.until(asking, 60), "it held only after a vouch", member_dead=True, all_were_down=True)
+    await o.vouch_for_members(*o.others(*dead, among=c.members), member_dead=True, all_were_down=True)
     o.finding(28, all(await gather(*(node.serving(5) for node in o.others(*dead)))), "the nodes did not start within 5 s of a vouch")
     with o.must_serve(28, *dead):
         await sleep(10)

@@ -4,6 +4,7 @@ from asyncio import ensure_future, gather, sleep
 from cluster import HERE, SetUpFailed, now, run
 from episodes import carve_out, episode
 from load import path
+from waits import WAIT_ENDS_SECONDS
 
 SLOW_APPEND_SECONDS = 0.1    # the console warns of a p99 above this
 CONSOLE_WINDOW_SECONDS = 10  # over which it takes that p99
@@ -123,8 +124,14 @@ async def registry_stops_during_deletions(o):
     await sleep(0.5)
     await gather(*(member.stop() for member in c.members))
     for stream, (status, _) in zip(streams, await gather(*(o.post(stream, "next", 6) for stream in streams))):
-        o.finding(29, status == 200, f"{stream} took no append for 6 s, since the registry had stopped during a deletion with a condition")
+        o.served_or_forced(29, status == 200, f"{stream} took no append for 6 s, since the registry had stopped during a deletion with a condition",
+                           factor=3, retention_changing=True, registry_in_reach=False)
     await changes
+    for member in c.members:
+        member.set(flush_stalls=0)
+    await o.restart(*c.members)
+    for stream, (status, _) in zip(streams, await gather(*(o.post(stream, "last", WAIT_ENDS_SECONDS) for stream in streams))):
+        o.finding(29, status == 200, f"{stream} took no append for {WAIT_ENDS_SECONDS} s after the registry was back")
 
 
 @episode

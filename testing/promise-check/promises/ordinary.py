@@ -77,7 +77,7 @@ async def power_cut_that_one_does_not_survive(o, dead, promise):
     c, survivors = o.c, o.others(dead, among=o.c.servers)
     await cut_power(o, c.servers, 3)
     await restore_power(o, survivors)
-    o.finding(promise, all(await gather(*(server.serving(20) for server in survivors))), "it held only after a vouch")
+    o.served_or_forced(promise, all(await gather(*(server.serving(20) for server in survivors))), "it held only after a vouch", member_dead=dead.kind == "registry", all_were_down=True)
     code, said = await c.command("cluster", "vouch", "--registry", c.addresses(c.members))
     if not o.finding((promise, 114), code == 0, f"the operator could not vouch for the survivors of a power cut: {said}"):
         return
