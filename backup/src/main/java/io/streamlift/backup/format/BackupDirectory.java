@@ -1,7 +1,10 @@
 package io.streamlift.backup.format;
 
+import io.streamlift.backup.store.BackupStore;
+import io.streamlift.backup.store.DataReader;
+import io.streamlift.backup.store.DirectoryStore;
+import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Comparator;
@@ -13,42 +16,69 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The directory that the operator names.
+ * The directory that the operator names, on a disk or in a bucket.
  *
  * <pre>
  * part-1-of-1/
  *   source            which cluster and prefix
  *   lock
  *   000001/           a generation
+ *     claim           made by the one run that writes it
  *     000000.index    a segment: some thousands of streams
  *     000000.data     their new events
+ *     000000.checkpoint   the index so far, until the segment is finished
  *     manifest
  * </pre>
  */
-public record BackupDirectory(Path path) {
+public final class BackupDirectory implements AutoCloseable {
+    private final BackupStore store;
+    private final DataReader data;
+    private final String path;
+
+    public BackupDirectory(BackupStore store) {
+        this.store = store;
+        data = new DataReader(store);
+        path = store.locate("");
+    }
+
+    public BackupDirectory(Path path) {
+        this(new DirectoryStore(path));
+    }
+
     /**
      * Locks a part, creating it if need be, and begins its next generation.
      *
      * @param full whether it will copy everything, and so may go on where damage hides what the earlier ones are of
      */
     public GenerationWriter begin(Part part, Source source, boolean full) {
-        Path directory = directoryOf(part);
+        parts().forEach(other -> requireSameBackup(other, part.count(), Optional.of(source)));
         try {
-            DurableFiles.createDirectories(path);
-            parts().forEach(other -> requireSameBackup(other, part.count(), Optional.of(source)));
-            DurableFiles.createDirectories(directory);
-            if (inSourceFile(part, _ -> {}).isEmpty()) {
-                if (!full && !generations(part).isEmpty() && sourceOf(part).isEmpty()) {
-                    throw BackupException.damaged(
-                            sourceFile(part),
-                            "no longer says what this is a backup of; give --full to go on in this directory");
-                }
-                CheckedFile.write(sourceFile(part), source::write);
+            Closeable lock = store.lock(part.directoryName());
+            try {
+                recordSource(part, source, full);
+                return new GenerationWriter(lock, this, part, source);
+            } catch (IOException | RuntimeException e) {
+                lock.close();
+                throw e;
             }
-            return GenerationWriter.open(part, directory, source);
         } catch (IOException e) {
-            throw BackupException.of(directory, e);
+            throw BackupException.of(directoryOf(part), e);
         }
+    }
+
+    private void recordSource(Part part, Source source, boolean full) throws IOException {
+        if (!full && !generations(part).isEmpty() && sourceOf(part).isEmpty()) {
+            throw BackupException.damaged(
+                    store.locate(sourceFile(part)),
+                    "no longer says what this is a backup of; give --full to go on in this directory");
+        }
+        if (inSourceFile(part, _ -> {}).isEmpty()
+                && !store.create(sourceFile(part), CheckedFile.encode(source::write))
+                && inSourceFile(part, _ -> {}).isEmpty()) {
+            CheckedFile.write(store, sourceFile(part), source::write);
+        }
+        // Another cluster's first run may have begun at the same moment.
+        requireSameBackup(part, part.count(), Optional.of(source));
     }
 
     /**
@@ -58,7 +88,7 @@ public record BackupDirectory(Path path) {
      * @param damage is told of a damaged file that they can do without
      */
     public List<Generation> finished(@Nullable Part only, int number, Consumer<String> damage) {
-        List<Part> present = Files.isDirectory(path) ? parts() : List.of();
+        List<Part> present = parts();
         if (present.isEmpty()) {
             throw new BackupException("there is no backup in " + path);
         }
@@ -87,22 +117,27 @@ public record BackupDirectory(Path path) {
 
     /** Oldest first, finished or not. */
     public List<Generation> generations(Part part) {
-        return generationsIn(part, directoryOf(part));
-    }
-
-    static List<Generation> generationsIn(Part part, Path directory) {
-        return namesIn(directory).stream()
+        return namesIn(part.directoryName())
                 .filter(name -> name.matches("[0-9]{6}"))
-                .map(name -> new Generation(part, directory, Integer.parseInt(name)))
+                .map(name -> new Generation(this, part, Integer.parseInt(name)))
                 .toList();
     }
 
-    static List<String> namesIn(Path directory) {
-        try (Stream<Path> entries = Files.list(directory)) {
-            return entries.map(entry -> entry.getFileName().toString()).sorted().toList();
-        } catch (IOException e) {
-            throw BackupException.of(directory, e);
-        }
+    @Override
+    public void close() {
+        store.close();
+    }
+
+    BackupStore store() {
+        return store;
+    }
+
+    DataReader data() {
+        return data;
+    }
+
+    Stream<String> namesIn(String folder) {
+        return store.list(folder).stream().map(BackupStore.Entry::name);
     }
 
     private Generation finishedOf(Part part, int number) {
@@ -157,9 +192,7 @@ public record BackupDirectory(Path path) {
     }
 
     private List<Part> parts() {
-        return namesIn(path).stream()
-                .flatMap(name -> Part.ofDirectory(name).stream())
-                .toList();
+        return namesIn("").flatMap(name -> Part.ofDirectory(name).stream()).toList();
     }
 
     private Optional<Source> sourceOf(Part part) {
@@ -171,14 +204,14 @@ public record BackupDirectory(Path path) {
 
     private Optional<Source> inSourceFile(Part part, Consumer<String> damage) {
         return Generation.unlessDamaged(
-                () -> Source.read(CheckedFile.read(sourceFile(part)).payload()), damage);
+                () -> Source.read(CheckedFile.read(store, sourceFile(part)).payload()), damage);
     }
 
-    private Path sourceFile(Part part) {
-        return directoryOf(part).resolve("source");
+    private static String sourceFile(Part part) {
+        return part.directoryName() + "/source";
     }
 
-    private Path directoryOf(Part part) {
-        return path.resolve(part.directoryName());
+    private String directoryOf(Part part) {
+        return store.locate(part.directoryName());
     }
 }

@@ -1,13 +1,12 @@
 package io.streamlift.backup.format;
 
 import com.github.luben.zstd.Zstd;
+import io.streamlift.backup.store.BackupStore;
 import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.protocol.wire.UnsupportedFormatException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
@@ -23,7 +22,17 @@ final class CheckedFile {
     private CheckedFile() {}
 
     /** Writes the file atomically and durably, and returns its checksum. */
-    static int write(Path file, Consumer<WireWriter> writer) {
+    static int write(BackupStore store, String key, Consumer<WireWriter> writer) {
+        byte[] bytes = encode(writer);
+        try {
+            store.replace(key, bytes);
+        } catch (IOException e) {
+            throw BackupException.of(store.locate(key), e);
+        }
+        return Bytes.getInt(bytes, bytes.length - Integer.BYTES);
+    }
+
+    static byte[] encode(Consumer<WireWriter> writer) {
         WireWriter payload = new WireWriter();
         writer.accept(payload);
         WireWriter out = new WireWriter();
@@ -31,21 +40,15 @@ final class CheckedFile {
         out.varint(FORMAT);
         out.varint(payload.size());
         out.bytes(Zstd.compress(payload.toByteArray()));
-        int checksum = checksum(out.array(), out.size());
-        out.fixed32(checksum);
-
-        try {
-            DurableFiles.write(file, to -> to.write(out.array(), 0, out.size()));
-            return checksum;
-        } catch (IOException e) {
-            throw BackupException.of(file, e);
-        }
+        out.fixed32(checksum(out.array(), out.size()));
+        return out.toByteArray();
     }
 
-    static Content read(Path file) {
+    static Content read(BackupStore store, String key) {
+        String file = store.locate(key);
         byte[] bytes;
         try {
-            bytes = Files.readAllBytes(file);
+            bytes = store.read(key);
         } catch (IOException e) {
             throw BackupException.unreadable(file, e);
         }

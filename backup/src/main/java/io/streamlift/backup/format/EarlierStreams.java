@@ -3,10 +3,8 @@ package io.streamlift.backup.format;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -16,11 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EarlierStreams {
     private final List<Cursor> newestFirst = new ArrayList<>();
-    private final Map<DataFile, Long> fileSizes = new HashMap<>();
-
     private final int lastFinished;
-
-    private record DataFile(int generation, int segment) {}
 
     /** Takes the generations oldest first. */
     EarlierStreams(List<Generation> generations) {
@@ -50,7 +44,7 @@ public final class EarlierStreams {
         SavedStream best = null;
         for (Cursor cursor : newestFirst) {
             SavedStream saved = cursor.advanceTo(name);
-            if (saved != null && saved.extents().stream().allMatch(extent -> isPresent(cursor.generation, extent))) {
+            if (saved != null && saved.extents().stream().allMatch(cursor.generation::holds)) {
                 latest = latest == null && cursor.generation.number() >= lastFinished ? saved : latest;
                 best = best == null || hasMore(saved, best) ? saved : best;
                 if (cursor.finished
@@ -77,13 +71,6 @@ public final class EarlierStreams {
         return (newer.extents().isEmpty()
                         || older.recovery().epoch() == newer.recovery().epoch())
                 && older.nextPosition() > newer.nextPosition();
-    }
-
-    private boolean isPresent(Generation generation, Extent extent) {
-        long size = fileSizes.computeIfAbsent(
-                new DataFile(extent.generation(), extent.segment()),
-                _ -> generation.fileOf(extent).toFile().length());
-        return extent.offset() + extent.storedBytes() <= size;
     }
 
     static final class Cursor {

@@ -1,17 +1,15 @@
 package io.streamlift.backup.format;
 
 import com.github.luben.zstd.Zstd;
+import io.streamlift.backup.store.BackupStore;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -22,42 +20,46 @@ import java.util.stream.IntStream;
  * The files of one run of a backup. Its indexes list every stream, in name order, and its data files hold the events that no earlier
  * generation has.
  */
-public record Generation(Part part, Path partDirectory, int number) {
+public record Generation(BackupDirectory directory, Part part, int number) {
     private static final String RESTORED_INTO = "restored-into-";
 
     public boolean isFinished() {
-        return !Files.notExists(manifestFile());
+        try {
+            return store().find(manifestFile()).isPresent();
+        } catch (IOException damaged) {
+            return true;
+        }
     }
 
     private Manifest manifest() {
-        return Manifest.read(CheckedFile.read(manifestFile()).payload());
+        return Manifest.read(CheckedFile.read(store(), manifestFile()).payload());
     }
 
     public void finish(Manifest manifest) {
-        CheckedFile.write(manifestFile(), manifest::write);
+        CheckedFile.write(store(), manifestFile(), manifest::write);
     }
 
     /** Notes that it is being restored into that cluster, and says whether no other is noted. Says no if the note cannot be written. */
     public boolean claimFor(UUID cluster) {
         String note = RESTORED_INTO + cluster;
         try {
-            if (Files.notExists(directory().resolve(note))) {
-                DurableFiles.write(directory().resolve(note), _ -> {});
+            if (store().find(file(note)).isEmpty()) {
+                store().replace(file(note), new byte[0]);
             }
         } catch (IOException readOnly) {
             return false;
         }
-        return BackupDirectory.namesIn(directory()).stream()
-                .noneMatch(name -> name.startsWith(RESTORED_INTO) && !name.startsWith(note));
+        return directory.namesIn(folder()).noneMatch(name -> name.startsWith(RESTORED_INTO) && !name.startsWith(note));
     }
 
     /** A time of day by which its streams had been read. No manifest says that, so it goes by the file's own time. */
     public long readByMillis() {
         try {
             long begunMillis = soundManifest().map(Manifest::begunMillis).orElse(0L);
-            return Math.max(
-                    begunMillis, Files.getLastModifiedTime(manifestFile()).toMillis());
-        } catch (IOException unfinished) {
+            return store().find(manifestFile())
+                    .map(file -> Math.max(begunMillis, file.modifiedMillis()))
+                    .orElseGet(System::currentTimeMillis);
+        } catch (IOException damaged) {
             return System.currentTimeMillis();
         }
     }
@@ -75,10 +77,10 @@ public record Generation(Part part, Path partDirectory, int number) {
     public Iterator<List<SavedStream>> segments(Consumer<String> gaps) {
         Optional<Manifest> manifest = isFinished() ? unlessDamaged(this::manifest, gaps) : Optional.empty();
         manifest.ifPresent(sound -> sound.gaps().forEach(gaps));
-        return manifest.map(sound -> IntStream.range(0, sound.indexChecksums().size()))
-                .orElseGet(this::indexesPresent)
-                .mapToObj(segment -> unlessDamaged(
-                                () -> readIndex(segment, manifest),
+        NavigableMap<Integer, String> files = manifest.map(this::indexesNamedIn).orElseGet(this::indexesPresent);
+        return files.entrySet().stream()
+                .map(index -> unlessDamaged(
+                                () -> readIndex(index.getKey(), index.getValue(), manifest),
                                 damage -> gaps.accept(damage + "; the streams that it lists are left out"))
                         .orElse(List.of()))
                 .iterator();
@@ -89,7 +91,7 @@ public record Generation(Part part, Path partDirectory, int number) {
      * The second release left that out of a full generation.
      */
     public void forEachSegment(Consumer<String> gaps, Consumer<List<SavedStream>> taker) {
-        EarlierStreams earlier = new EarlierStreams(BackupDirectory.generationsIn(part, partDirectory).stream()
+        EarlierStreams earlier = new EarlierStreams(directory.generations(part).stream()
                 .filter(other -> other.number < number)
                 .toList());
         segments(gaps)
@@ -107,48 +109,80 @@ public record Generation(Part part, Path partDirectory, int number) {
 
     /** Reads and checks an extent that one of its indexes names. */
     public EventBlock read(Extent extent) {
-        Path file = fileOf(extent);
-        ByteBuffer frame = ByteBuffer.allocate(extent.storedBytes());
-        try (FileChannel channel = FileChannel.open(file)) {
-            while (frame.hasRemaining()) {
-                if (channel.read(frame, extent.offset() + frame.position()) < 0) {
-                    throw BackupException.damaged(file, "is cut short");
-                }
-            }
+        String key = fileOf(extent);
+        byte[] frame;
+        try {
+            frame = directory.data().read(key, extent.offset(), extent.storedBytes());
         } catch (IOException e) {
-            throw BackupException.unreadable(file, e);
+            throw BackupException.unreadable(store().locate(key), e);
         }
-        if (CheckedFile.checksum(frame.array(), extent.storedBytes()) != extent.checksum()) {
-            throw BackupException.damaged(file, "fails its checksum at offset " + extent.offset());
+        if (CheckedFile.checksum(frame, frame.length) != extent.checksum()) {
+            throw BackupException.damaged(store().locate(key), "fails its checksum at offset " + extent.offset());
         }
-        return EventBlock.decode(Zstd.decompress(frame.array(), extent.eventBytes()));
+        return EventBlock.decode(Zstd.decompress(frame, extent.eventBytes()));
     }
 
-    /** The data file of an extent of any generation of the same part. */
-    Path fileOf(Extent extent) {
-        return new Generation(part, partDirectory, extent.generation()).dataFile(extent.segment());
+    /** Deletes its files. The manifest goes first, so that what an interruption leaves does not pass for a finished generation. */
+    public void delete() {
+        try {
+            store().delete(manifestFile());
+            store().deleteFolder(folder());
+        } catch (IOException e) {
+            throw BackupException.of(store().locate(folder()), e);
+        }
     }
 
-    Path directory() {
-        return partDirectory.resolve(sixDigits(number));
+    /** Whether the bytes of an extent of any generation of the same part are there. */
+    boolean holds(Extent extent) {
+        return directory.data().holds(fileOf(extent), extent.offset(), extent.storedBytes());
     }
 
-    Path dataFile(int segment) {
-        return directory().resolve(sixDigits(segment) + ".data");
+    String dataFile(int segment) {
+        return file(sixDigits(segment) + ".data");
     }
 
-    Path indexFile(int segment) {
-        return directory().resolve(sixDigits(segment) + ".index");
+    String indexFile(int segment) {
+        return file(sixDigits(segment) + ".index");
     }
 
-    private Path manifestFile() {
-        return directory().resolve("manifest");
+    String checkpointFile(int segment) {
+        return file(sixDigits(segment) + ".checkpoint");
     }
 
-    private IntStream indexesPresent() {
-        return BackupDirectory.namesIn(directory()).stream()
-                .filter(name -> name.matches("[0-9]{6}\\.index"))
-                .mapToInt(name -> Integer.parseInt(name.substring(0, 6)));
+    String file(String name) {
+        return folder() + "/" + name;
+    }
+
+    private String folder() {
+        return part.directoryName() + "/" + sixDigits(number);
+    }
+
+    private String fileOf(Extent extent) {
+        return new Generation(directory, part, extent.generation()).dataFile(extent.segment());
+    }
+
+    private String manifestFile() {
+        return file("manifest");
+    }
+
+    private BackupStore store() {
+        return directory.store();
+    }
+
+    private NavigableMap<Integer, String> indexesNamedIn(Manifest manifest) {
+        NavigableMap<Integer, String> files = new TreeMap<>();
+        IntStream.range(0, manifest.indexChecksums().size()).forEach(segment -> files.put(segment, indexFile(segment)));
+        return files;
+    }
+
+    /** An index sorts after its checkpoint, and so takes its place. */
+    private NavigableMap<Integer, String> indexesPresent() {
+        NavigableMap<Integer, String> files = new TreeMap<>();
+        directory
+                .namesIn(folder())
+                .filter(name -> name.matches("[0-9]{6}\\.(checkpoint|index)"))
+                .forEach(name -> files.put(Integer.parseInt(name.substring(0, 6)), file(name)));
+        return files;
     }
 
     static <T> Optional<T> unlessDamaged(Supplier<T> read, Consumer<String> damage) {
@@ -160,16 +194,17 @@ public record Generation(Part part, Path partDirectory, int number) {
         }
     }
 
-    private List<SavedStream> readIndex(int segment, Optional<Manifest> manifest) {
-        CheckedFile.Content index = CheckedFile.read(indexFile(segment));
+    private List<SavedStream> readIndex(int segment, String key, Optional<Manifest> manifest) {
+        CheckedFile.Content index = CheckedFile.read(store(), key);
         if (manifest.isPresent()
                 && index.checksum() != manifest.get().indexChecksums().get(segment)) {
-            throw BackupException.damaged(indexFile(segment), "is not the file that the manifest names");
+            throw BackupException.damaged(store().locate(key), "is not the file that the manifest names");
         }
         return SavedStream.readAll(index.payload());
     }
 
     private static String sixDigits(int number) {
-        return String.format(Locale.ROOT, "%06d", number);
+        String digits = Integer.toString(number);
+        return "0".repeat(Math.max(0, 6 - digits.length())) + digits;
     }
 }

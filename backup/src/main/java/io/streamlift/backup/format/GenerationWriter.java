@@ -1,66 +1,70 @@
 package io.streamlift.backup.format;
 
+import io.streamlift.backup.store.BackupStore;
+import io.streamlift.backup.store.DataWriter;
+import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
-/** A generation that is being written. It keeps other processes out of its part until it is closed. */
+/**
+ * A generation that is being written. In a bucket, other runs may be writing theirs meanwhile. Each claims a number of its own, and builds
+ * only on what lower numbers have made durable.
+ */
 public final class GenerationWriter implements AutoCloseable {
-    private final FileChannel lock;
-    private final List<Generation> earlier;
+    private final Closeable lock;
+    private final BackupStore store;
     private final Generation generation;
     private final Source source;
     private final Map<Integer, Integer> indexChecksums = new ConcurrentSkipListMap<>();
     private final AtomicLong streams = new AtomicLong();
 
-    private GenerationWriter(FileChannel lock, Part part, Path directory, Source source) throws IOException {
-        if (lock.tryLock() == null) {
-            throw new BackupException("another backup is being written to " + directory);
-        }
+    /** Takes over the part's lock. */
+    GenerationWriter(Closeable lock, BackupDirectory directory, Part part, Source source) throws IOException {
         this.lock = lock;
         this.source = source;
-        earlier = BackupDirectory.generationsIn(part, directory);
-        generation = new Generation(
-                part, directory, earlier.isEmpty() ? 1 : earlier.getLast().number() + 1);
-        DurableFiles.createDirectories(generation.directory());
-    }
-
-    static GenerationWriter open(Part part, Path directory, Source source) throws IOException {
-        FileChannel lock =
-                FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        try {
-            return new GenerationWriter(lock, part, directory, source);
-        } catch (IOException | RuntimeException e) {
-            lock.close();
-            throw e;
+        store = directory.store();
+        List<Generation> earlier = directory.generations(part);
+        Generation next = new Generation(
+                directory, part, earlier.isEmpty() ? 1 : earlier.getLast().number() + 1);
+        byte[] claim = CheckedFile.encode(out -> out.uuid(UUID.randomUUID()));
+        while (!store.create(next.file("claim"), claim)) {
+            next = new Generation(directory, part, next.number() + 1);
         }
+        generation = next;
     }
 
+    /** They are listed after the claim. So either a prune has seen this run, or this run sees the generation that the prune keeps. */
     public EarlierStreams earlierStreams() {
-        return new EarlierStreams(earlier);
+        return new EarlierStreams(
+                others().filter(other -> other.number() < generation.number()).toList());
     }
 
     /** Writes one segment, which the caller fills. Segments are numbered from 0 in name order, and may be written side by side. */
     public void writeSegment(int number, Consumer<SegmentWriter> filler) {
-        Path file = generation.dataFile(number);
-        try (FileChannel data = FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+        String file = generation.dataFile(number);
+        try (DataWriter data = store.createData(file)) {
             SegmentWriter segment = new SegmentWriter(generation, number, data);
             filler.accept(segment);
-            indexChecksums.put(number, segment.checkpoint());
+            indexChecksums.put(number, segment.finish());
             streams.addAndGet(segment.streamCount());
         } catch (IOException e) {
-            throw BackupException.of(file, e);
+            throw BackupException.of(store.locate(file), e);
         }
     }
 
     /** The arguments are those of the {@link Manifest}. */
     public Generation finish(long begunMillis, boolean salvaged, List<String> gaps) {
+        // A prune may since have deleted what this one builds on.
+        if (others().anyMatch(other -> other.number() > generation.number() && other.isFinished())) {
+            throw new BackupException(
+                    "a run that began later has finished first, so generation " + generation.number() + " is given up");
+        }
         generation.finish(
                 new Manifest(begunMillis, streams.get(), List.copyOf(indexChecksums.values()), source, salvaged, gaps));
         return generation;
@@ -71,7 +75,11 @@ public final class GenerationWriter implements AutoCloseable {
         try {
             lock.close();
         } catch (IOException e) {
-            throw BackupException.of(generation.partDirectory(), e);
+            throw BackupException.of(store.locate(""), e);
         }
+    }
+
+    private Stream<Generation> others() {
+        return generation.directory().generations(generation.part()).stream();
     }
 }

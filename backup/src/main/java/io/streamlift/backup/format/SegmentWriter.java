@@ -1,40 +1,41 @@
 package io.streamlift.backup.format;
 
 import com.github.luben.zstd.Zstd;
+import io.streamlift.backup.store.BackupStore;
+import io.streamlift.backup.store.DataWriter;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The data file and the index of one segment, for many threads at once. The index is rewritten every few seconds, so that a backup which
+ * The data file and the index of one segment, for many threads at once. A checkpoint of the index is written now and then, so that a backup which
  * is killed leaves most of its work to the next one.
  */
 public final class SegmentWriter {
     private static final int COMPRESSION_LEVEL = 1;
-    private static final long CHECKPOINT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Generation generation;
     private final int number;
-    private final FileChannel data;
-    private final AtomicLong dataBytes = new AtomicLong();
+    private final DataWriter data;
+    private final BackupStore store;
+    private final long intervalNanos;
     private final Map<StreamName, Supplier<SavedStream>> streams = new ConcurrentSkipListMap<>();
     private final ReentrantLock checkpointing = new ReentrantLock();
+    private volatile boolean hasCheckpoint;
     private volatile long checkpointNanos = System.nanoTime();
 
     /** Linux reports a failed write-back only once, so a later flush that succeeds shows nothing. */
     private volatile @Nullable IOException failure;
 
-    SegmentWriter(Generation generation, int number, FileChannel data) {
+    SegmentWriter(Generation generation, int number, DataWriter data) {
+        store = generation.directory().store();
+        intervalNanos = store.checkpointInterval().toNanos();
         this.generation = generation;
         this.number = number;
         this.data = data;
@@ -47,16 +48,13 @@ public final class SegmentWriter {
 
     public Extent write(long firstPosition, EventBlock events) {
         byte[] frame = Zstd.compress(events.bytes(), COMPRESSION_LEVEL);
-        long offset = dataBytes.getAndAdd(frame.length);
+        long offset;
         try {
-            ByteBuffer rest = ByteBuffer.wrap(frame);
-            while (rest.hasRemaining()) {
-                data.write(rest, offset + rest.position());
-            }
+            offset = data.append(frame);
             checkpointIfDue();
         } catch (IOException e) {
             failure = e;
-            throw BackupException.of(generation.dataFile(number), e);
+            throw BackupException.of(store.locate(generation.dataFile(number)), e);
         }
         return new Extent(
                 firstPosition,
@@ -80,25 +78,35 @@ public final class SegmentWriter {
         return streams.size();
     }
 
-    /** Returns the index's checksum. Its entries are taken before the data is flushed, so that it names nothing that a crash could lose. */
-    int checkpoint() throws IOException {
+    /** Returns the index's checksum. It has another name than the checkpoint, since a late write of that could take its place. */
+    int finish() throws IOException {
+        int checksum = writeIndex(generation.indexFile(number));
+        if (hasCheckpoint) {
+            store.delete(generation.checkpointFile(number));
+        }
+        return checksum;
+    }
+
+    /** The entries are taken before the data is flushed, so that it names nothing that a crash could lose. */
+    private int writeIndex(String key) throws IOException {
         List<SavedStream> entries = streams.values().stream().map(Supplier::get).toList();
         if (failure != null) {
             throw failure;
         }
         try {
-            data.force(true);
+            data.flush();
         } catch (IOException e) {
             failure = e;
             throw e;
         }
-        return CheckedFile.write(generation.indexFile(number), out -> SavedStream.writeAll(entries, out));
+        return CheckedFile.write(store, key, out -> SavedStream.writeAll(entries, out));
     }
 
     private void checkpointIfDue() throws IOException {
-        if (System.nanoTime() - checkpointNanos > CHECKPOINT_NANOS && checkpointing.tryLock()) {
+        if (System.nanoTime() - checkpointNanos > intervalNanos && checkpointing.tryLock()) {
             try {
-                checkpoint();
+                writeIndex(generation.checkpointFile(number));
+                hasCheckpoint = true;
                 checkpointNanos = System.nanoTime();
             } finally {
                 checkpointing.unlock();

@@ -3,13 +3,13 @@ package io.streamlift.backup.format;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.streamlift.backup.store.DataWriter;
+import io.streamlift.backup.store.DurableFiles;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.StreamName;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -50,16 +50,28 @@ class BackupDirectoryTest {
     }
 
     @Test
-    void aFailedFlushIsFinal() throws IOException {
-        // This device takes every write, and refuses to be flushed.
-        try (FileChannel data = FileChannel.open(Path.of("/dev/null"), StandardOpenOption.WRITE)) {
-            SegmentWriter segment = new SegmentWriter(new Generation(Part.WHOLE, dir, 1), 0, data);
+    void aFailedFlushIsFinal() {
+        DataWriter unflushable = new DataWriter() {
+            @Override
+            public long append(byte[] bytes) {
+                return 0;
+            }
 
-            assertThatThrownBy(segment::checkpoint)
-                    .satisfies(first -> assertThatThrownBy(segment::checkpoint)
-                            .as("no second flush is tried")
-                            .isSameAs(first));
-        }
+            @Override
+            public void flush() throws IOException {
+                throw new IOException("a page was lost");
+            }
+
+            @Override
+            public void close() {}
+        };
+        SegmentWriter segment =
+                new SegmentWriter(new Generation(new BackupDirectory(dir), Part.WHOLE, 1), 0, unflushable);
+
+        assertThatThrownBy(segment::finish)
+                .satisfies(first -> assertThatThrownBy(segment::finish)
+                        .as("no second flush is tried")
+                        .isSameAs(first));
     }
 
     @Test

@@ -1,9 +1,9 @@
 package io.streamlift.cli.backup;
 
 import io.streamlift.backup.Export;
-import io.streamlift.backup.format.DurableFiles;
 import io.streamlift.backup.run.Pacer;
 import io.streamlift.backup.run.Progress;
+import io.streamlift.backup.store.DurableFiles;
 import io.streamlift.cli.session.Output;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.server.http.EventLine;

@@ -44,7 +44,7 @@ class BackupFaultTest {
             killOnce(
                     cluster,
                     "backup create " + dir + " --prefix chat/",
-                    () -> Files.exists(dir.resolve("part-1-of-1/000001/000000.index")));
+                    () -> Files.exists(dir.resolve("part-1-of-1/000001/000000.checkpoint")));
             cluster.cli("backup restore " + dir).failedSaying("no finished generation");
             Map<String, Long> acknowledged =
                     streams.stream().collect(Collectors.toMap(stream -> stream, stream -> endOf(cluster, stream)));

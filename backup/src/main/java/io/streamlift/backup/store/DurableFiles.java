@@ -1,4 +1,4 @@
-package io.streamlift.backup.format;
+package io.streamlift.backup.store;
 
 import static java.util.Objects.requireNonNull;
 
