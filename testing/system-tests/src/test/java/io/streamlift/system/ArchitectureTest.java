@@ -52,8 +52,9 @@ class ArchitectureTest {
         mayUse("storage", "protocol");
         mayUse("registry", "protocol", "storage");
         mayUse("node", "protocol", "storage");
-        mayUse("kurrent", "protocol", "client");
-        mayUse("server", "kurrent", "protocol", "client", "storage", "registry", "node");
+        mayUse("gateway", "protocol", "client");
+        mayUse("kurrent", "gateway", "protocol", "client");
+        mayUse("server", "kurrent", "gateway", "protocol", "client", "storage", "registry", "node");
         mayUse("sim", "protocol", "client", "storage", "registry", "node");
         mayUse("backup", "protocol", "client");
         mayUse("authority", "protocol");
@@ -65,6 +66,24 @@ class ArchitectureTest {
     @Test
     void noPackagesDependOnEachOther() {
         slices().matching("io.streamlift.(**)").should().beFreeOfCycles().check(CODE);
+    }
+
+    @Test
+    void thePackagesThatWorkOnStreamsSeeOnlyTheirOwnContext() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages(
+                        "io.streamlift.node",
+                        "io.streamlift.node.agent",
+                        "io.streamlift.node.rejoin",
+                        "io.streamlift.node.shard",
+                        "io.streamlift.node.replica")
+                .and()
+                .areNotAssignableTo("io.streamlift.node.replica.LoopContext")
+                .should()
+                .dependOnClassesThat()
+                .haveFullyQualifiedName("io.streamlift.node.replica.ShardContext")
+                .check(CODE);
     }
 
     @Test
