@@ -1,4 +1,4 @@
-"""The upgrade from the first release, and a rolling one to the made-up release of testing/releases/next."""
+"""Rolling upgrades from the last release and to the made-up one of testing/releases/next, and restarts of whole clusters of the older ones."""
 import glob, os, shutil, uuid, zipfile
 from asyncio import ensure_future, gather, sleep
 from busy import busy_aside, come_to_rest
@@ -6,7 +6,7 @@ from cluster import find_java, launcher, sh
 from episodes import episode
 from load import path
 
-NEXT = "testing/releases/next"
+NEXT, LAST_RELEASE = "testing/releases/next", "8f5231ee"
 
 
 async def install_this_build(folder):
@@ -14,13 +14,13 @@ async def install_this_build(folder):
     await sh("cp", "-R", os.path.dirname((await sh(launcher(), "classpath")).split(":")[0]), f"{folder}/lib")
 
 
-async def install_first_release(folder):
+async def install_release(commit, folder):
     """Returns the launcher of its own jars, with the libraries of this build."""
     os.mkdir(folder)
     await install_this_build(folder)
     for jar in glob.glob(f"{folder}/lib/streamlift-*.jar"):
         os.remove(jar)
-    await sh("tar", "xf", "testing/releases/fc342921/jars.tar.xz", "-C", f"{folder}/lib")
+    await sh("tar", "xf", f"testing/releases/{commit}/jars.tar.xz", "-C", f"{folder}/lib")
     return f"{folder}/bin/streamlift"
 
 
@@ -42,11 +42,20 @@ async def install_next_release(folder):
 
 @episode
 async def upgrade_and_finalize(first):
-    """One node goes back for a while, and the registry's leader dies during the finalize."""
     os.mkdir(folder := f"{first.c.dir}/next-release-{next(first.load.numbers)}")
     async with first.quietly():
-        older, newer = launcher(), await install_next_release(folder)
-    async with busy_aside(first) as o:
+        newer = await install_next_release(folder)
+    await roll_and_finalize(first, launcher(), newer)
+
+
+@episode
+async def upgrade_from_the_last_release(first):
+    await roll_and_finalize(first, await install_release(LAST_RELEASE, f"{first.c.dir}/last-release-{next(first.load.numbers)}"), launcher())
+
+
+async def roll_and_finalize(first, older, newer):
+    """One node goes back for a while, and the registry's leader dies during the finalize."""
+    async with busy_aside(first, release=older) as o:
         c, version = o.c, (await o.c.status())["cluster_version"]
 
         async def roll(server, release):
@@ -88,8 +97,17 @@ async def upgrade_and_finalize(first):
 
 @episode
 async def upgrade_from_the_first_release(o):
-    first_release = await install_first_release(f"{o.c.dir}/first-release-{next(o.load.numbers)}")
-    async with o.aside(release=first_release) as o:
+    await restart_whole_cluster(o, "fc342921")
+
+
+@episode
+async def upgrade_from_the_second_release(o):
+    await restart_whole_cluster(o, "70ac8b2b")
+
+
+async def restart_whole_cluster(o, commit):
+    older, newest_version = await install_release(commit, f"{o.c.dir}/{commit}-{next(o.load.numbers)}"), (await o.c.status())["cluster_version"]
+    async with o.aside(release=older) as o:
         c, names = o.c, [f"u/{i}" for i in range(40)]
         c.release = launcher()
         await gather(*(o.post(name, os.urandom(2000).hex(), id=str(uuid.uuid4())) for name in names * 5))
@@ -106,9 +124,10 @@ async def upgrade_from_the_first_release(o):
         node.start()
         alone = await node.serving(10)
         await node.stop("TERM")
-        c.release = first_release
+        c.release = older
         o.finding(100, not alone and await o.restart(node), "a lone node of the new release served, or the old one does not start after it")
         c.release = launcher()
         for servers in (c.nodes, c.members):
             await gather(*(server.stop("TERM") for server in servers))
         o.finding((70, 99), await o.restart(*c.servers) and await held() == before and await c.until(done, 90, 1), "after the upgrade, events differ or the wave does not end")
+        o.finding((99, 103), (version := (await c.status()).get("cluster_version")) == newest_version, f"a whole cluster of {commit} was restarted on this build, and has version {version}")
