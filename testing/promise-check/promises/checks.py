@@ -69,6 +69,8 @@ class Verdict:
             self.hold(finding["promise"], finding["held"], finding["text"], at=finding["t0"])
         for wait in self.kinds["wait"]:
             self.hold(wait["promise"], is_forced(Circumstances(**wait["circumstances"])), f"{wait['text']}, and no such wait is forced", wait)
+        for e in self.kinds["left out"]:  # A wave leaves out a lost stream, which may have been recovered by the time that it is read.
+            self.hold(41, any(e["stream"] in recovery["streams"] and recovery["t0"] < e["t1"] and e["t0"] < recovery["t1"] for recovery in self.kinds["recovery"]), e["text"], at=e["t1"])
         self.wall = self.kinds["begin"][0].get("wall", 0) if self.kinds["begin"] else 0
         self.clocks_right_until = min((e["t0"] for e in self.kinds["clock"]), default=INFINITE)
         self.streams = streams

@@ -49,8 +49,9 @@ def true_record():
         "too late": of("xlife/1", op("change", 3, op="delete", amount=None, exp="stream_exists", r="conflict", next=1)),
         "anew": of("xlife/1", append(4, 2, 2, exp="no_stream", first=1, next=3, api="grpc"))}
     allowed = {
-        "recovery": {"t": "recovery", "streams": ["xplain/1"], "t0": 2}, "recovered": of("xplain/1", append(1, 1, first=0, next=1)),
+        "recovery": {"t": "recovery", "streams": ["xplain/1"], "t0": 2, "t1": 2.5}, "recovered": of("xplain/1", append(1, 1, first=0, next=1)),
         "beyond the end": of("xplain/1", op("tail", 3, opened=None, r="lost", got=[])) | {"from": 2},
+        "left out": {"t": "left out", "stream": "xplain/1", "t0": 1.9, "t1": 2.6, "text": "a wave is done, and left a stream out"},
         "in doubt": of("del/1", append(1, 2, 2, exp=1, r="unknown")), "too early": of("del/1", append(2, 2, 2, exp=1, r="conflict", next=0)),
         "makes room": of("del/1", append(3, 1, first=0, next=1)), "stored late": of("del/1", read(4, 0, (0, 1, 2))),
         "late truncation": of("del/1", op("change", 5, op="truncate", amount=1, exp=None, r="unknown")),
@@ -102,6 +103,7 @@ LIES += [(107, "head", {"next": 3}), (107, "heads", {"ordered": False}), (109, "
 # Each of these lies just outside something that the check allows.
 LIES += [(26, "beyond the end", {"from": 1}), (26, "beyond the end", {"from": None}), (26, "beyond the end", {"t0": 1.5, "t1": 1.9}), (26, "recovery", {"streams": ["xplain/2"]}),
          (26, "beyond the end", {"opened": 3.01, "got": [[3.05, ev((0, 64))]]}), (26, "beyond the end", {"t": "read", "limit": 1, "back": False}),
+         (41, "left out", {"stream": "xplain/2"}), (41, "left out", {"t0": 2.5}), (41, "left out", {"t1": 2}),
          (7, "in doubt", {"r": "refused"}), (7, "in doubt", {"r": "other"}), (8, "too early", {"t0": 4.5, "t1": 4.6, "next": 3}),
          (14, "late truncation", {"r": "refused"}), (51, "taken late", {"ev": ev((2, 129))}), (51, "not yet", {"op": "truncate", "amount": 0})]
 LIES += [(FORCED[name][0], name, {"circumstances": FORCED[name][1] | change}) for name, change in (

@@ -88,9 +88,10 @@ class Operator:
             if record and stream not in self.load.gone:
                 misplaced = onto and upsets == self.upsets and not self.repairing and not set(record["nodes"][:factor]) <= set(names)
                 if record["factor"] != factor or misplaced:
-                    if (await self.load.read(stream, 0, 1, via="java"))["r"] in ("deleted", "lost"):
-                        continue
-                self.finding(41, record["factor"] == factor and not misplaced, f"wave {wave['id']} to factor {factor} {names} is done, but {stream} is {record}")
+                    if (await self.load.read(stream, 0, 1, via="java"))["r"] not in ("deleted", "lost"):
+                        c.record(t="left out", stream=stream, t0=running_at, t1=now(), text=f"wave {wave['id']} to factor {factor} {names} is done, but {stream} is {record}")
+                else:
+                    self.finding(41, True)
         self.reached[group] = factor
         return True
 
