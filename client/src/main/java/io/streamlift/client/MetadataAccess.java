@@ -121,8 +121,10 @@ public final class MetadataAccess {
                                 .admin()
                                 .send(new AdminRequest.Describe(StreamName.of(stream)), RegistryReply.Records.class)
                                 .thenApply(reply -> reply.records().get(0).retention())
-                                .thenApply(limits -> Optional.of(
-                                        new StoredEvent(interimRevision(0, limits), 0, StreamMetadata.BLANK)))
+                                .thenApply(limits -> limits.hasLimitsOf(Retention.EVERYTHING)
+                                        ? Optional.empty()
+                                        : Optional.of(
+                                                new StoredEvent(interimRevision(0, limits), 0, StreamMetadata.BLANK)))
                         : completedFuture(Optional.empty()));
     }
 

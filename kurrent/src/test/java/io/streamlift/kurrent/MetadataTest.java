@@ -436,6 +436,7 @@ class MetadataTest {
         limitWithReceipt(Retention.UNLIMITED);
 
         assertThat(get()).isEmpty();
+        assertThat(client.metadata("s").get().join()).isEmpty();
         assertThat(set(0, counting(7))).isEqualTo(new Outcome(true, 1));
     }
 

@@ -50,7 +50,7 @@ final class RandomStream {
                     cluster.blocking.describe(name).factor(),
                     kept.retention().maxAgeMillis(),
                     kept.retention().maxCount(),
-                    cluster.client.metadata(name).get().join().map(RandomStream::describeMetadata));
+                    StreamContents.storedMetadata(cluster, name).map(RandomStream::describeMetadata));
         }
     }
 

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.Kept;
+import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -42,10 +44,16 @@ final class StreamContents {
             List<String> lines = new ArrayList<>(kept.isEmpty() ? List.of() : eventsOf(cluster, entry.name()));
             lines.add("factor " + entry.factor() + ", " + kept.retention().from(kept.firstPosition()) + ", next "
                     + kept.nextPosition());
-            cluster.client.metadata(entry.name()).get().join().ifPresent(set -> lines.add("metadata " + describe(set)));
+            storedMetadata(cluster, entry.name()).ifPresent(set -> lines.add("metadata " + describe(set)));
             streams.put(entry.name().substring(prefix.length()), lines);
         });
         return streams;
+    }
+
+    /** Unlike a get, it is empty for a stream that has only limits. */
+    static Optional<StoredEvent> storedMetadata(TestCluster cluster, String stream) {
+        return cluster.client.metadata(stream).read(StreamliftClient.END, 1, true).join().stream()
+                .findFirst();
     }
 
     static List<String> eventsOf(TestCluster cluster, String stream) {
