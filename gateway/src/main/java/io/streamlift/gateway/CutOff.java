@@ -1,5 +1,7 @@
 package io.streamlift.gateway;
 
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
 import io.streamlift.protocol.cluster.Reach;
@@ -20,17 +22,10 @@ public final class CutOff {
     /** A node that has just been paused has heard from nobody either. */
     private static final int CHECKS_IN_A_ROW = 4;
 
-    /** Stock clients go through their seeds at least this often before they give up. */
-    private static final int DISCOVERY_ROUNDS = 3;
-
-    /** A round takes five seconds for each seed that is silent. */
-    private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(60);
-
+    private final Discoveries discoveries = new Discoveries();
     private volatile boolean cutOff;
     private volatile Reach reach = Reach.ENOUGH;
     private int checks;
-    private int discoveries;
-    private long discoveryNanos = System.nanoTime();
 
     public static CutOff of(Channel connection) {
         return Objects.requireNonNullElseGet(connection.attr(KEY).get(), CutOff::new);
@@ -51,14 +46,8 @@ public final class CutOff {
         return reach == Reach.MINORITY;
     }
 
-    /** Whether to send on a client that is choosing a node. One that keeps coming back has found no other, and is let in if this one may serve anything. */
-    public synchronized boolean turnsAwayDiscovery() {
-        if (!cutOff || reach == Reach.NOBODY) {
-            return cutOff;
-        }
-        long nowNanos = System.nanoTime();
-        discoveries = nowNanos - discoveryNanos < ROUND_NANOS ? discoveries % DISCOVERY_ROUNDS + 1 : 1;
-        discoveryNanos = nowNanos;
-        return discoveries < DISCOVERY_ROUNDS;
+    /** Whether to send on a client that is choosing a node. One that keeps coming back has found no other, and is let in. */
+    public boolean turnsAwayDiscovery(SocketAddress from) {
+        return cutOff && discoveries.turnsAway(from instanceof InetSocketAddress remote ? remote.getAddress() : from, System.nanoTime());
     }
 }

@@ -1,5 +1,8 @@
 package io.streamlift.kurrent;
 
+import java.util.ArrayList;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.gateway.CutOff;
@@ -116,17 +119,33 @@ class CutOffTest {
         }
     }
 
-    @Test
-    void aClientSettlesOnItOnlyForWantOfAnotherAndIfItMayServeSomething() throws IOException {
-        settleOn(Reach.NOBODY);
-        assertThat(List.of(isChosen(), isChosen(), isChosen())).containsOnly(false);
+    @ParameterizedTest
+    @EnumSource(names = {"MINORITY", "NOBODY"})
+    void ofClientsThatAskInTurnNoneIsTurnedAwayThreeTimesInARow(Reach reach) throws IOException {
+        settleOn(reach);
+        List<Boolean> first = new ArrayList<>();
+        for (int round = 0; round < 3; round++) {
+            first.add(isChosen());
+            var _ = List.of(isChosen(), isChosen());
+        }
 
-        settleOn(Reach.MINORITY);
+        assertThat(first).startsWith(false).contains(true);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"MINORITY", "NOBODY"})
+    void aClientSettlesOnItOnlyForWantOfAnother(Reach reach) throws IOException {
+        settleOn(reach);
+
         assertThat(List.of(isChosen(), isChosen(), isChosen())).containsExactly(false, false, true);
+    }
 
+    @Test
+    void itTurnsNobodyAwayJustAfterAPause() throws IOException {
         cutOff.observe(Reach.ENOUGH);
         cutOff.observe(Reach.NOBODY);
-        assertThat(isChosen()).as("just after a pause").isTrue();
+
+        assertThat(isChosen()).isTrue();
     }
 
     private static byte[] subscriptionTo(String stream) {

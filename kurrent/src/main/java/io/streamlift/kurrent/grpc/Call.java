@@ -231,7 +231,7 @@ public final class Call {
 
     /** For a call by which a client chooses its node. Throws if it had better try another. */
     public void requireGoodChoice() {
-        if (CutOff.of(stream.parent()).turnsAwayDiscovery()) {
+        if (CutOff.of(stream.parent()).turnsAwayDiscovery(remoteAddress())) {
             throw new CallException(Status.UNAVAILABLE, "this node is cut off from most of its cluster");
         }
     }
