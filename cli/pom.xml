@@ -22,11 +22,6 @@
     </dependency>
     <dependency>
       <groupId>io.streamlift</groupId>
-      <artifactId>streamlift-sim</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.streamlift</groupId>
       <artifactId>streamlift-backup</artifactId>
       <version>${project.version}</version>
     </dependency>

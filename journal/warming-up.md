@@ -23,6 +23,27 @@ process now holds the simulator's classes. Sockets are not rehearsed: a node's f
 **Later.** On a loaded node of one core the rehearsal gave appends a p99 of 9 s. It now pauses while the node has work and the machine has no idle core (`SpareTime`), and no longer keeps the node from being ready.
 So a small node that is restarted under load may meet its next wave cold.
 
+## Without the simulator
+
+**Problem.** Because of the rehearsal, the command line depended on `testing/sim`. Every archive carried 9,500 lines of checks and faults, and a stricter check in the simulator changed what each node does at its start.
+
+| option | |
+|---|---|
+| Drop the rehearsal | It gives back the gain above. |
+| Move the simulator's cluster out of `testing/` | Its hosts, disks and connections call the checks at every step, so two thirds of it would move. Only the label would change. |
+| Rehearse on a real cluster over loopback | It needs ports, files and real seconds, and a node would hold five more nodes' threads. |
+| **A small cluster in memory, with no faults or checks** | About 400 lines in `server.warmup`, over the `MemoryDisk` and `MemoryStore` that the modules already have. It is a second implementation of `Host`, but has no rule of its own. |
+
+The script is the same. Both were played in a fresh JVM, once each, on a shared machine:
+
+| | on the simulator | now |
+|---|---|---|
+| Classes loaded of `node`, `storage` and `protocol` | 919, 405, 600 | 916, 409, 597 |
+| Appends, promotions and elections | 4,724, 471, 1,134 | 4,810, 436, 1,020 |
+| Seconds | 9.0 | 6.5 |
+
+Of the nodes' 46 counters that the old run raised, the new one misses only `leaders_deposed_total`, which was 1. A wave after the new warm-up was not timed again.
+
 ## Classes
 
 The rehearsal leaves out the server's and the disk's classes, so a loop still read jars in a wave's first seconds. The warm-up now first loads and verifies every class of the four modules that a loop runs (`ClassPreloader`). That was not timed.

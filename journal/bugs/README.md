@@ -506,3 +506,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [An address was taken for a directory](address-taken-for-a-directory.md)
 - [An export lost the measured ages](export-loses-measured-ages.md)
 - [Half of a restored copy outranked a longer one](half-a-restored-copy-outranks-a-longer-one.md)
+- [A cut-off node could turn one client away three times in a row](gossip-turns-one-client-away.md)

@@ -18,6 +18,12 @@
     </dependency>
     <dependency>
       <groupId>io.streamlift</groupId>
+      <artifactId>streamlift-sim</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.streamlift</groupId>
       <artifactId>streamlift-fault-run</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -20,7 +20,6 @@ import io.streamlift.cli.stream.StreamCommand;
 import io.streamlift.cli.stream.TailCommand;
 import io.streamlift.cli.trial.BenchCommand;
 import io.streamlift.cli.trial.DemoCommand;
-import io.streamlift.cli.trial.SimCommand;
 import io.streamlift.cli.trial.WorkloadCommand;
 import io.streamlift.cli.wave.RebalanceCommand;
 import io.streamlift.cli.wave.WaveCommand;
@@ -72,7 +71,6 @@ public final class Main {
             SettingsCommand.class,
             CertsCommand.class,
             TokenCommand.class,
-            SimCommand.class,
             BenchCommand.class,
             WorkloadCommand.class);
 

@@ -1,12 +1,11 @@
 package io.streamlift.gateway;
 
-import java.net.InetSocketAddress;
-import java.net.SocketAddress;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
 import io.streamlift.protocol.cluster.Reach;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Whether this node is cut off from most of its cluster, so that its callers would fare better elsewhere. The rest may be dead instead,
@@ -48,6 +47,8 @@ public final class CutOff {
 
     /** Whether to send on a client that is choosing a node. One that keeps coming back has found no other, and is let in. */
     public boolean turnsAwayDiscovery(SocketAddress from) {
-        return cutOff && discoveries.turnsAway(from instanceof InetSocketAddress remote ? remote.getAddress() : from, System.nanoTime());
+        return cutOff
+                && discoveries.turnsAway(
+                        from instanceof InetSocketAddress remote ? remote.getAddress() : from, System.nanoTime());
     }
 }

@@ -55,6 +55,9 @@ class DiscoveriesTest {
     }
 
     private List<Boolean> threeAttempts(Object host, long nowNanos) {
-        return List.of(discoveries.turnsAway(host, nowNanos), discoveries.turnsAway(host, nowNanos), discoveries.turnsAway(host, nowNanos));
+        return List.of(
+                discoveries.turnsAway(host, nowNanos),
+                discoveries.turnsAway(host, nowNanos),
+                discoveries.turnsAway(host, nowNanos));
     }
 }

@@ -7,7 +7,7 @@ import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.tls.Tls;
 import io.streamlift.server.NodeOptions;
 import io.streamlift.server.NodeServer;
-import io.streamlift.sim.rehearsal.Rehearsal;
+import io.streamlift.server.warmup.Rehearsal;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;

@@ -6,7 +6,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Function;
 
-/** Consecutive events that are given to every tail of a feed. Any thread may use it. */
+/** Consecutive events that are given to every tail of a subscription. Any thread may use it. */
 public final class SharedBatch {
     /** Roughly what the heap spends on a batch beside its events. */
     private static final int OVERHEAD_BYTES = 384;
@@ -21,10 +21,10 @@ public final class SharedBatch {
     private final TailMemory memory;
     private final long estimatedBytes;
     private long encodedBytes;
-    final Feed.Hold hold;
+    final SharedSubscription.Hold hold;
     final TailMemory.Charge charge;
 
-    SharedBatch(String stream, EventBatch batch, int recoveryEpoch, Feed.Hold hold, TailMemory memory) {
+    SharedBatch(String stream, EventBatch batch, int recoveryEpoch, SharedSubscription.Hold hold, TailMemory memory) {
         this.stream = stream;
         this.batch = batch;
         this.recoveryEpoch = recoveryEpoch;

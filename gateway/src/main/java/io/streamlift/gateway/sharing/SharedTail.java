@@ -2,7 +2,7 @@ package io.streamlift.gateway.sharing;
 
 import org.jspecify.annotations.Nullable;
 
-/** One reader's tail of one stream. It is in a feed, or waits in its reader's queue, or has ended. */
+/** One reader's tail of one stream. It is in a subscription, or waits in its reader's queue, or has ended. */
 public final class SharedTail implements AutoCloseable {
     final TailReader reader;
     final String stream;
@@ -13,9 +13,9 @@ public final class SharedTail implements AutoCloseable {
     TailStart start;
 
     @Nullable
-    Feed feed;
+    SharedSubscription shared;
 
-    /** Its place among the feed's tails. */
+    /** Its place among the subscription's tails. */
     int index;
 
     boolean opened;

@@ -13,12 +13,12 @@ import java.util.concurrent.atomic.LongAdder;
  * deletion just as if nothing were shared. It then joins any other that is at the same position, and leaves again if its reader falls behind.
  *
  * <pre>
- *   waiting -> alone in a feed <-> sharing a feed -> (reader is behind) -> waiting
+ *   waiting -> alone in a subscription <-> sharing a subscription -> (reader is behind) -> waiting
  * </pre>
  */
 public final class SharedTails {
-    /** The open feeds, by what they will deliver next. */
-    final Map<Feed.Place, Feed> feeds = new HashMap<>();
+    /** The open subscriptions, by what they will deliver next. */
+    final Map<SharedSubscription.Place, SharedSubscription> subscriptions = new HashMap<>();
 
     final TailMemory memory;
     final LongAdder heldBytes = new LongAdder();
@@ -37,7 +37,7 @@ public final class SharedTails {
      */
     public TailReader newReader(
             StreamliftClient client, Duration deadline, Object caller, int maxBacklogBytes, Runnable evict) {
-        var terms = new Feed.Terms(deadline, caller instanceof InetAddress ? InetAddress.class : caller);
+        var terms = new SharedSubscription.Terms(deadline, caller instanceof InetAddress ? InetAddress.class : caller);
         return new TailReader(
                 this,
                 ClientHooks.onBehalfOf(client.withDeadline(deadline), caller),
@@ -54,6 +54,6 @@ public final class SharedTails {
 
     /** How many open subscriptions serve the tails. */
     public synchronized int subscriptions() {
-        return feeds.size();
+        return subscriptions.size();
     }
 }

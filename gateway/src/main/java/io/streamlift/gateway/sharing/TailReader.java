@@ -24,7 +24,7 @@ public final class TailReader {
     private static final int TURN_BYTES = 128 << 10;
 
     final StreamliftClient client;
-    final Feed.Terms terms;
+    final SharedSubscription.Terms terms;
 
     private final SharedTails all;
     private final int maxBacklogBytes;
@@ -45,7 +45,7 @@ public final class TailReader {
     TailReader(
             SharedTails all,
             StreamliftClient client,
-            Feed.Terms terms,
+            SharedSubscription.Terms terms,
             int maxBacklogBytes,
             Object caller,
             Runnable evict) {
@@ -116,7 +116,7 @@ public final class TailReader {
         return true;
     }
 
-    /** Queues a tail that is in no feed. */
+    /** Queues a tail that is in no subscription. */
     void pause(SharedTail tail, int missedBytes) {
         uncount(tail);
         tail.turnBytes = 0;
@@ -136,8 +136,8 @@ public final class TailReader {
 
     void end(SharedTail tail) {
         synchronized (all) {
-            if (tail.feed != null) {
-                tail.feed.remove(tail);
+            if (tail.shared != null) {
+                tail.shared.remove(tail);
             } else {
                 waiting.remove(tail);
             }
@@ -165,7 +165,7 @@ public final class TailReader {
             waiting.remove(next);
             next.round = round;
             expectedBytes += next.expectedBytes;
-            Feed.open(all, next);
+            SharedSubscription.open(all, next);
         }
         starting = false;
         anyWaiting = !waiting.isEmpty();

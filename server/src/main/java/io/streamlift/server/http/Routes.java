@@ -9,7 +9,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.gateway.Gateway;
-import io.streamlift.gateway.access.Authenticator;
 import io.streamlift.gateway.access.Caller;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.Fitness;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -82,14 +80,6 @@ final class Routes {
 
     private interface Group<R> {
         R of(StreamliftClient client, ApiRequest request, Caller caller);
-    }
-
-    Routes(
-            Authenticator gate,
-            Supplier<StreamliftClient> client,
-            BooleanSupplier serving,
-            Supplier<NodeMetrics> metrics) {
-        this(new Gateway(gate, client, serving), metrics);
     }
 
     Routes(Gateway gateway, Supplier<NodeMetrics> metrics) {

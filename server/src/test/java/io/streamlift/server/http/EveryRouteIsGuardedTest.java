@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.streamlift.authority.Authority;
 import io.streamlift.authority.Holder;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.gateway.Gateway;
 import io.streamlift.gateway.Requester;
 import io.streamlift.gateway.access.Authenticator;
 import io.streamlift.gateway.access.Denial;
@@ -63,7 +64,7 @@ class EveryRouteIsGuardedTest {
                 false);
         Authenticator gate = new Authenticator(tls, _ -> completedFuture(new RegistryReply.Tokens(1, List.of(known))));
         gate.identify(stranger.text()).join();
-        routes = new Routes(gate, () -> client, () -> true, NodeMetrics::none);
+        routes = new Routes(new Gateway(gate, () -> client, () -> true), NodeMetrics::none);
     }
 
     @AfterEach

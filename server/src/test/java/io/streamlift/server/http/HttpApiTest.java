@@ -278,7 +278,8 @@ class HttpApiTest {
                 "/v1/tails", "\"add\": []",
                 "/v1/tails/1", "\"drop\": []",
                 "/v1/waves", "\"prefix\": \"\", \"factor\": 1");
-        for (Route route : new Routes(Authenticator.open(), () -> client, () -> true, NodeMetrics::none).table) {
+        for (Route route :
+                new Routes(new Gateway(Authenticator.open(), () -> client, () -> true), NodeMetrics::none).table) {
             String method = route.method();
             String path = route.template().replaceAll("\\{\\w+}", "1");
             String fields = route.readsBody() ? requireNonNull(bodies.get(path)) : "";

@@ -10,6 +10,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.gateway.Gateway;
 import io.streamlift.gateway.access.Authenticator;
 import io.streamlift.gateway.sharing.TailMemory;
 import io.streamlift.protocol.access.Token;
@@ -129,7 +130,7 @@ class HttpFuzzTest {
 
     private static String answerTo(byte[] bytes, Supplier<StreamliftClient> client) {
         EmbeddedChannel channel = new EmbeddedChannel(HttpPort.newCodec(), new HttpServerExpectContinueHandler());
-        Routes routes = new Routes(Authenticator.open(), client, () -> true, NodeMetrics::none);
+        Routes routes = new Routes(new Gateway(Authenticator.open(), client, () -> true), NodeMetrics::none);
         channel.pipeline()
                 .addLast(new HttpConnection(
                         channel,

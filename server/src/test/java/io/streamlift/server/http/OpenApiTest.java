@@ -3,6 +3,7 @@ package io.streamlift.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.gateway.Gateway;
 import io.streamlift.gateway.access.Authenticator;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.Fitness;
@@ -32,7 +33,8 @@ class OpenApiTest {
                         .forEach(method -> described.add(
                                 method.toUpperCase(Locale.ROOT) + " " + path + inputsOf(item.get(method)))));
 
-        Routes routes = new Routes(Authenticator.open(), StreamliftClient::connect, () -> false, NodeMetrics::none);
+        Routes routes = new Routes(
+                new Gateway(Authenticator.open(), StreamliftClient::connect, () -> false), NodeMetrics::none);
 
         assertThat(routes.table)
                 .as("the routes, which src/main/resources/openapi.yaml must describe")

@@ -10,7 +10,14 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.streamlift.client.ClientHooks;
+import io.streamlift.client.core.Consent;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -61,6 +68,63 @@ class ArchitectureTest {
         mayUse("local", "protocol", "client", "authority");
         mayUse("workload", "protocol", "client", "local", "registry\\.link");
         mayUse("faults", "protocol", "client", "local");
+        mayUse(
+                "cli",
+                "protocol",
+                "client",
+                "storage",
+                "registry",
+                "node",
+                "gateway",
+                "kurrent",
+                "server",
+                "backup",
+                "authority",
+                "local",
+                "workload");
+    }
+
+    /** A dependency that no class names would still put its jar into the archive. */
+    @Test
+    void noModuleOutsideTestingDependsOnOneInside() throws IOException {
+        Path root = Path.of("../..");
+        List<String> modules = matches("<module>(.*)</module>", root);
+        List<String> ofTesting = new ArrayList<>();
+        List<String> dependencies = new ArrayList<>();
+        for (String module : modules) {
+            if (module.startsWith("testing/")) {
+                ofTesting.addAll(matches("</parent>\\s*<artifactId>(.*)</artifactId>", root.resolve(module)));
+            } else {
+                dependencies.addAll(matches("<artifactId>(.*)</artifactId>", root.resolve(module)));
+            }
+        }
+
+        assertThat(ofTesting).contains("streamlift-sim", "streamlift-fault-run");
+        assertThat(dependencies).contains("streamlift-server").doesNotContainAnyElementsOf(ofTesting);
+    }
+
+    @Test
+    void onlyTheGatewayAndTheNodesProcessUseTheClientsHooks() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("io.streamlift.client..", "io.streamlift.gateway..", "io.streamlift.server")
+                .should()
+                .dependOnClassesThat()
+                .belongToAnyOf(ClientHooks.class, Consent.class)
+                .check(CODE);
+    }
+
+    /** So whatever they ask of the cluster has passed {@code Gateway.admit}. */
+    @Test
+    void theApisMakeNoClientOfTheirOwn() {
+        noClasses()
+                .that()
+                .resideInAnyPackage("io.streamlift.kurrent..", "io.streamlift.server.http..")
+                .should()
+                .accessTargetWhere(DescribedPredicate.describe(
+                        "it connects",
+                        access -> access.getTarget().getFullName().contains("StreamliftClient.connect(")))
+                .check(CODE);
     }
 
     @Test
@@ -130,6 +194,14 @@ class ArchitectureTest {
                         "it hides errors",
                         access -> access.getTarget().getFullName().matches(HIDES_ERRORS)))
                 .check(CODE);
+    }
+
+    private static List<String> matches(String pattern, Path module) throws IOException {
+        return Pattern.compile(pattern)
+                .matcher(Files.readString(module.resolve("pom.xml")))
+                .results()
+                .map(match -> match.group(1))
+                .toList();
     }
 
     private static void mayUse(String module, String... others) {

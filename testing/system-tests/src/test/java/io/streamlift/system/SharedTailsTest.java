@@ -43,7 +43,7 @@ class SharedTailsTest {
         try (TestCluster cluster = new TestCluster("shared-tails", 3);
                 ScheduledExecutorService later = Executors.newSingleThreadScheduledExecutor()) {
             List<Follower> followers = new ArrayList<>();
-            // It takes nothing, and must hold up nobody who shares its feeds.
+            // It takes nothing, and must hold up nobody who shares its subscriptions.
             TailReader stuck = shared.newReader(
                     cluster.client, TestCluster.PATIENCE, "token", Integer.MAX_VALUE, () -> faults.add("evicted"));
             streams.forEach(stream -> stuck.follow(stream, TailStart.at(0), true, new Follower(0, _ -> {})));

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * One subscription, and the tails that it serves, which are all at the same position. It goes at the pace of its fastest reader.
  * A tail whose reader has no room for a batch leaves, and later subscribes again from where it was.
  */
-final class Feed implements SubscriptionListener {
+final class SharedSubscription implements SubscriptionListener {
     /** As the epoch of a resumed subscription: the stream had not been recovered when it was last open. */
     private static final int BEFORE_ANY_RECOVERY = 1;
 
@@ -58,18 +58,18 @@ final class Feed implements SubscriptionListener {
     private int recoveryEpoch;
     private long endAtOpening;
 
-    private Feed(SharedTails all) {
+    private SharedSubscription(SharedTails all) {
         this.all = all;
     }
 
     /** Gives the tail a subscription of its own. */
     static void open(SharedTails all, SharedTail tail) {
-        Feed feed = new Feed(all);
-        feed.add(tail);
+        SharedSubscription opened = new SharedSubscription(all);
+        opened.add(tail);
         try {
-            feed.subscription = tail.start.subscribe(tail.reader.client, tail.stream, tail.create, feed);
+            opened.subscription = tail.start.subscribe(tail.reader.client, tail.stream, tail.create, opened);
         } catch (StreamliftException invalid) {
-            feed.onError(invalid);
+            opened.onError(invalid);
         }
     }
 
@@ -145,14 +145,14 @@ final class Feed implements SubscriptionListener {
             last.index = tail.index;
             tails.set(last.index, last);
         }
-        tail.feed = null;
+        tail.shared = null;
         if (tails.isEmpty()) {
             close();
         }
     }
 
     private void add(SharedTail tail) {
-        tail.feed = this;
+        tail.shared = this;
         tail.index = tails.size();
         tails.add(tail);
     }
@@ -168,7 +168,7 @@ final class Feed implements SubscriptionListener {
         return holds.getLast();
     }
 
-    /** Two feeds that meet become one. */
+    /** Two subscriptions that meet become one. */
     private void moveTo(long position) {
         if (tails.isEmpty()) {
             return;
@@ -176,7 +176,7 @@ final class Feed implements SubscriptionListener {
         leavePlace();
         SharedTail any = tails.get(0);
         Place next = new Place(any.stream, position, recoveryEpoch, any.create, any.reader.terms);
-        Feed other = all.feeds.get(next);
+        SharedSubscription other = all.subscriptions.get(next);
         if (other != null && other.tails.size() >= tails.size()) {
             other.absorb(this);
             return;
@@ -185,10 +185,10 @@ final class Feed implements SubscriptionListener {
             absorb(other);
         }
         place = next;
-        all.feeds.put(next, this);
+        all.subscriptions.put(next, this);
     }
 
-    private void absorb(Feed other) {
+    private void absorb(SharedSubscription other) {
         other.tails.forEach(this::add);
         other.tails.clear();
         other.close();
@@ -207,7 +207,7 @@ final class Feed implements SubscriptionListener {
 
     private void leavePlace() {
         if (place != null) {
-            requireNonNull(all.feeds.remove(place));
+            requireNonNull(all.subscriptions.remove(place));
             place = null;
         }
     }

@@ -1,2 +1,2 @@
 /** A short scripted run that a node plays to itself when it starts. It touches no socket, file or clock. */
-package io.streamlift.sim.rehearsal;
+package io.streamlift.server.warmup;

@@ -1,10 +1,5 @@
-package io.streamlift.cli.trial;
+package io.streamlift.sim.swarm;
 
-import ch.qos.logback.classic.Level;
-import ch.qos.logback.classic.Logger;
-import io.streamlift.cli.session.Output;
-import io.streamlift.sim.swarm.Simulation;
-import io.streamlift.sim.swarm.Swarm;
 import io.streamlift.sim.world.Trace;
 import io.streamlift.sim.world.Violation;
 import java.io.PrintWriter;
@@ -16,7 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -25,7 +20,7 @@ import picocli.CommandLine.Spec;
 
 /** Runs seeds of the simulator. */
 @Command(
-        name = "sim",
+        name = "streamlift sim",
         description =
                 "Run whole clusters under random faults, each in one thread from one seed, and check every promise.",
         footerHeading = "%nExamples:%n",
@@ -56,10 +51,23 @@ public final class SimCommand implements Callable<Integer> {
     @Nullable
     String stream;
 
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            description = "Explain this command.")
+    boolean help;
+
     @Spec
     CommandSpec command;
 
     private long finished;
+
+    public static void main(String[] args) {
+        // Simulated nodes complain of every fault, with no seed to tell them apart. So there is no log, and SLF4J need
+        // not say so.
+        System.setProperty("slf4j.internal.verbosity", "ERROR");
+        System.exit(new CommandLine(new SimCommand()).setUsageHelpWidth(110).execute(args));
+    }
 
     @Override
     public Integer call() {
@@ -71,8 +79,6 @@ public final class SimCommand implements Callable<Integer> {
         require(threads > 0, "--threads must be at least 1");
         boolean traced = trace || stream != null;
         require(!traced || first == last, "only one seed can be traced at a time");
-        // Simulated nodes complain of every fault, with no seed to tell them apart.
-        ((Logger) LoggerFactory.getLogger("io.streamlift")).setLevel(Level.OFF);
         PrintWriter out = command.commandLine().getOut();
         boolean passed = traced ? traceOne(first, out) : runAll(first, last, out);
         out.flush();
@@ -96,10 +102,15 @@ public final class SimCommand implements Callable<Integer> {
         List<Map.Entry<String, Long>> branches = summary.seedsReaching().entrySet().stream()
                 .sorted(Map.Entry.comparingByValue())
                 .toList();
-        out.println(Output.table(
-                "BRANCH,SEEDS THAT REACHED IT",
-                branches.reversed(),
-                branch -> List.of(branch.getKey(), branch.getValue() == 0 ? "never" : branch.getValue())));
+        int width = branches.stream()
+                .mapToInt(branch -> branch.getKey().length())
+                .max()
+                .orElse(1);
+        String row = "%-" + width + "s  %s%n";
+        out.printf(row, "BRANCH", "SEEDS THAT REACHED IT");
+        branches.reversed()
+                .forEach(branch ->
+                        out.printf(row, branch.getKey(), branch.getValue() == 0 ? "never" : branch.getValue()));
         out.printf(
                 "%n%d seeds, %d failed; %d simulated minutes in %d s%n",
                 summary.seeds(),

@@ -1,4 +1,4 @@
-package io.streamlift.sim.rehearsal;
+package io.streamlift.server.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
