@@ -4,21 +4,30 @@ import checks
 
 
 @contextlib.asynccontextmanager
+async def drivers(first, o):
+    """Gives a second cluster a Java and a gRPC client."""
+    o.c.java_host = first.c.java_host
+    await o.load.connect()
+    await o.load.connect_kurrent()
+    try:
+        yield
+    finally:
+        for task in list(o.load.tasks):
+            task.cancel()
+        for driver in (o.load.java, o.load.kurrent):
+            driver.kill()
+
+
+@contextlib.asynccontextmanager
 async def recorded_aside(first, **shape):
     """Yields the operator of a second cluster. Its record is checked when the episode ends, and counts in the first cluster's verdict."""
     async with first.aside(**shape) as o:
-        c, load = o.c, o.load
-        c.java_host = first.c.java_host
-        await load.connect()
-        await load.connect_kurrent()
+        c = o.c
         try:
-            o.ids = {node: (await c.listed(node)).get("id") for node in c.nodes}
-            yield o
+            async with drivers(first, o):
+                o.ids = {node: (await c.listed(node)).get("id") for node in c.nodes}
+                yield o
         finally:
-            for task in list(load.tasks):
-                task.cancel()
-            for driver in (load.java, load.kurrent):
-                driver.kill()
             for server in c.servers:
                 server.arrive()
             judge(c, first.c)
