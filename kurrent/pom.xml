@@ -53,7 +53,6 @@
           <protocVersion>${protobuf.version}</protocVersion>
           <liteOnly>true</liteOnly>
           <ignoreProjectDependencies>true</ignoreProjectDependencies>
-          <incrementalCompilation>false</incrementalCompilation>
         </configuration>
         <executions>
           <execution>
