@@ -26,6 +26,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 
 - [The first upgrade](first-upgrade.md)
 - [Rolling upgrades](rolling-upgrades.md)
+- [Taking old releases out of the live code](old-releases.md)
 - [Backup and restore](backup.md)
 
 ## Speed

@@ -40,22 +40,7 @@ final class PacedStream implements StreamSource {
 
     @Override
     public Response.Surveyed survey() {
-        return withLikelySize(pacer.ask(() -> stream.survey(knownEpoch)), pacer);
-    }
-
-    /** A leader of the second release tells no size. Taking each of its streams for a whole page would let few be read at once. */
-    static Response.Surveyed withLikelySize(Response.Surveyed state, Pacer pacer) {
-        long events = state.nextPosition() - state.firstPosition();
-        return state.bytes() != Long.MAX_VALUE
-                ? state
-                : new Response.Surveyed(
-                        state.id(),
-                        state.record(),
-                        state.firstPosition(),
-                        state.nextPosition(),
-                        events * pacer.likelyEventBytes(),
-                        state.ages(),
-                        state.goneIds());
+        return pacer.ask(() -> stream.survey(knownEpoch));
     }
 
     @Override
@@ -68,14 +53,10 @@ final class PacedStream implements StreamSource {
 
     @Override
     public Response.Page read(long from, int limit, int estimatedBytes) {
-        Response.Page page = pacer.transfer(
+        return pacer.transfer(
                 estimatedBytes,
                 () -> stream.read(from, from + limit),
                 answer -> answer.events().sizeBytes());
-        if (page.events().count() > 0) {
-            pacer.noteEventBytes(page.events().sizeBytes() / page.events().count());
-        }
-        return page;
     }
 
     /** As {@link Transfer#importEvents(long, EventBlock, ImportedBirths)}. */

@@ -27,14 +27,13 @@ class RestoredBirthsTest {
     }
 
     @Test
-    void aLeaderOfTheSecondReleaseIsGivenTheLagOfASlowClock() {
+    void eventsThatASlowClockStampedKeepTheirMeasuredAges() {
         List<Birth> measured = Birth.of(List.of(new AgeMark(0, NOW - 48 * HOUR, 0)), NOW, NOW);
         EventBlock events = eventsAt(NOW - 50 * HOUR, NOW - 49 * HOUR);
 
         ImportedBirths births = new RestoredBirths(measured, NOW).next(0, events);
 
         assertThat(births.millis()).containsExactly(NOW - 2 * HOUR, NOW - HOUR);
-        assertThat(births.lagMillis(events)).isEqualTo(48 * HOUR);
     }
 
     @Test

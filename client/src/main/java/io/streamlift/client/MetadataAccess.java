@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.ErrorCode;
-import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.MetadataReceipt;
@@ -97,16 +96,14 @@ public final class MetadataAccess {
 
     /**
      * Empty if none has been set, or the stream has been deleted for good. If only limits have been set since its creation, the data is
-     * an empty JSON object, at an {@linkplain #interimRevision interim revision} that a set can expect. Before the third cluster version, its position is an
-     * {@linkplain #interimRevision interim revision} once the stream's record has changed since it was set.
+     * an empty JSON object, at an {@linkplain #interimRevision interim revision} that a set can expect.
      */
     public CompletableFuture<Optional<StoredEvent>> get() {
         Steps steps = new Steps(client);
         return ask(null)
                 .thenCompose(known -> latestOf(known)
-                        .thenCompose(latest -> latest.isEmpty()
-                                ? ofLimitsAlone(steps, known)
-                                : atRevisionToExpect(steps, known, latest.get()).thenApply(Optional::of)));
+                        .thenCompose(
+                                latest -> latest.isEmpty() ? ofLimitsAlone(steps, known) : completedFuture(latest)));
     }
 
     private CompletableFuture<Optional<StoredEvent>> ofLimitsAlone(Steps steps, RegistryReply.Metadata known) {
@@ -131,39 +128,6 @@ public final class MetadataAccess {
     /** Whether the limits have been set since the stream's creation, though it has no metadata. */
     CompletableFuture<Boolean> hasLimitsAlone() {
         return ask(MetadataReceipt.OF_LIMITS_ALONE).thenApply(known -> known.receipt() != null);
-    }
-
-    private CompletableFuture<StoredEvent> atRevisionToExpect(
-            Steps steps, RegistryReply.Metadata known, StoredEvent latest) {
-        return steps.client()
-                .admin()
-                .send(new AdminRequest.Describe(StreamName.of(stream)), RegistryReply.Records.class)
-                .thenApply(reply -> reply.records().get(0))
-                .thenCompose(record -> steps.client()
-                        .metadata(stream)
-                        .mayHaveMissedNewLimits(known, record.epoch())
-                        .thenApply(mayHave -> mayHave
-                                ? new StoredEvent(
-                                        interimRevision(latest.position() + 1, record.retention()),
-                                        latest.timeMillis(),
-                                        latest.event())
-                                : latest));
-    }
-
-    /**
-     * For metadata whose data need not name the limits. Before the third version a change of them makes no revision, so any epoch since
-     * the last set may have been one. A get and a set both ask this, so a set may always expect what a get has just shown.
-     */
-    CompletableFuture<Boolean> mayHaveMissedNewLimits(RegistryReply.Metadata known, int epoch) {
-        StreamMetadata latest = known.latest();
-        return ask(latest == null ? null : latest.event().id()).thenCompose(reply -> {
-            MetadataReceipt receipt = reply.receipt();
-            return receipt != null && receipt.epoch() >= epoch
-                    ? completedFuture(false)
-                    : client.admin()
-                            .send(new AdminRequest.GetVersions(), RegistryReply.Versions.class)
-                            .thenApply(versions -> versions.versions().cluster() < ClusterVersion.THIRD);
-        });
     }
 
     /** Reads the stored revisions as a stream that keeps only its last event. */

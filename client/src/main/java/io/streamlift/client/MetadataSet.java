@@ -101,11 +101,7 @@ final class MetadataSet {
                     : oldSets.isEmpty() ? null : oldSets.get(0).event();
             CompletableFuture<Boolean> outdated = last == null
                     ? missesLimits(kept.retention())
-                    : showsLimits != null
-                            ? completedFuture(!showsLimits.test(last, kept.retention()))
-                            : expected == revision + 1
-                                    ? steps.client().metadata(stream).mayHaveMissedNewLimits(known, kept.epoch())
-                                    : completedFuture(false);
+                    : completedFuture(showsLimits != null && !showsLimits.test(last, kept.retention()));
             return outdated.thenCompose(isOutdated -> proposeIfExpected(kept, revision + 1, isOutdated));
         });
     }

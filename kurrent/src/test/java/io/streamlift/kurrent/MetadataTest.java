@@ -16,7 +16,6 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
-import io.streamlift.protocol.registry.ClusterVersions;
 import io.streamlift.protocol.registry.MetadataReceipt;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.Event;
@@ -342,29 +341,6 @@ class MetadataTest {
     }
 
     @Test
-    void norDoesTheJavaClients() {
-        client.metadata("s").set(0, counting(2), 0, 0, 2).join();
-        client.metadata("s").set(1, counting(1), 0, 0, 1).join();
-        client.retention("s").limit(0, 0).join();
-
-        assertThatThrownBy(
-                        () -> client.metadata("s").set(2, counting(1), 0, 0, 1).join())
-                .hasCauseInstanceOf(StreamliftException.WrongPosition.class);
-    }
-
-    @Test
-    void norDoesItAfterAGetThatFollowedAMove() {
-        client.metadata("s").set(0, counting(1), 0, 0, 1).join();
-        leadersRecord = record = record.movedTo(NodeList.of(1), NodeList.EMPTY);
-        long seen = client.metadata("s").get().join().orElseThrow().position();
-        client.retention("s").limit(0, 0).join();
-
-        assertThatThrownBy(() ->
-                        client.metadata("s").set(seen + 1, counting(1), 0, 0, 1).join())
-                .hasCauseInstanceOf(StreamliftException.WrongPosition.class);
-    }
-
-    @Test
     void aRestoreOfAnInterimRevisionStoresTheOneThatItStandsFor() {
         var saved = new StoredEvent(MetadataAccess.interimRevision(10, Retention.EVERYTHING), 0, counting(1));
 
@@ -531,8 +507,7 @@ class MetadataTest {
                                 record.retention().deleted()));
             case Request.Administer(long id, AdminRequest.Describe _) ->
                 new Response.Administered(id, new RegistryReply.Records(List.of(record)));
-            case Request.Administer(long id, AdminRequest.GetVersions _) ->
-                new Response.Administered(id, new RegistryReply.Versions(new ClusterVersions(2, List.of(), List.of())));
+
             case Request.Read read when oldIsDeleted -> new Response.Failure(read.id(), ErrorCode.DELETED, "deleted");
             case Request.Read read when oldIsLost -> new Response.Failure(read.id(), ErrorCode.LOST, "it is lost");
             case Request.Read read when last != null -> endOfOldStream(read, last);

@@ -6,7 +6,6 @@ import io.streamlift.protocol.registry.RegistryReply.MissedLeaders;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.server.loop.Loop;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -29,7 +28,7 @@ final class ReadinessLatch {
     }
 
     /** Call this once the node has booted, which makes the registry forget what its last process reported. */
-    void start(int node, BiConsumer<MissedLeaders, Consumer<Boolean>> catchUp) {
+    void start(int node, Consumer<MissedLeaders> catchUp) {
         ask(node, catchUp, FIRST_PAUSE_MILLIS);
     }
 
@@ -37,22 +36,17 @@ final class ReadinessLatch {
         return ready;
     }
 
-    private void ask(int node, BiConsumer<MissedLeaders, Consumer<Boolean>> catchUp, long pauseMillis) {
-        Consumer<Boolean> verdict = isReady -> {
-            ready = isReady;
-            if (!isReady) {
-                loop.schedule(
-                        pauseMillis,
-                        () -> ask(node, catchUp, Math.min(pauseMillis + pauseMillis / 8, LONGEST_PAUSE_MILLIS)));
-            }
-        };
+    private void ask(int node, Consumer<MissedLeaders> catchUp, long pauseMillis) {
         var _ = registry.apply(new NodeRequest.CheckReady(node))
                 .thenAcceptAsync(
                         reply -> {
                             if (reply instanceof MissedLeaders missed) {
-                                catchUp.accept(missed, verdict);
-                            } else {
-                                verdict.accept(reply instanceof RegistryReply.Done);
+                                catchUp.accept(missed);
+                            }
+                            ready = reply instanceof RegistryReply.Done;
+                            if (!ready) {
+                                long nextMillis = Math.min(pauseMillis + pauseMillis / 8, LONGEST_PAUSE_MILLIS);
+                                loop.schedule(pauseMillis, () -> ask(node, catchUp, nextMillis));
                             }
                         },
                         loop);

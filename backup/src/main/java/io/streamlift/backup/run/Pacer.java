@@ -4,7 +4,6 @@ import static io.streamlift.client.BlockingClient.await;
 
 import io.streamlift.client.Admin;
 import io.streamlift.client.StreamliftException;
-import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.registry.Timeline;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +47,6 @@ public final class Pacer implements AutoCloseable {
     private long usedBytes;
     private long observedNanos = refilledNanos;
     private long observedEndMillis;
-    private int eventBytes = Limits.PAGE_BYTES;
 
     private Pacer(long capBytesPerSecond) {
         this.capBytesPerSecond = capBytesPerSecond == 0 ? Long.MAX_VALUE : capBytesPerSecond;
@@ -104,15 +102,6 @@ public final class Pacer implements AutoCloseable {
                 window.leave(estimatedBytes);
             }
         });
-    }
-
-    /** An estimate of an event's size, for a leader that does not tell it. It rises at once with what is read, and falls slowly. */
-    public synchronized int likelyEventBytes() {
-        return eventBytes;
-    }
-
-    public synchronized void noteEventBytes(int meanOfPage) {
-        eventBytes = Math.max(meanOfPage, eventBytes - eventBytes / 8);
     }
 
     /** A request that ran out of time while others were answered slowly says nothing about its node. */

@@ -6,7 +6,6 @@ import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
-import io.streamlift.protocol.registry.SecondVersion;
 import io.streamlift.protocol.registry.Ticket;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +27,6 @@ final class AdminCall extends NodeCall {
     /** When the attempt that got the ticket was sent. */
     private long ticketAskedMillis;
 
-    /** The answer to the present attempt, if its node is too old to be asked. */
-    private @Nullable RegistryReply standIn;
-
     /** Why it was last put off. */
     private @Nullable String reason;
 
@@ -42,17 +38,11 @@ final class AdminCall extends NodeCall {
     @Override
     Request attempt(Link link, long id) {
         Request plain = super.attempt(link, id);
-        standIn = link.knowsThirdVersion() ? null : SecondVersion.answer(request);
-        if (standIn != null) {
-            // A call ends only with an answer, so the node is asked something that every caller may ask.
-            return new Request.Administer(id, new AdminRequest.ListWaves());
-        }
         if (request.unwrapped() instanceof AdminRequest.Sequenced change) {
-            var ordered = new AdminRequest.Ordered(
-                    ticket, change, request instanceof AdminRequest.Ordered given ? given.delegate() : 0);
-            return new Request.Administer(id, link.knowsThirdVersion() ? ordered : SecondVersion.translate(ordered));
+            long delegate = request instanceof AdminRequest.Ordered given ? given.delegate() : 0;
+            return new Request.Administer(id, new AdminRequest.Ordered(ticket, change, delegate));
         }
-        return link.knowsThirdVersion() ? plain : new Request.Administer(id, SecondVersion.translate(request));
+        return plain;
     }
 
     @Override
@@ -87,8 +77,6 @@ final class AdminCall extends NodeCall {
             inDoubt = true;
             reason = unavailable.reason();
             dispatcher.retryAfterPause(this, unavailable.reason());
-        } else if (standIn != null) {
-            finish(new Response.Administered(administered.id(), standIn));
         } else if (administered.reply() instanceof RegistryReply.Ticketed ticketed) {
             if (ticketed.replaces() == ticket.number()) {
                 take(ticketed.ticket());

@@ -33,12 +33,7 @@ final class AppendCall extends StreamCall {
 
     @Override
     Request attempt(Link link, long id) {
-        if (births.isEmpty() || link.knowsThirdVersion()) {
-            return new Request.Append(id, stream, route.epoch(), insist, expected, events, importMillis, births);
-        }
-        long earlierMillis = Math.max(1, importMillis - births.lagMillis(events));
-        return new Request.Append(
-                id, stream, route.epoch(), insist, expected, events, earlierMillis, ImportedBirths.NONE);
+        return new Request.Append(id, stream, route.epoch(), insist, expected, events, importMillis, births);
     }
 
     @Override

@@ -19,7 +19,6 @@ final class Connection implements Transport.Inbound {
 
     private final Transport transport;
     private Transport.@Nullable Inbound listener;
-    private int release;
 
     Connection(Transport transport, ClusterView view, int node, int relay, Transport.Inbound listener) {
         this.transport = transport;
@@ -34,11 +33,6 @@ final class Connection implements Transport.Inbound {
 
     boolean isRelayed() {
         return relay != NodeList.NOBODY;
-    }
-
-    /** What the node said in its greeting, or 0 before that. */
-    int release() {
-        return release;
     }
 
     void handOverTo(Transport.Inbound next) {
@@ -57,7 +51,6 @@ final class Connection implements Transport.Inbound {
     @Override
     public void greeted(Hello.Reply reply) {
         if (listener != null) {
-            release = reply.release();
             clock.start(transport.nowMillis());
             listener.greeted(reply);
         }

@@ -3,7 +3,6 @@ package io.streamlift.client.core;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 
@@ -14,14 +13,9 @@ class NodeCall extends Call {
 
     int lastAsked = NodeList.NOBODY;
 
-    private final BiFunction<Link, Long, Request> question;
+    private final LongFunction<Request> question;
 
     NodeCall(int node, LongFunction<Request> question, long deadlineMillis, Consumer<Response> caller) {
-        this(node, (link, id) -> question.apply(id), deadlineMillis, caller);
-    }
-
-    /** For a question that depends on who is asked. */
-    NodeCall(int node, BiFunction<Link, Long, Request> question, long deadlineMillis, Consumer<Response> caller) {
         super(deadlineMillis, caller);
         this.node = node;
         this.question = question;
@@ -30,7 +24,7 @@ class NodeCall extends Call {
     @Override
     Request attempt(Link link, long id) {
         lastAsked = link.node;
-        return question.apply(link, id);
+        return question.apply(id);
     }
 
     @Override

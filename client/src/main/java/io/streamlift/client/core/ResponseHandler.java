@@ -150,11 +150,7 @@ final class ResponseHandler {
             nextViewMillis = Long.MAX_VALUE;
             dispatcher.dispatch(new NodeCall(
                     node,
-                    (link, id) -> new Request.FetchView(
-                            id,
-                            link.sendsViewChanges()
-                                    ? requireNonNull(links.view()).version()
-                                    : 0),
+                    id -> new Request.FetchView(id, requireNonNull(links.view()).version()),
                     now + VIEW_TIMEOUT_MILLIS,
                     answer -> nextViewMillis = dispatcher.nowMillis() + MILLIS_BETWEEN_VIEWS));
         }

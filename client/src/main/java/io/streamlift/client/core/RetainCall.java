@@ -34,9 +34,6 @@ final class RetainCall extends StreamCall {
     /** Whether the stream was found not to exist, and is being created before anything is proposed. */
     private boolean creating;
 
-    /** Whether the node of the last attempt tells the registry of limits that are set to what they were. The second release's does not. */
-    private boolean nodeReportsRestatedLimits;
-
     /** What a leader has said that this call made, before it lost the stream. Its successor cannot tell whose change that was. */
     Response.@Nullable Retained made;
 
@@ -49,7 +46,6 @@ final class RetainCall extends StreamCall {
 
     @Override
     Request attempt(Link link, long id) {
-        nodeReportsRestatedLimits = link.knowsThirdVersion();
         int ask = change.onlyAsks()
                 ? Request.Retain.ONLY_ASK
                 : creating ? ONLY_CREATE : Request.Retain.ASK_BEFORE_CHANGING;
@@ -160,8 +156,7 @@ final class RetainCall extends StreamCall {
     }
 
     /**
-     * A stream is created with the default limits of its prefix. A change that is to leave its limits alone must know them, since a
-     * leader of the second release takes what is proposed.
+     * A stream is created with the default limits of its prefix. A change that is to leave its limits alone must know them.
      */
     private boolean mustSeeItCreated() {
         boolean goesAhead = change.before() <= 0
@@ -194,8 +189,7 @@ final class RetainCall extends StreamCall {
 
     /** The registry must hear of such a change, or a rollout of the prefix's limits would undo it. */
     private boolean restatesLimits() {
-        return nodeReportsRestatedLimits
-                && change.limits() != null
+        return change.limits() != null
                 && basis != null
                 && wanted(basis).hasLimitsOf(basis.record().retention());
     }

@@ -35,16 +35,6 @@ final class SurveyCall extends StreamCall {
             dispatcher.retryAfterPause(this, "the stream's leader has yet to learn its latest record");
         } else if (response instanceof Response.Surveyed) {
             finish(response);
-        } else if (response instanceof Response.Retained old) {
-            // A node of the second release tells no sizes, ages or ids.
-            finish(new Response.Surveyed(
-                    old.id(),
-                    old.record(),
-                    old.firstPosition(),
-                    old.nextPosition(),
-                    Long.MAX_VALUE,
-                    List.of(),
-                    GoneIds.UNKNOWN));
         } else {
             failOn(response);
         }

@@ -4,7 +4,6 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.protocol.stream.TimeRange;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -28,14 +27,6 @@ final class TimesCall extends StreamCall {
     void answered(Response response, Link link, Dispatcher dispatcher) {
         if (response instanceof Response.Times) {
             finish(response);
-        } else if (response instanceof Response.Retained old) {
-            // A node of the second release has no index, and that release takes the times for sorted.
-            var all = new TimeRange(old.firstPosition(), old.nextPosition(), 0, Long.MAX_VALUE, 0);
-            finish(new Response.Times(
-                    old.id(),
-                    old.nextPosition(),
-                    old.record().recovery().epoch(),
-                    all.count() > 0 ? List.of(all) : List.of()));
         } else {
             failOn(response);
         }

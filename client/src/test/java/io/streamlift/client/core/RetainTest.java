@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
-import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -49,18 +48,6 @@ class RetainTest {
 
         // Another caller's truncation after those appends would have left the same record.
         assertThat(((Response.Failure) run(10, DELETE)).code()).isEqualTo(ErrorCode.UNKNOWN);
-    }
-
-    @Test
-    void limitsThatAreSetAgainAtALeaderOfTheSecondReleaseTakeOneEpoch() {
-        for (int node = 1; node <= 3; node++) {
-            cluster.node(node).release = ClusterVersion.THIRD - 1;
-        }
-        record = record.retaining(new Retention(0, 0, 100, false));
-
-        assertThat(run(Request.ANY_POSITION, new RetentionChange(0, new RetentionChange.Limits(0, 100), false)))
-                .isInstanceOf(Response.Retained.class);
-        assertThat(record.epoch()).isEqualTo(3);
     }
 
     @Test

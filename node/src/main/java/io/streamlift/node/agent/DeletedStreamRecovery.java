@@ -49,7 +49,7 @@ public final class DeletedStreamRecovery {
         if (view.version() != viewVersion) {
             take(view);
         }
-        if (due && isFirst && !passing && home.nowMillis() >= nextPassMillis && home.membership.hasThirdVersion()) {
+        if (due && isFirst && !passing && home.nowMillis() >= nextPassMillis) {
             due = false;
             passing = true;
             list(null);
@@ -106,7 +106,7 @@ public final class DeletedStreamRecovery {
         String name = home.membership.names(NodeList.of(home.self()));
         AdminRequest.Recover recovery =
                 RecoveryPlan.of(lost.record(), List.of()).request(stream, name, home.self(), home.membership.boot());
-        home.host.ask(RecoveryCheck.complete(recovery.asWhole(), 0, true), reply -> {
+        home.host.ask(RecoveryCheck.complete(recovery.asWhole(), 0), reply -> {
             if (reply instanceof RegistryReply.Records) {
                 ShardContext shard = shards.get(shards.indexOf(stream)).context();
                 shard.host.execute(() -> shard.registryClient.lookUpFresh(

@@ -11,8 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Raises the format of a data directory that an earlier release wrote, before anything else is written to it. It waits until the
- * cluster's registry runs this release, so a node that is started by mistake leaves its directory usable by the earlier one.
+ * Takes over a data directory whose cluster version this build does not serve, before anything else is written to it. It waits until the
+ * registry is at a version that it serves, so a node that is started by mistake leaves its directory usable by the earlier one.
  */
 final class DirectoryUpgrade {
     private static final Logger LOG = LoggerFactory.getLogger(DirectoryUpgrade.class);
@@ -37,14 +37,16 @@ final class DirectoryUpgrade {
     private void ask(Runnable upgraded, Consumer<String> refused) {
         host.ask(new NodeRequest.GetVersion(), reply -> {
             if (!(reply instanceof RegistryReply.Version(var cluster, var version))
-                    || version == ClusterVersion.FIRST) {
+                    || version < ClusterVersion.SERVED.oldest()) {
                 host.schedule(RETRY_MILLIS, () -> ask(upgraded, refused));
             } else if (!cluster.equals(identity.cluster())) {
                 refused.accept("the data directory belongs to cluster " + identity.cluster()
                         + ", but the registry is that of " + cluster);
             } else {
-                storage.save(identity);
-                LOG.info("The data directory has been upgraded, and earlier releases now refuse it");
+                if (storage.hasEarlierFormat()) {
+                    storage.save(identity);
+                    LOG.info("The data directory has been upgraded, and earlier releases now refuse it");
+                }
                 upgraded.run();
             }
         });

@@ -84,7 +84,7 @@ final class JobPoller {
                 return;
             }
             home.host.ask(
-                    new NodeRequest.FindWork(home.self(), job.id(), null, PAGE, avoided, streams, saysFirstPass()),
+                    new NodeRequest.FindWork(home.self(), job.id(), null, PAGE, avoided, streams, firstPass),
                     reply -> found.accept(
                             listed && reply instanceof RegistryReply.Work work ? work.items() : List.of()));
         }
@@ -96,14 +96,9 @@ final class JobPoller {
             } else if (listed && !asking && !atEnd) {
                 asking = true;
                 home.host.ask(
-                        new NodeRequest.FindWork(
-                                home.self(), job.id(), after, PAGE, avoided, List.of(), saysFirstPass()),
+                        new NodeRequest.FindWork(home.self(), job.id(), after, PAGE, avoided, List.of(), firstPass),
                         this::take);
             }
-        }
-
-        boolean saysFirstPass() {
-            return firstPass && home.membership.hasThirdVersion();
         }
 
         void take(RegistryReply reply) {

@@ -36,7 +36,7 @@ final class CapLookup {
         if (asking || now - askedMillis < UNKNOWN_MILLIS) {
             return;
         }
-        boolean cappedToo = shard.membership.hasThirdVersion() && now - askedOfCappedMillis >= CAPPED_MILLIS;
+        boolean cappedToo = now - askedOfCappedMillis >= CAPPED_MILLIS;
         askedMillis = now;
         askedOfCappedMillis = cappedToo ? now : askedOfCappedMillis;
         List<Plan> plans = new ArrayList<>();
@@ -46,11 +46,7 @@ final class CapLookup {
                 plans.add(new Plan(replica, replica.record().epoch()));
             }
         }
-        if (!shard.membership.hasThirdVersion()) {
-            // The registry cannot be asked yet, so a move goes by the loosest of this node's jobs, which may be its
-            // own.
-            plans.forEach(plan -> plan.replica().setMoveJob(plan.epoch(), shard.pacer.caps.loosestJob()));
-        } else if (!plans.isEmpty()) {
+        if (!plans.isEmpty()) {
             asking = true;
             shard.host.ask(
                     new NodeRequest.FindJobs(

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Frees the copies that records have left out. An epoch without this node shows that it is no member any more, but not
  * that anybody else can still read the events. So a copy that has left only stops voting, and is freed once a majority of
  * the present quorum has said that it holds a later epoch's log, durably, and has read its history back, and the
- * registry has said after that that the stream needs no recovery. It can be asked that from the third cluster version on.
+ * registry has said after that that the stream needs no recovery.
  *
  * <p>The quorum is asked when the registry orders it, which is after some slack and never for a lost stream, or when a
  * new plan needs this node to copy the stream afresh.
@@ -131,9 +131,7 @@ public final class ReplicaGc {
         if (question.askingRegistry || !isHeld(replica, question)) {
             return;
         }
-        if (!shard.membership.hasThirdVersion()) {
-            free(replica, question);
-        } else if (!shard.registryClient.isOverloaded()) {
+        if (!shard.registryClient.isOverloaded()) {
             askRegistry(replica.stream(), question);
         }
     }

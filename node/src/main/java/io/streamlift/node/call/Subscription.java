@@ -6,7 +6,6 @@ import io.streamlift.protocol.client.LastEvent;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ForcedRecovery;
-import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +26,6 @@ public final class Subscription extends Call {
     private long next;
     private long openedAtEnd;
     private boolean opened;
-    private boolean compared;
     private long creditBytes;
     private boolean ended;
     private boolean reading;
@@ -56,34 +54,8 @@ public final class Subscription extends Call {
     /** Tells the client where the tail goes on, and which nodes hold the stream. */
     public void announce(StreamRecord record) {
         if (opened && !ended) {
-            caller.send(new Response.Subscribed(id(), next, shown(record), openedAtEnd));
+            caller.send(new Response.Subscribed(id(), next, record, openedAtEnd));
         }
-    }
-
-    /**
-     * The first release's client judges recoveries itself. It takes any change in the last one's bytes for another, and then ends as
-     * lost unless it is sure that its last event was compared, which it never is under an age limit. So it is shown neither the wait
-     * for a reset, nor an age limit that did not hinder the comparison.
-     */
-    private StreamRecord shown(StreamRecord record) {
-        ForcedRecovery recovery = record.recovery();
-        if (seenInEpoch() != Request.Subscribe.UNCHECKED || recovery.epoch() == 0) {
-            return record;
-        }
-        Retention kept = record.retention();
-        return new StreamRecord(
-                record.epoch(),
-                record.quorum(),
-                record.next(),
-                compared
-                        ? new Retention(kept.firstPosition(), Retention.UNLIMITED, kept.maxCount(), kept.deleted())
-                        : kept,
-                recovery.withCuts(recovery.cut(), ForcedRecovery.NO_CUT));
-    }
-
-    /** Says that the event which its client was last given is still in its place. */
-    public void markCompared() {
-        compared = true;
     }
 
     public Caller caller() {

@@ -14,7 +14,7 @@ public final class Ages {
     /** Events that are younger travel without ages, and count as born when they arrive. */
     private static final long NEW_MILLIS = 50;
 
-    /** Stands for the boot, which ages otherwise leave at 0, in those of events that have no mark. The second release ignores it. */
+    /** Stands for the boot, which ages otherwise leave at 0, in those of events that have no mark. */
     private static final int UNMARKED = 1;
 
     private static final int MANY_MARKS = 32;
@@ -28,12 +28,7 @@ public final class Ages {
      * @param marksHeld by the stream so far
      */
     public static Births ofImport(
-            long firstPosition,
-            EventBlock events,
-            ImportedBirths births,
-            long wallMillis,
-            int marksHeld,
-            boolean mayFlag) {
+            long firstPosition, EventBlock events, ImportedBirths births, long wallMillis, int marksHeld) {
         Births ages = Births.NONE;
         for (int i = 0, offset = 0; i < events.count(); i++, offset = events.after(offset)) {
             long birth = births.millis().get(i);
@@ -44,7 +39,7 @@ public final class Ages {
             }
             boolean needsNoDate =
                     birth == births.before(i) && events.timeMillis(offset) < birth && age > Limits.ID_MEMORY_MILLIS;
-            if (needsNoDate && mayFlag && marksHeld + ages.marks().size() >= MANY_MARKS) {
+            if (needsNoDate && marksHeld + ages.marks().size() >= MANY_MARKS) {
                 events.flagUndated(offset);
             } else {
                 ages = ages.with(mark, 0, 0);

@@ -106,7 +106,6 @@ final class Tails implements Subscription.Source {
             if (last < expiry.firstKept()) {
                 openUncompared(subscription);
             } else if (events.count() > 0 && subscription.follows(events)) {
-                subscription.markCompared();
                 open(subscription);
             } else if (events.count() == 0) {
                 subscription.failToRead(replica.record(), shard.self());

@@ -40,11 +40,6 @@ public final class Membership {
         this.clusterVersion = booted.clusterVersion();
     }
 
-    /** Whether every server reads the messages that came after the second release. A file must also wait for the identity's flush. */
-    public boolean hasThirdVersion() {
-        return clusterVersion >= ClusterVersion.THIRD;
-    }
-
     /** Whether every server follows the rules that came after the third release. A file must also wait for the identity's flush. */
     public boolean hasFourthVersion() {
         return clusterVersion >= ClusterVersion.FOURTH;

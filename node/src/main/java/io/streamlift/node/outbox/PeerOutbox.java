@@ -78,10 +78,8 @@ final class PeerOutbox {
 
     /** Sends the message in a frame that needs a packet of full size. */
     void addPadded(Pending pending, PeerMessage message) {
-        if (membership.hasThirdVersion()) {
-            open(pending);
-            PeerFrame.pad(pending.frame);
-        }
+        open(pending);
+        PeerFrame.pad(pending.frame);
         add(pending, message);
     }
 

@@ -113,10 +113,7 @@ public final class PeerRelays {
     }
 
     private boolean isCutFor(Peer peer, long millis) {
-        return peer.down
-                && table.awakeMillis - peer.changedAt >= millis
-                && isListedUp(peer)
-                && membership.hasThirdVersion();
+        return peer.down && table.awakeMillis - peer.changedAt >= millis && isListedUp(peer);
     }
 
     private int nextCandidate() {

@@ -136,9 +136,7 @@ public final class WitnessClient {
 
     /** A change of retention at factor 1 has just become durable. */
     public void noteDeletion() {
-        if (membership.hasThirdVersion()) {
-            deletions.add(WitnessStatement.ofDeletions(disk(), shard), panel, awakeMillis);
-        }
+        deletions.add(WitnessStatement.ofDeletions(disk(), shard), panel, awakeMillis);
     }
 
     /** Gives a witness a position in place of the events that it has held up to that serial. */

@@ -1,7 +1,6 @@
 package io.streamlift.node.pacing;
 
 import io.streamlift.protocol.registry.Job;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,14 +43,6 @@ public final class RateLimits {
     /** Takes a job that the registry has just named as that of a move. */
     public void learn(Job job) {
         update(job).knownNanos = UNLISTED_NANOS;
-    }
-
-    /** Of the jobs that this node has a share in, or {@link #EXEMPT} if it has none. */
-    public long loosestJob() {
-        return byJob.keySet().stream()
-                .filter(this::isKnown)
-                .max(Comparator.comparingDouble(this::rateOf))
-                .orElse(EXEMPT);
     }
 
     private Cap update(Job job) {

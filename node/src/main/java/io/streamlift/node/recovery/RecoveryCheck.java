@@ -43,20 +43,16 @@ public final class RecoveryCheck {
         if (request instanceof AdminRequest.GetAgeClock(var question)) {
             return question;
         }
-        return request instanceof AdminRequest.Recover recovery
-                ? complete(recovery, agedVersion, shard.membership.hasThirdVersion())
-                : request;
+        return request instanceof AdminRequest.Recover recovery ? complete(recovery, agedVersion) : request;
     }
 
-    /** Before the third version the registry cannot be told which boot wrote an uncommitted end, so none is claimed. */
-    public static NodeRequest.CheckedRecovery complete(
-            AdminRequest.Recover recovery, long agedViewVersion, boolean hasThirdVersion) {
+    public static NodeRequest.CheckedRecovery complete(AdminRequest.Recover recovery, long agedViewVersion) {
         Point end = Lineage.endIn(recovery.end());
         // A copy that is shown to be whole has every event that anyone has seen, however far its commit point lags.
         long committedEnd = recovery.isWhole()
                 ? end.position()
                 : Lineage.committedIn(recovery.end()).position();
-        boolean isOwn = hasThirdVersion && end.ballot().epoch() == recovery.epoch();
+        boolean isOwn = end.ballot().epoch() == recovery.epoch();
         return new NodeRequest.CheckedRecovery(
                 recovery,
                 agedViewVersion,

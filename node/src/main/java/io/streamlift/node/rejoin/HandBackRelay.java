@@ -27,7 +27,7 @@ public final class HandBackRelay {
     }
 
     void post(int node, WitnessStatement statement) {
-        if (home.membership.hasThirdVersion() && !home.registryClient.isOutOfTouch()) {
+        if (!home.registryClient.isOutOfTouch()) {
             WireWriter body = new WireWriter();
             statement.write(body);
             home.host.ask(new NodeRequest.PostLetter(new Letter(home.self(), node, body.toByteArray())), _ -> {});
@@ -35,7 +35,7 @@ public final class HandBackRelay {
     }
 
     void fetch() {
-        if (home.membership.hasThirdVersion() && !fetching) {
+        if (!fetching) {
             fetching = true;
             home.host.ask(new NodeRequest.FetchLetters(home.self()), reply -> {
                 fetching = false;

@@ -24,24 +24,17 @@ public final class LeaderlessCatchUp {
     private final ShardContext home;
     private @Nullable Attempt attempt;
 
-    /** Before the third cluster version the registry cannot be told, and repeats its answer until one of the leaders is heard again. */
-    private @Nullable MissedLeaders madeUpFor;
-
     public LeaderlessCatchUp(Shards shards) {
         this.shards = shards;
         this.home = shards.home();
     }
 
-    /** Says whether the node has caught up, and otherwise begins an attempt unless one is under way. */
-    public boolean catchUpWithout(MissedLeaders missed) {
-        if (missed.equals(madeUpFor)) {
-            return true;
-        }
+    /** Begins an attempt unless one is under way. The registry's next answer shows whether it has succeeded. */
+    public void catchUpWithout(MissedLeaders missed) {
         if (attempt == null) {
             attempt = new Attempt(missed);
             tick();
         }
-        return false;
     }
 
     public void tick() {
@@ -83,9 +76,6 @@ public final class LeaderlessCatchUp {
                 return;
             }
             if (failed) {
-                attempt = null;
-            } else if (!home.membership.hasThirdVersion()) {
-                madeUpFor = missed;
                 attempt = null;
             } else {
                 reported = true;

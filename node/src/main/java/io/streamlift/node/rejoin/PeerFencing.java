@@ -46,19 +46,13 @@ public final class PeerFencing {
         shunnedAtBoot.stream().forEach(peer -> phases.put(peer, Phase.REPORTED));
     }
 
-    /** Takes the registry's list of the nodes that concern this one, and keeps them watched. No other is fenced, from the third cluster version on. */
+    /** Takes the registry's list of the nodes that concern this one, and keeps them watched. No other is fenced. */
     public void lookFor(NodeList peers) {
         sought = peers;
         peers.stream().filter(peer -> home.membership.view().node(peer) != null).forEach(home.peers::watch);
     }
 
     public void tick() {
-        if (!home.membership.hasThirdVersion()) {
-            sought = NodeList.of(home.membership.view().nodes().stream()
-                    .mapToInt(NodeInfo::id)
-                    .filter(peer -> peer != home.self() && isListedDown(peer))
-                    .toArray());
-        }
         phases.replaceAll((peer, phase) -> phase == Phase.REPORTED && isBack(peer) ? Phase.REOPENING : phase);
         for (int i = 0; i < sought.size(); i++) {
             int peer = sought.get(i);

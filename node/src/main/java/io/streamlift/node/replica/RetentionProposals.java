@@ -74,8 +74,7 @@ public final class RetentionProposals {
 
     private void tellOfTruncation(Replica replica, RecordChange change) {
         StreamRecord record = replica.record();
-        if (shard.membership.hasThirdVersion()
-                && !replica.state().isClosed()
+        if (!replica.state().isClosed()
                 && change instanceof RecordChange.OfRetention wanted
                 && wanted.retain().retention().firstPosition()
                         > record.retention().firstPosition()) {

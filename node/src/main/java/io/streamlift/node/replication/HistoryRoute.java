@@ -87,7 +87,7 @@ final class HistoryRoute {
         end = slice.end();
         sentMillis = shard.nowMillis();
         phase = end.position() == sealedEnd ? Phase.STORING : Phase.COPYING;
-        send(new StreamMessage.History(message, phase == Phase.STORING, shard.membership.hasThirdVersion()), bytes);
+        send(new StreamMessage.History(message, phase == Phase.STORING), bytes);
         return true;
     }
 

@@ -16,8 +16,7 @@ class RecoveryCheckTest {
         var end = Lineage.describe(new Point(ballot, 3), new Point(ballot, 2));
         Recover recovery = new Recover(StreamName.of("s"), 1, "n2", 7, 0, 2, 1, end, false);
 
-        assertThat(RecoveryCheck.complete(recovery, 0, true).committedEnd()).isEqualTo(2);
-        assertThat(RecoveryCheck.complete(recovery.asWhole(), 0, true).committedEnd())
-                .isEqualTo(3);
+        assertThat(RecoveryCheck.complete(recovery, 0).committedEnd()).isEqualTo(2);
+        assertThat(RecoveryCheck.complete(recovery.asWhole(), 0).committedEnd()).isEqualTo(3);
     }
 }

@@ -219,7 +219,7 @@ public sealed interface AdminRequest extends RegistryRequest {
      * @param end the rank of that copy
      * @param losesIds whether that copy lacks deleted events that may be young enough to be retried. The request is then
      *     rejected until no append from before the loss can be retried any more
-     * @param isWhole whether no position changes its event, so that subscribers need no reset. Needs the third cluster version
+     * @param isWhole whether no position changes its event, so that subscribers need no reset
      */
     record Recover(
             StreamName stream,
@@ -271,7 +271,7 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Lets a recovery ask what a node may. The node passes on the question itself, which a registry of any version knows. */
     record GetAgeClock(NodeRequest.GetClock question) implements AdminRequest {}
 
-    /** Asks about a retired node. Answered {@code LastWord}, or {@code Done} before the third cluster version. */
+    /** Asks about a retired node. Answered {@code LastWord}. */
     record GetLastWord(int node) implements AdminRequest {}
 
     /**
@@ -300,7 +300,7 @@ public sealed interface AdminRequest extends RegistryRequest {
 
     /**
      * Has a stream that was created before its restore {@linkplain ForcedRecovery#taking take} a restore of the first epoch, if its
-     * record is still in that epoch. Answered {@code Records} with the record as it then stands, or with none before the third version.
+     * record is still in that epoch. Answered {@code Records} with the record as it then stands.
      */
     record RecordRestore(StreamName stream, int epoch, ForcedRecovery restore) implements AdminRequest {}
 

@@ -40,17 +40,6 @@ public record ImportedBirths(long beforeMillis, List<Long> millis) {
         return isEmpty() ? NONE : new ImportedBirths(before(index), millis.subList(index, millis.size()));
     }
 
-    /** By how much a leader that goes by the events' times must set its time of day back, so that none counts as too old. */
-    public long lagMillis(EventBlock events) {
-        long lag = 0;
-        for (int i = 0, offset = 0; i < millis.size(); i++, offset = events.after(offset)) {
-            if (i == 0 || millis.get(i) > before(i)) {
-                lag = Math.max(lag, millis.get(i) - events.timeMillis(offset));
-            }
-        }
-        return lag;
-    }
-
     /** A birth takes far more memory than bytes, so there must be no more than there can be events. */
     public static ImportedBirths read(WireReader in, int maxCount) {
         long beforeMillis = in.varlong();

@@ -2,7 +2,6 @@ package io.streamlift.registry.link;
 
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
-import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.net.Addresses;
@@ -11,7 +10,6 @@ import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
-import io.streamlift.protocol.registry.SecondVersion;
 import io.streamlift.protocol.tls.Tls;
 import io.streamlift.registry.state.Registry;
 import io.streamlift.registry.wire.Answer;
@@ -78,9 +76,6 @@ public final class RegistryLink implements AutoCloseable {
     private boolean timerSet;
     private boolean closed;
 
-    /** By the last answer to this node's boot or heartbeat. */
-    private volatile boolean isAtSecondVersion;
-
     /** Takes {@code host:port} of one or more members, and learns the rest. Connects when first asked. */
     public RegistryLink(List<String> addresses) {
         this(addresses, null, null, null);
@@ -119,14 +114,6 @@ public final class RegistryLink implements AutoCloseable {
      * answer may then wait for the disk.
      */
     public CompletableFuture<RegistryReply> ask(RegistryRequest request) {
-        if (isAtSecondVersion && request instanceof AdminRequest admin) {
-            RegistryReply answer = SecondVersion.answer(admin);
-            return answer != null ? CompletableFuture.completedFuture(answer) : submit(SecondVersion.translate(admin));
-        }
-        return submit(request);
-    }
-
-    private CompletableFuture<RegistryReply> submit(RegistryRequest request) {
         Question question = new Question(request);
         try {
             loop.execute(() -> admit(question));
@@ -218,12 +205,9 @@ public final class RegistryLink implements AutoCloseable {
                     members.belongTo(booted.view().cluster());
                     members.heardOfNode(booted.view().nodes().size());
                     self = booted.node();
-                    isAtSecondVersion = booted.clusterVersion() < ClusterVersion.THIRD;
-                } else if (reply instanceof RegistryReply.Pulse pulse) {
-                    isAtSecondVersion &= pulse.clusterVersion() < ClusterVersion.THIRD;
-                    if (pulse.view() != null) {
-                        members.heardOfNode(pulse.view().highestNode());
-                    }
+
+                } else if (reply instanceof RegistryReply.Pulse pulse && pulse.view() != null) {
+                    members.heardOfNode(pulse.view().highestNode());
                 }
                 open.remove(question);
                 deliver(question, reply, mark);

@@ -5,7 +5,6 @@ import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.LogEnd;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -103,13 +102,11 @@ final class Inbox {
             case VOTE -> {
                 RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(message.payload());
                 transport.requireVoteAllowed(Logs.end(division), request);
-                SecondReleaseCandidates.requireVoteAllowed(division, request);
                 yield CompletableFuture.completedFuture(vote(server, request));
             }
             case APPEND, URGENT_APPEND -> {
                 AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(message.payload());
                 requireLeaderAllowed(request.getLeaderTerm());
-                SecondReleaseCandidates.requireAnswerAllowed(division, message.kind(), request);
                 grantedTrials.clear();
                 if (request.getEntriesCount() > 0) {
                     machine.discardTransferUpTo(request.getLeaderTerm());
@@ -122,15 +119,7 @@ final class Inbox {
                 yield server.appendEntriesAsync(request)
                         .thenCompose(reply -> request.getEntriesCount() == 0
                                 ? CompletableFuture.completedFuture(reply)
-                                : acknowledge(reply, request.getEntriesList().getLast(), enough))
-                        .thenApply(reply -> {
-                            try {
-                                SecondReleaseCandidates.requireAnswerAllowed(division, message.kind(), request);
-                                return reply;
-                            } catch (IOException e) {
-                                throw new UncheckedIOException(e);
-                            }
-                        });
+                                : acknowledge(reply, request.getEntriesList().getLast(), enough));
             }
             case SNAPSHOT -> {
                 InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(message.payload());

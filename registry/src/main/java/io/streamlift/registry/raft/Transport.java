@@ -60,8 +60,7 @@ final class Transport implements RaftServerRpc {
         String address = addresses.get(to);
         return address == null
                 ? CompletableFuture.failedFuture(new IOException("no address is known for " + to))
-                : carrier.carry(
-                        address, new Call.Raft(to.toString(), kind, SecondReleaseCandidates.mark(kind, payload)));
+                : carrier.carry(address, new Call.Raft(to.toString(), kind, CandidateMark.addTo(kind, payload)));
     }
 
     @Override

@@ -323,9 +323,18 @@ final class MemberRejoin implements Runnable {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
+    private boolean waitsForEarlierReleases(Collection<MemberState> answers) throws IOException {
+        MemberStates.requireServedVersion(answers);
+        Optional<String> reason = MemberStates.obstacleFromEarlierReleases(answers);
+        reason.ifPresent(this::waitFor);
+        return reason.isPresent();
+    }
+
     private void stepWithoutData(MemberState own) throws IOException {
         Collection<MemberState> answers = memberRpc.probe(own);
-        MemberStates.requireServedVersion(answers);
+        if (waitsForEarlierReleases(answers)) {
+            return;
+        }
         Optional<MemberState> foundedWithUs = answers.stream()
                 .filter(other -> other.voters().contains(own.peer()))
                 .findAny();
@@ -363,7 +372,9 @@ final class MemberRejoin implements Runnable {
         var _ = learnOfCaller(own);
         Collection<MemberState> everyone = memberRpc.probe(own);
         List<MemberState> answers = MemberStates.ofSameRegistry(own, everyone);
-        MemberStates.requireServedVersion(answers);
+        if (waitsForEarlierReleases(answers)) {
+            return;
+        }
         Optional<MemberState> leader = MemberStates.leaderAmong(answers);
         if (MemberStates.isDisplaced(own, answers)) {
             waitFor(DISPLACED);

@@ -37,10 +37,32 @@ final class MemberStates {
                         && other.peer().address().equals(own.peer().address()));
     }
 
+    /**
+     * Why this member must not take part, or empty. Its first command as leader would raise the version of a cluster that is too old for
+     * its build, and a member of an earlier release would go on under the old rules.
+     */
+    static Optional<String> obstacleFromEarlierReleases(Collection<MemberState> answers) {
+        int version = clusterVersionOf(answers);
+        List<String> earlier = answers.stream()
+                .filter(other -> other.serves().newest() < ClusterVersion.CURRENT)
+                .map(other -> other.peer().name())
+                .sorted()
+                .toList();
+        return version == 0 || version >= ClusterVersion.SERVED.oldest() || earlier.isEmpty()
+                ? Optional.empty()
+                : Optional.of(
+                        "the cluster is at version " + version
+                                + ", from which this build makes no rolling upgrade, and " + earlier
+                                + " still run an earlier release. Start this member on that release again, or restart the whole cluster on this one");
+    }
+
+    private static int clusterVersionOf(Collection<MemberState> answers) {
+        return answers.stream().mapToInt(MemberState::clusterVersion).max().orElse(0);
+    }
+
     /** Stops this member before it takes part, if the cluster has left the versions of its build. Any member's word will do, since none falls. */
     static void requireServedVersion(Collection<MemberState> answers) throws IOException {
-        int version =
-                answers.stream().mapToInt(MemberState::clusterVersion).max().orElse(0);
+        int version = clusterVersionOf(answers);
         if (version > ClusterVersion.SERVED.newest()) {
             throw new IOException(ClusterVersion.SERVED.refusalOf(version));
         }

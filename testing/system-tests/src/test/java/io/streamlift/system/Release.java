@@ -42,7 +42,8 @@ enum Release {
         Stream<String> libraries = Stream.of(Build.own().classpath().split(File.pathSeparator, -1))
                 .filter(entry ->
                         entry.endsWith(".jar") && !new File(entry).getName().startsWith("streamlift-"));
-        return new Build(Stream.concat(Stream.of(unpack("jars", scratch) + "/*"), libraries)
+        return new Build(Stream.concat(
+                        Stream.of(unpack("jars", Files.createDirectories(scratch.resolve(commit))) + "/*"), libraries)
                 .collect(Collectors.joining(File.pathSeparator)));
     }
 
@@ -56,6 +57,15 @@ enum Release {
         String output = tar.inputReader().readAllAsString();
         assertThat(tar.waitFor()).as(output).isZero();
         return directory;
+    }
+
+    /** Runs a command of that build, which must succeed. The line is split at spaces. */
+    static void run(Build build, String line) throws IOException, InterruptedException {
+        ProcessBuilder command = Cli.java("io.streamlift.cli.Main", line.split(" ", -1));
+        command.command().set(command.command().indexOf("-cp") + 1, build.classpath());
+        Process process = command.redirectErrorStream(true).start();
+        String output = process.inputReader().readAllAsString();
+        assertThat(process.waitFor()).as(output).isZero();
     }
 
     /** Starts one of the programs that use only the released API of the Java client. */

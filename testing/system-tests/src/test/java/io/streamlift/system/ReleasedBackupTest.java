@@ -5,6 +5,7 @@ import static io.streamlift.system.StreamContents.under;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.AppendResult;
+import io.streamlift.local.Build;
 import io.streamlift.local.ClusterOptions;
 import io.streamlift.local.LocalCluster;
 import io.streamlift.protocol.stream.Event;
@@ -27,22 +28,21 @@ class ReleasedBackupTest {
     @TempDir
     Path dir;
 
-    /** Its nodes tell a backup no ids of deleted events. */
+    /** It saved no ids of deleted events. */
     @Test
-    void aRetryBringsNothingBackFromABackupOfThatReleasesNodes() throws Exception {
+    void aRetryBringsNothingBackFromAFreshBackupOfTheSecondRelease() throws Exception {
         List<Event> deleted = TestCluster.oneEvent();
         Path backup = dir.resolve("backup");
         Path history = Files.writeString(
                 dir.resolve("history"),
                 "{\"stream\": \"old\", \"position\": 5, \"time\": \"2020-01-01T00:00:00Z\", \"data\": 1}\n");
         var options = ClusterOptions.of(1).withLoops(2).withHeapMib(512);
-        try (TestCluster old = new TestCluster(
-                "released-before-retry",
-                LocalCluster.start(dir.resolve("cluster"), options, Release.SECOND.build(dir)))) {
-            old.cli("import " + history).succeeded();
-            old.blocking.append("s", deleted);
-            old.client.retention("s").delete().join();
-            old.cli("backup create " + backup).succeeded();
+        Build second = Release.SECOND.build(dir);
+        try (LocalCluster local = LocalCluster.start(dir.resolve("cluster"), options, second)) {
+            Release.run(second, "import " + history + " --dir " + local.dir());
+            new OldCluster(local).append("s", deleted.getFirst().id());
+            Release.run(second, "stream delete s --dir " + local.dir());
+            Release.run(second, "backup create " + backup + " --dir " + local.dir());
         }
 
         try (TestCluster fresh = new TestCluster("released-after-retry", 1)) {

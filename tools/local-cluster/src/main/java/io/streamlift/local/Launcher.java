@@ -32,7 +32,8 @@ final class Launcher {
     enum Start {
         FIRST,
         LATER,
-        KEEPING_OLD_DISK
+        KEEPING_OLD_DISK,
+        TRUSTING_ITS_DIRECTORY
     }
 
     Launcher(Layout layout, Keyring keyring) {
@@ -78,6 +79,9 @@ final class Launcher {
         command.addAll(entry.registry() ? registryArguments(start == Start.FIRST) : nodeArguments(entry, start));
         command.addAll(List.of("--name", entry.name(), "--listen", entry.address(), "--http", entry.httpAddress()));
         command.addAll(List.of("--data-dir", home.resolve("data").toString(), "--registry", registryAddresses()));
+        if (start == Start.TRUSTING_ITS_DIRECTORY) {
+            command.add("--trust-this-directory");
+        }
         if (options.faults()) {
             command.addAll(List.of("--fault-file", home.resolve(Faults.FILE).toString()));
         }

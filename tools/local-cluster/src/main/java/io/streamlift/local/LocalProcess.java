@@ -117,6 +117,11 @@ public final class LocalProcess {
         launch(Launcher.Start.KEEPING_OLD_DISK);
     }
 
+    /** As {@link #launch}, for a registry member with {@code --trust-this-directory}. */
+    public void launchTrustingItsDirectory() {
+        launch(Launcher.Start.TRUSTING_ITS_DIRECTORY);
+    }
+
     /** Throws, with the end of its log, if it exits or takes minutes. */
     public void awaitServing() {
         await(this::isServing);

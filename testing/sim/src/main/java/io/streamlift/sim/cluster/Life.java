@@ -24,7 +24,6 @@ final class Life implements Node.Listener {
     final SimNode machine;
     final SimProcess process;
     final Node node;
-    boolean hasCaughtUp;
     /** Stands for the threads that read sockets. */
     final Executor input;
 

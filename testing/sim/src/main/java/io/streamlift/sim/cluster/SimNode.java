@@ -494,14 +494,10 @@ public final class SimNode implements CopyHolder {
         return answer;
     }
 
-    /** Says whether the node has found, after an earlier call, that it is ready. */
-    boolean catchUpWithout(RegistryReply.MissedLeaders missed) {
-        if (!isServing()) {
-            return false;
+    void catchUpWithout(RegistryReply.MissedLeaders missed) {
+        if (isServing()) {
+            requireNonNull(life).node.catchUpWithout(missed);
         }
-        Life asked = requireNonNull(life);
-        asked.node.catchUpWithout(missed, isReady -> asked.hasCaughtUp = isReady);
-        return asked.hasCaughtUp;
     }
 
     /** The node's counters and gauges in its present life. */

@@ -198,8 +198,8 @@ public final class SimRegistry {
                     .filter(node -> node.name().equals(retire.node()) && node.state() != NodeInfo.State.RETIRED)
                     .forEach(node -> cluster.excuses().diskKept(node.id()));
         }
-        RegistryReply reply = ask(
-                request instanceof AdminRequest.Recover recovery ? RecoveryCheck.complete(recovery, 0, true) : request);
+        RegistryReply reply =
+                ask(request instanceof AdminRequest.Recover recovery ? RecoveryCheck.complete(recovery, 0) : request);
         world.note("operator", request + ": " + Narrator.describe(reply));
         return reply;
     }
@@ -217,7 +217,7 @@ public final class SimRegistry {
     public boolean isReady(SimNode node) {
         RegistryReply reply = ask(new NodeRequest.CheckReady(node.id()));
         if (reply instanceof RegistryReply.MissedLeaders missed) {
-            return node.catchUpWithout(missed);
+            node.catchUpWithout(missed);
         }
         return reply instanceof RegistryReply.Done;
     }

@@ -328,7 +328,7 @@ public final class SimulatedCluster {
         for (PeerMessage message : decoded.messages()) {
             for (StreamMessage aboutStream : longForms.of(message, decoded.sender(), target.id())) {
                 eavesdroppers.forEach(listener -> listener.accept(target, aboutStream));
-                if (aboutStream.body() instanceof StreamMessage.History(var piece, var _, var _)) {
+                if (aboutStream.body() instanceof StreamMessage.History(var piece, var _)) {
                     // Most listeners do not care which connection a piece takes.
                     var unwrapped = new StreamMessage(aboutStream.stream(), aboutStream.record(), piece);
                     eavesdroppers.forEach(listener -> listener.accept(target, unwrapped));

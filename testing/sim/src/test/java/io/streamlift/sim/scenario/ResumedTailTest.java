@@ -4,17 +4,13 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.core.RetentionChange;
-import io.streamlift.protocol.client.LastEvent;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
-import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
-import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -169,50 +165,6 @@ class ResumedTailTest {
 
         assertThat(comeBack(heard)).endsWith("2+1");
         assertThat(comeBack(subscriber.listen(stream, 2))).containsExactly("open at 2", "2+1");
-    }
-
-    /** That client takes any change in the recovery for a new one. */
-    @Test
-    void theFirstReleasesClientIsShownTheSameRecoveryAfterAReset() {
-        stream.appendAndAwaitAck("old 0");
-        loseAndRecover();
-        stream.appendAndAwaitAck("new 0");
-        StreamRecord before = shownToFirstRelease(1, null);
-
-        stream.confirmReset();
-        stream.retainAndAwait(new RetentionChange(0, null, false));
-
-        assertThat(shownToFirstRelease(1, null).recovery()).isEqualTo(before.recovery());
-    }
-
-    /** Under an age limit that client doubts the comparison, and the upgrade may have changed the recovery that it knew. */
-    @Test
-    void theFirstReleasesClientIsShownAnAgeLimitOnlyIfItsLastEventWasNotCompared() {
-        stream.appendAndAwaitAck("old 0");
-        loseAndRecover();
-        stream.retainAndAwait(
-                new RetentionChange(0, new RetentionChange.Limits(86_400_000, Retention.UNLIMITED), false));
-        stream.appendAndAwaitAck("new 0");
-        List<Response> heard = subscriber.listen(stream, 0);
-        assertThat(comeBack(heard)).endsWith("0+1");
-        LastEvent last = LastEvent.of(((Response.Delivery) heard.getLast()).events());
-
-        assertThat(shownToFirstRelease(1, last).retention().maxAgeMillis()).isEqualTo(Retention.UNLIMITED);
-        assertThat(shownToFirstRelease(1, null).retention().maxAgeMillis()).isEqualTo(86_400_000);
-    }
-
-    private StreamRecord shownToFirstRelease(long from, @Nullable LastEvent after) {
-        List<StreamRecord> shown = new ArrayList<>();
-        cluster.node("b")
-                .door()
-                .connect(response -> {
-                    if (response instanceof Response.Subscribed opened) {
-                        shown.add(opened.record());
-                    }
-                })
-                .accept(List.of(new Request.Subscribe(1, stream.name(), 0, true, from, 0, false, false, after, 0)));
-        cluster.runUntil(() -> !shown.isEmpty());
-        return shown.getFirst();
     }
 
     private List<Response> listenAndLeave(long from) {

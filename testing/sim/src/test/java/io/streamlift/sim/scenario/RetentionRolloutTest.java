@@ -20,14 +20,12 @@ import io.streamlift.sim.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** One change of retention for all the streams that exist under a prefix. */
 class RetentionRolloutTest {
@@ -188,34 +186,6 @@ class RetentionRolloutTest {
 
         assertThat(saved).allMatch(stream -> stream.record().retention().maxCount() == Retention.UNLIMITED);
         assertThat(truncated.readAll()).containsExactly("three");
-    }
-
-    /** That client reports success whenever it is shown a later epoch that has the limits which it wants. */
-    @ParameterizedTest
-    @ValueSource(longs = {Request.ANY_POSITION, 3})
-    void theFirstReleasesClientSavesAStreamThatHasMovedSinceItAsked(long expected) {
-        var cluster = SimulatedCluster.of(1, "a", "b", "c", "d");
-        SimStream stream = cluster.stream("chat/1");
-        stream.appendAndAwaitAck("one", "two", "three");
-        int seenEpoch = stream.record().epoch();
-        stream.moveAndAwaitSettled("b", "c", "d");
-        cluster.runFor(Duration.ofSeconds(5));
-        assertThat(stream.readAll()).hasSize(3);
-
-        setForAll(cluster, 1);
-        var _ = stream.history().keeping().called(limit(Retention.UNLIMITED), expected);
-        var answer = new CompletableFuture<Response>();
-        int epoch = stream.record().epoch();
-        cluster.node("b")
-                .door()
-                .connect(answer::complete)
-                .accept(List.of(
-                        new Request.Retain(1, stream.name(), epoch, true, seenEpoch, expected, Retention.EVERYTHING)));
-        assertThat(((Response.Retained) cluster.await(answer)).record().retention())
-                .isEqualTo(Retention.EVERYTHING);
-        awaitEnd(cluster);
-
-        assertThat(stream.readAll()).containsExactly("one", "two", "three");
     }
 
     private static List<SimStream> streamsOfThreeEvents(SimulatedCluster cluster, int factor) {
