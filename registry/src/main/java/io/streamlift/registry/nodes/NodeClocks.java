@@ -5,7 +5,7 @@ import io.streamlift.protocol.registry.ClockReport;
 import io.streamlift.protocol.registry.NodeRequest.GetClock;
 import io.streamlift.protocol.registry.NodeRequest.ReportClock;
 import io.streamlift.protocol.registry.RegistryReply;
-import io.streamlift.registry.replay.FirstReleaseBounds;
+import io.streamlift.registry.replay.releases.FirstReleaseBounds;
 import io.streamlift.registry.table.Globals;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;

@@ -2,8 +2,8 @@ package io.streamlift.registry.nodes;
 
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.WitnessSet;
-import io.streamlift.registry.replay.FirstReleaseWitnesses;
 import io.streamlift.registry.replay.OldRule;
+import io.streamlift.registry.replay.releases.FirstReleaseWitnesses;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Tables;

@@ -8,7 +8,7 @@ public enum OldRule {
     /** A start named no versions, and none was required of it. */
     STARTS_NAME_NO_VERSION(FIRST),
 
-    /** A node was admitted as soon as it had its boot, and was only then given witnesses. See {@link FirstReleaseWitnesses}. */
+    /** A node was admitted as soon as it had its boot, and was only then given witnesses. See {@code FirstReleaseWitnesses}. */
     ADMITTED_AT_BOOT(FIRST),
 
     /** A new cluster's slots were dealt at the next tick, however many nodes were still joining. */
@@ -26,7 +26,7 @@ public enum OldRule {
     /** Waves were counted one after another, each by a sweep of all records. */
     WAVES_SWEPT_IN_ORDER(FIRST),
 
-    /** A vouch went by attempts to start, and not by processes. Nothing was kept to check it by. See {@link SecondReleaseVouch}. */
+    /** A vouch went by attempts to start, and not by processes. Nothing was kept to check it by. See {@code SecondReleaseVouch}. */
     VOUCHES_BY_ATTEMPT(SECOND),
 
     /** Every testimony counted and stood, whatever became of the witness. None was owed once the disk had been admitted. */
@@ -80,7 +80,7 @@ public enum OldRule {
     /** Restores were not recorded. */
     RESTORES_UNRECORDED(SECOND),
 
-    /** Members kept no digest of their state. See {@link SecondReleaseDivergence}. */
+    /** Members kept no digest of their state. See {@code SecondReleaseDivergence}. */
     NO_DIGESTS(SECOND);
 
     private final int lastVersion;

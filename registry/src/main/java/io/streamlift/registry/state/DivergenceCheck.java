@@ -5,7 +5,7 @@ import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.command.StateDigest;
 import io.streamlift.registry.replay.OldRule;
-import io.streamlift.registry.replay.SecondReleaseDivergence;
+import io.streamlift.registry.replay.releases.SecondReleaseDivergence;
 import io.streamlift.registry.table.Meta;
 import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.NodeEntry;

@@ -9,7 +9,7 @@ import io.streamlift.protocol.registry.RegistryReply.Done;
 import io.streamlift.protocol.wire.UnsupportedFormatException;
 import io.streamlift.registry.command.Command;
 import io.streamlift.registry.command.Rejection;
-import io.streamlift.registry.replay.FirstReleaseBounds;
+import io.streamlift.registry.replay.releases.FirstReleaseBounds;
 import io.streamlift.registry.table.Globals;
 import io.streamlift.registry.table.Tables;
 import java.util.List;

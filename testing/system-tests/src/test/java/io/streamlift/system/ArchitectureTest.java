@@ -33,6 +33,7 @@ class ArchitectureTest {
         "io.streamlift.registry.state..",
         "io.streamlift.registry.command..",
         "io.streamlift.registry.nodes..",
+        "io.streamlift.registry.replay..",
         "io.streamlift.registry.table..",
         "io.streamlift.registry.work..",
         "io.streamlift.registry.placement.."

@@ -1,4 +1,4 @@
-package io.streamlift.registry.replay;
+package io.streamlift.registry.replay.releases;
 
 import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.registry.DiskWatermark;

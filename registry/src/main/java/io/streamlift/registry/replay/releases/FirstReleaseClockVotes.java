@@ -1,4 +1,4 @@
-package io.streamlift.registry.replay;
+package io.streamlift.registry.replay.releases;
 
 import io.streamlift.protocol.registry.NodeRequest.CompareClocks;
 import io.streamlift.registry.table.Globals;
