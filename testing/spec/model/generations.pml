@@ -1,9 +1,11 @@
 /*
- * A restored stream's first epoch, and the cuts of later generations (Restore.recoveryOf, StreamRestore, ForcedRecovery.taking, and
- * Subscription.doubtAfter). The old cluster may recover the stream by force at any time, and is backed up twice. The new one restores
- * either generation or both, any restore may break off, and the operator may confirm a reset after each.
+ * A restored stream's first epoch, and the cuts of later generations (Restore.recoveryOf, RestoreCuts, ForcedRecovery, Admission and
+ * Subscription.doubtAfter). The old cluster may recover the stream by force at any time, and is backed up twice, the last time perhaps by
+ * a complete salvage. The new one restores either generation or both. Any restore may break off or meet damage, and the operator may
+ * confirm a reset at any time. Applications append whenever the stream lets them.
  *
  * A tail that resumes must be told "lost" unless the stream has the events that it was given. One from within the last backup must not be.
+ * A restore that has stored an event takes no append until it is whole, has met damage or has been given up, and then it takes them.
  */
 #ifndef RECOVERIES
 #define RECOVERIES 1
@@ -11,12 +13,11 @@
 #ifndef RESTORES
 #define RESTORES 2
 #endif
-/* Each of these lifts an assumption of the rule. */
 #ifndef LATE_RECOVERY
-#define LATE_RECOVERY 0 /* A bare position may be from a recovery that came after a backup. */
+#define LATE_RECOVERY 0 /* A stored position may be from a recovery that came after a backup. */
 #endif
-#ifndef UNFINISHED
-#define UNFINISHED 0 /* The new cluster may append below a cut that a restore recorded before it broke off. */
+#ifndef CHECKED
+#define CHECKED 0 /* Each tail names its last event, and is judged by that alone. */
 #endif
 
 #define FIRST_EPOCH_IS_THE_NEXT 1
@@ -28,22 +29,31 @@
 #define CUT_RISES_WITHOUT_RECOVERIES 7
 #define CUT_NEVER_RISES 8
 #define OTHER_HISTORY_FINISHES 9
+#define APPENDS_WHILE_UNFINISHED 10
+#define LATER_GENERATION_IS_NOT_GUARDED 11
+#define SALVAGE_IS_NOT_GUARDED 12
+#define DAMAGE_KEEPS_THE_CUTS 13
+#define RESET_KEEPS_THE_CUT 14
 #ifndef BREAK
 #define BREAK 0
 #endif
 
 #define NO_CUT 9
-#define EPOCH_STEP (BREAK == FIRST_EPOCH_IS_THE_NEXT -> 1 : 10)
+#define EPOCH_STEP (BREAK == FIRST_EPOCH_IS_THE_NEXT || wanted.isSalvage -> 1 : 10)
 #define min(a, b) ((a) < (b) -> (a) : (b))
 
 /* A log of up to two events, each named by the epoch that wrote it. Epoch 1 is the first, and each later one is a recovery with a cut. */
-typedef History { byte end; byte event[2]; byte epoch; byte cutOf[2]; byte lowestCut }
+typedef History { byte end; byte event[2]; byte epoch; byte cutOf[2]; byte lowestCut; byte oldCut; bit isSalvage }
 History old, saved[2], given;
 /* The new cluster's stream. Its epoch and cuts are those of the recoveries before the restore. */
 History new;
-byte restoreEpoch, restoreCut, unconfirmedCut = NO_CUT;
+/* The restore's cut is its record's source, and its goal is the record's cut. */
+byte restoreEpoch, restoreCut, goal, unconfirmedCut = NO_CUT;
 byte backups, restores, generation;
-bit restoring, finished, everFinished;
+bit restoring, finished, isSettled, isStopped;
+/* How far the restores that have not been given up were to reach. Only the checks read it. */
+byte owedEnd;
+#define isPartial (new.end < owedEnd)
 /* A bare position is judged only by the restores that begin after it was kept. */
 bit isBare, awaitsRestore;
 
@@ -58,7 +68,9 @@ inline copy(to, from) { to.end = from.end; to.event[0] = from.event[0]; to.event
 #define isUnchanged \
   (given.epoch == restoreEpoch || \
    (given.epoch < restoreEpoch && given.end <= cutOfRestore && given.end <= cutOfRecovery(2) && given.end <= cutOfRecovery(3)))
-#define mayResume (isBare -> given.end <= unconfirmedCut : isUnchanged)
+#define hasLastEvent (given.end <= new.end && new.event[given.end - 1] == given.event[given.end - 1])
+#define mayResume (CHECKED -> hasLastEvent : (isBare -> given.end <= unconfirmedCut : isUnchanged))
+#define isUnfinished (unconfirmedCut != NO_CUT && (new.end < goal || new.end < unconfirmedCut) && BREAK != APPENDS_WHILE_UNFINISHED)
 
 #define wanted saved[generation]
 #define hasOtherRecoveries(g) (new.end < restoreCut && saved[g].epoch != new.epoch && BREAK != OTHER_HISTORY_FINISHES)
@@ -68,22 +80,45 @@ inline copy(to, from) { to.end = from.end; to.event[0] = from.event[0]; to.event
 
 inline raiseCut() {
   if
-  :: wanted.end >= restoreCut && wanted.epoch >= new.epoch && wanted.epoch < restoreEpoch && BREAK != CUT_NEVER_RISES ->
-       restoreCut = wanted.end; unconfirmedCut = orNone(wanted.lowestCut);
+  :: wanted.end >= goal && wanted.epoch >= new.epoch && wanted.epoch < restoreEpoch && BREAK != CUT_NEVER_RISES ->
+       restoreCut = wanted.end; goal = wanted.end; unconfirmedCut = orNone(wanted.lowestCut);
        if :: BREAK != CUT_RISES_WITHOUT_RECOVERIES -> copyRecoveries(new, wanted) :: else fi
   :: else
   fi
 }
 
+inline liftSalvage() {
+  if :: wanted.isSalvage && goal == wanted.end && wanted.oldCut > unconfirmedCut -> unconfirmedCut = wanted.oldCut :: else fi
+}
+
+inline guard() {
+  if
+  :: goal < wanted.end && BREAK != LATER_GENERATION_IS_NOT_GUARDED -> goal = wanted.end
+  :: else
+  fi;
+  unconfirmedCut = (wanted.isSalvage && BREAK == SALVAGE_IS_NOT_GUARDED -> wanted.oldCut : orNone(min(unconfirmedCut, wanted.end)))
+}
+
+inline lowerCuts() {
+  restoreCut = min(restoreCut, new.end); goal = min(goal, new.end);
+  unconfirmedCut = (unconfirmedCut == NO_CUT -> NO_CUT : min(unconfirmedCut, new.end))
+}
+
 inline begin(g) {
-  restores++; restoring = true; finished = false; awaitsRestore = false; generation = g; printf("> generation %d is being restored\n", g);
+  restores++; restoring = true; finished = false; isSettled = false; awaitsRestore = false; generation = g; printf("> generation %d is being restored\n", g);
   if
   :: restoreEpoch == 0 ->
-       copyRecoveries(new, wanted); restoreEpoch = wanted.epoch + EPOCH_STEP; restoreCut = wanted.end; unconfirmedCut = wanted.lowestCut
+       copyRecoveries(new, wanted); restoreEpoch = wanted.epoch + EPOCH_STEP; restoreCut = wanted.end; goal = wanted.end;
+       unconfirmedCut = wanted.lowestCut
   :: else ->
        unconfirmedCut = orNone(min(unconfirmedCut, wanted.lowestCut));
        if :: BREAK == CUT_RISES_BEFORE_THE_EVENTS -> raiseCut() :: else fi
-  fi
+  fi;
+  if :: new.end < wanted.end -> guard(); owedEnd = (owedEnd > wanted.end -> owedEnd : wanted.end) :: else fi
+}
+
+inline save() {
+  copy(saved[backups], old); saved[backups].lowestCut = min(old.end, old.lowestCut); printf("> generation %d is saved\n", backups); backups++
 }
 
 #define restore(g) :: d_step { g < backups && !restoring && restores < RESTORES && mayContinue(g) && !hasOtherRecoveries(g) -> begin(g) }
@@ -91,23 +126,30 @@ inline begin(g) {
 init {
   old.epoch = 1; old.lowestCut = NO_CUT;
   do
-  :: d_step { old.end < 2 -> old.event[old.end] = old.epoch; old.end++; printf("> the old cluster appends\n") }
-  :: d_step { old.epoch <= RECOVERIES && old.end > 0 ->
+  :: d_step { !isStopped && old.end < 2 -> old.event[old.end] = old.epoch; old.end++; printf("> the old cluster appends\n") }
+  :: d_step { !isStopped && old.epoch <= RECOVERIES && old.end > 0 ->
        old.end--; old.event[old.end] = 0; old.cutOf[old.epoch - 1] = old.end; old.epoch++; old.lowestCut = min(old.lowestCut, old.end);
        printf("> it recovers the stream with %d events\n", old.end) }
-  :: d_step { backups < 2 -> copy(saved[backups], old); saved[backups].lowestCut = min(old.end, old.lowestCut);
-       printf("> generation %d is saved\n", backups); backups++ }
+  :: d_step { !isStopped && backups < 2 -> save() }
+  :: d_step { !isStopped && backups < 2 -> isStopped = true; saved[backups].isSalvage = true; saved[backups].oldCut = old.lowestCut; save() }
   :: d_step { given.end == 0 && old.end > 0 -> copy(given, old); printf("> a tail keeps its position and epoch\n") }
   :: d_step { given.end == 0 && old.end > 0 && (backups == 0 || old.epoch == saved[0].epoch || LATE_RECOVERY) ->
        copy(given, old); isBare = true; awaitsRestore = true; printf("> a tail keeps only its position\n") }
   restore(0) restore(1)
-  :: d_step { restoring && new.end < wanted.end -> new.event[new.end] = wanted.event[new.end]; new.end++; printf("> an event is restored\n") }
-  :: d_step { restoring && new.end == wanted.end -> raiseCut(); restoring = false; finished = true; everFinished = true; printf("> the restore ends\n") }
+  :: d_step { restoring && new.end < wanted.end && agree(new, wanted) ->
+       new.event[new.end] = wanted.event[new.end]; new.end++; printf("> an event is restored\n") }
+  :: d_step { restoring && new.end == wanted.end && agree(new, wanted) ->
+       raiseCut(); liftSalvage(); restoring = false; finished = true; isSettled = !isPartial; printf("> the restore ends\n") }
   :: d_step { restoring -> restoring = false; printf("> the restore breaks off\n") }
-  :: d_step { finished && !isBare -> unconfirmedCut = NO_CUT; printf("> a reset is confirmed\n") }
-  :: d_step { restoreEpoch > 0 && !restoring && new.end < 2 && (finished || (everFinished && !isBare) || UNFINISHED) ->
+  :: d_step { restoring && new.end < wanted.end -> if :: BREAK != DAMAGE_KEEPS_THE_CUTS -> lowerCuts() :: else fi;
+       restoring = false; owedEnd = 0; isSettled = true; printf("> the restore meets damage\n") }
+  :: d_step { restoreEpoch > 0 && !isBare -> if :: BREAK != RESET_KEEPS_THE_CUT -> lowerCuts() :: else fi;
+       unconfirmedCut = NO_CUT; owedEnd = 0; isSettled = true; printf("> a reset is confirmed\n") }
+  :: assert(!(isSettled && isUnfinished) && (!isPartial || isUnfinished || CHECKED))
+  :: d_step { restoreEpoch > 0 && new.end < 2 && !isUnfinished ->
        new.event[new.end] = 99; new.end++; printf("> the new cluster appends\n") }
-  :: assert(given.end == 0 || restoreEpoch == 0 || awaitsRestore || !mayResume || agree(given, new))
+  :: assert(given.end == 0 || restoreEpoch == 0 || (awaitsRestore && !CHECKED) || !mayResume || agree(given, new))
   :: assert(!finished || isBare || given.epoch != wanted.epoch || given.end != wanted.end || wanted.end <= saved[0].end || mayResume)
+  :: assert(!CHECKED || given.end == 0 || given.end > new.end || !agree(given, new) || mayResume)
   od
 }
