@@ -16,6 +16,9 @@
 #ifndef LATE_RECOVERY
 #define LATE_RECOVERY 0 /* A stored position may be from a recovery that came after a backup. */
 #endif
+#ifndef GUARDED
+#define GUARDED 1 /* Before the fourth cluster version, only the operator keeps applications away from an unfinished restore. */
+#endif
 #ifndef CHECKED
 #define CHECKED 0 /* Each tail names its last event, and is judged by that alone. */
 #endif
@@ -50,7 +53,7 @@ History new;
 /* The restore's cut is its record's source, and its goal is the record's cut. */
 byte restoreEpoch, restoreCut, goal, unconfirmedCut = NO_CUT;
 byte backups, restores, generation;
-bit restoring, finished, isSettled, isStopped;
+bit restoring, finished, everFinished, isSettled, isStopped;
 /* How far the restores that have not been given up were to reach. Only the checks read it. */
 byte owedEnd;
 #define isPartial (new.end < owedEnd)
@@ -139,14 +142,14 @@ init {
   :: d_step { restoring && new.end < wanted.end && agree(new, wanted) ->
        new.event[new.end] = wanted.event[new.end]; new.end++; printf("> an event is restored\n") }
   :: d_step { restoring && new.end == wanted.end && agree(new, wanted) ->
-       raiseCut(); liftSalvage(); restoring = false; finished = true; isSettled = !isPartial; printf("> the restore ends\n") }
+       raiseCut(); liftSalvage(); restoring = false; finished = true; everFinished = !GUARDED; isSettled = !isPartial; printf("> the restore ends\n") }
   :: d_step { restoring -> restoring = false; printf("> the restore breaks off\n") }
   :: d_step { restoring && new.end < wanted.end -> if :: BREAK != DAMAGE_KEEPS_THE_CUTS -> lowerCuts() :: else fi;
        restoring = false; owedEnd = 0; isSettled = true; printf("> the restore meets damage\n") }
   :: d_step { restoreEpoch > 0 && !isBare -> if :: BREAK != RESET_KEEPS_THE_CUT -> lowerCuts() :: else fi;
        unconfirmedCut = NO_CUT; owedEnd = 0; isSettled = true; printf("> a reset is confirmed\n") }
-  :: assert(!(isSettled && isUnfinished) && (!isPartial || isUnfinished || CHECKED))
-  :: d_step { restoreEpoch > 0 && new.end < 2 && !isUnfinished ->
+  :: assert(!(isSettled && isUnfinished) && (!isPartial || isUnfinished || CHECKED || !GUARDED))
+  :: d_step { restoreEpoch > 0 && new.end < 2 && (GUARDED -> !isUnfinished : finished || (everFinished && !isBare && !restoring)) ->
        new.event[new.end] = 99; new.end++; printf("> the new cluster appends\n") }
   :: assert(given.end == 0 || restoreEpoch == 0 || (awaitsRestore && !CHECKED) || !mayResume || agree(given, new))
   :: assert(!finished || isBare || given.epoch != wanted.epoch || given.end != wanted.end || wanted.end <= saved[0].end || mayResume)

@@ -192,7 +192,8 @@ public final class Restore {
 
     /**
      * A generation is final if it is a complete salvage, which no event came after, and no other cluster has gone on from it. A stream with
-     * a new name has had no subscribers. Neither needs a cut, but both must know the retries of events that are gone.
+     * a new name has had no subscribers. Neither needs a cut, but both must know the retries of events that are gone. A salvaged stream has
+     * a cut all the same until it is whole, so that it takes no appends.
      */
     private ForcedRecovery recoveryOf(SavedStream saved, SavedEvents events, boolean isFinal) {
         if (saved.retention().deleted()) {
@@ -205,11 +206,12 @@ public final class Restore {
             return uncut;
         }
         long end = events.readableEnd(saved);
-        ForcedRecovery next = isFinal && saved.problem().isEmpty() && end == saved.nextPosition()
-                ? uncut
-                : last.thenRestored(last.epoch() + epochStep, end, gone);
-        hasCut.compareAndSet(false, next.awaitsReset());
-        return next;
+        if (isFinal && saved.problem().isEmpty() && end == saved.nextPosition()) {
+            hasCut.compareAndSet(false, last.awaitsReset());
+            return saved.extents().isEmpty() ? uncut : last.thenRestored(last.epoch() + 1, end, gone);
+        }
+        hasCut.set(true);
+        return last.thenRestored(last.epoch() + epochStep, end, gone);
     }
 
     private Optional<Target> targetOf(SavedStream saved, ForcedRecovery recovery) {

@@ -35,12 +35,8 @@ final class StreamRestore {
     private final boolean existed;
     private final Response.Surveyed state;
     private final TargetStream target;
-    private final Origin origin;
+    private final RestoreCuts cuts;
 
-    /** The record as it was last surveyed. */
-    private StreamRecord seen;
-
-    private boolean isCutSettled;
     private boolean metadataSettled;
 
     StreamRestore(
@@ -50,7 +46,6 @@ final class StreamRestore {
             boolean existed,
             Origin origin,
             Progress progress) {
-        this.origin = origin;
         this.saved = saved;
         this.wanted = wanted;
         this.stream = stream;
@@ -58,7 +53,7 @@ final class StreamRestore {
         long first = wanted.retention().firstPosition();
         // Its nodes store the record only once they are asked for the stream, and must not depend on the registry.
         state = existed || saved.extents().isEmpty() ? stream.survey() : TargetStream.emptyAt(first);
-        seen = state.record();
+        cuts = new RestoreCuts(saved, wanted.recovery(), stream, state, existed, origin);
         target = new TargetStream(stream, state, progress);
     }
 
@@ -74,37 +69,18 @@ final class StreamRestore {
     GoneIds run(SavedEvents events) {
         if (existed) {
             requireSameRecord();
-            if (state.nextPosition() == 0
-                    && saved.nextPosition() > 0
-                    && lastRecovery().epoch() <= 1) {
-                recordInPlace();
-            }
+            cuts.begin();
         }
         copyEvents(events);
         if (state.nextPosition() > saved.nextPosition() && !saved.extents().isEmpty()) {
             require(target.sharesEvents(), "and keeps none of the saved events");
         }
         settleMetadata();
-        lowerCut();
+        cuts.lower();
         if (saved.hasOnlyExpired() && state.nextPosition() < saved.firstPosition()) {
             stream.store(saved.firstPosition() - 1, EventBlock.expiredStandIn(), ImportedBirths.NONE);
         }
-        if (origin == Origin.THIS_CLUSTER || state.nextPosition() > saved.nextPosition()) {
-            return GoneIds.NONE;
-        }
-        // Under a prefix that an earlier restore has marked, a stream that brings no recovery is created with a cut at
-        // 0.
-        if (!existed && origin == Origin.COMPLETE_SALVAGE && wanted.recovery().epoch() == 0) {
-            seen = stream.survey().record();
-        } else if (!existed) {
-            return GoneIds.NONE;
-        }
-        if (origin != Origin.ANOTHER_NAME) {
-            record(this::raised);
-        }
-        record(this::withGoneIds);
-        GoneIds gone = wanted.recovery().goneIds();
-        return lastRecovery().epoch() == 0 || lastRecovery().isRestore() ? GoneIds.NONE : gone;
+        return cuts.finish();
     }
 
     private void copyEvents(SavedEvents events) {
@@ -117,7 +93,7 @@ final class StreamRestore {
                 int present = target.compare(position, piece, births);
                 if (present < piece.count()) {
                     settleMetadata();
-                    lowerCut();
+                    cuts.keepAppendsOut();
                     target.put(position + present, piece.slice(present, piece.count()), births.from(present));
                 }
                 isReading.set(true);
@@ -125,67 +101,10 @@ final class StreamRestore {
         } catch (BackupException e) {
             // Damage cuts the stream short, and the positions beyond will go to other events.
             if (isReading.get()) {
-                lowerCut();
+                cuts.giveUp();
             }
             throw e;
         }
-    }
-
-    /** For a stream that an early tail has created, or an earlier restore that gave no cuts or whose reset has been confirmed. */
-    private void lowerCut() {
-        if (existed
-                && !isCutSettled
-                && origin == Origin.ANOTHER_CLUSTER
-                && lastRecovery().unconfirmedCut() > wanted.recovery().unconfirmedCut()
-                && state.nextPosition() <= saved.nextPosition()) {
-            recordInPlace();
-        }
-    }
-
-    private void recordInPlace() {
-        isCutSettled = true;
-        if (wanted.recovery().epoch() != 0) {
-            record(_ -> wanted.recovery().restoredInPlace());
-        }
-    }
-
-    /** What an earlier restore would have recorded, had it been of this backup. The stream must have all the saved events. */
-    private ForcedRecovery raised(ForcedRecovery last) {
-        ForcedRecovery own = wanted.recovery();
-        int savedEpoch = saved.recovery().epoch();
-        long end = own.epoch() > savedEpoch ? Math.min(own.cut(), saved.nextPosition()) : saved.nextPosition();
-        if (!last.isRestore() || last.cut() > end || savedEpoch >= last.epoch() || savedEpoch < last.earlierEpoch()) {
-            return last;
-        }
-        return saved.recovery()
-                .thenRestored(last.epoch(), end, own.goneIds().isEmpty() ? last.goneIds() : own.goneIds())
-                .withCuts(end, own.unconfirmedCut());
-    }
-
-    private ForcedRecovery withGoneIds(ForcedRecovery last) {
-        GoneIds gone = wanted.recovery().goneIds();
-        if (gone.isEmpty() || (last.epoch() > 0 && !last.isRestore())) {
-            return last;
-        }
-        return last.epoch() == 0
-                ? last.thenRestored(1, ForcedRecovery.NO_CUT, gone)
-                : last.thenRestored(last.epoch(), last.source(), gone).withCuts(last.cut(), last.unconfirmedCut());
-    }
-
-    /** Has the record take the restore that is worked out from its last recovery, unless that is the same. */
-    private void record(UnaryOperator<ForcedRecovery> restoreAfter) {
-        for (boolean isTaken = false; !isTaken; ) {
-            ForcedRecovery restore = restoreAfter.apply(lastRecovery());
-            if (restore.equals(lastRecovery())) {
-                return;
-            }
-            isTaken = stream.recordRestore(seen, restore);
-            seen = stream.survey().record();
-        }
-    }
-
-    private ForcedRecovery lastRecovery() {
-        return seen.recovery();
     }
 
     private void requireSameRecord() {
@@ -206,13 +125,13 @@ final class StreamRestore {
         // Its cut would let a tail pass over positions that this backup does not fill.
         require(
                 !record.recovery().isRestore()
-                        || record.recovery().cut() == ForcedRecovery.NO_CUT
-                        || record.recovery().cut() <= Math.max(state.nextPosition(), saved.nextPosition()),
+                        || record.recovery().source() == ForcedRecovery.NO_CUT
+                        || record.recovery().source() <= Math.max(state.nextPosition(), saved.nextPosition()),
                 "from an unfinished restore of a later backup");
         // Its record would let a tail pass over events that a recovery between the two backups has changed.
         ForcedRecovery last = record.recovery();
         boolean isUnfinished =
-                last.isRestore() && last.cut() != ForcedRecovery.NO_CUT && state.nextPosition() < last.cut();
+                last.isRestore() && last.source() != ForcedRecovery.NO_CUT && state.nextPosition() < last.source();
         int savedEpoch = saved.recovery().epoch();
         require(
                 !isUnfinished || last.epoch() == 1 || savedEpoch == last.epoch() || savedEpoch == last.earlierEpoch(),

@@ -1,5 +1,7 @@
 package io.streamlift.cli.stream;
 
+import io.streamlift.protocol.cluster.ForcedRecovery;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
@@ -27,6 +29,7 @@ import picocli.CommandLine.Parameters;
         description =
                 "A recovery may give positions to other events. Until this is run, a tail that starts at a bare position or"
                         + " revision beyond what the recovery kept is told \"lost\", since it might otherwise miss them."
+                        + " A stream whose restore has not finished gives up its other events, and takes appends again."
                         + " Exits 1 if any stream could not be confirmed.")
 final class ConfirmResetCommand implements Callable<Integer> {
     private static final int PAGE_STREAMS = 64;
@@ -101,6 +104,7 @@ final class ConfirmResetCommand implements Callable<Integer> {
 
     private static Confirmation confirm(Session session, StreamEntry stream) {
         try {
+            giveUpUnfinishedRestore(session, stream);
             StreamRecord confirmed = session.ask(
                             new AdminRequest.ConfirmReset(
                                     stream.stream(), stream.record().recovery().epoch()),
@@ -110,6 +114,25 @@ final class ConfirmResetCommand implements Callable<Integer> {
             return tellNodes(session, stream.stream(), confirmed);
         } catch (StreamliftException e) {
             return new Confirmation(stream.stream().toString(), false, String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** The reset opens the stream to appends. A cut beyond its end would then let a tail pass over them. */
+    private static void giveUpUnfinishedRestore(Session session, StreamEntry stream) {
+        StreamRecord record = stream.record();
+        while (record.recovery().isRestore()
+                && record.recovery().cut() > 0
+                && record.recovery().cut() != ForcedRecovery.NO_CUT
+                && !record.retention().deleted()) {
+            Response.Surveyed state = BlockingClient.await(
+                    session.client().transfer(stream.stream()).survey(record.epoch()));
+            ForcedRecovery last = state.record().recovery();
+            if (!last.isRestore() || last.cut() <= state.nextPosition()) {
+                return;
+            }
+            var request = new AdminRequest.RecordRestore(
+                    stream.stream(), state.record().epoch(), last.givenUpAt(state.nextPosition()));
+            record = session.ask(request, RegistryReply.Records.class).records().getFirst();
         }
     }
 

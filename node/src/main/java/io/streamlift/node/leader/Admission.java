@@ -19,6 +19,7 @@ final class Admission {
     /** A new condition takes a new verdict, and {@link Appends} fails the static checks until it answers that. */
     enum Verdict {
         ADMITTED,
+        RESTORE_UNFINISHED,
         WRONG_POSITION,
         MAY_REPEAT_UNRESTORED,
         LEADER_DISK_FULL,
@@ -30,6 +31,10 @@ final class Admission {
 
     /** Judges an append to a log that ends there. It changes nothing, since one append may be judged twice. */
     static Verdict judge(LeaderContext shard, StreamRecord record, long end, Request.Append append) {
+        // Before the position, since the end of half a stream is no answer to a writer's condition.
+        if (record.recovery().isUnfinishedAt(end) && !append.isImport() && shard.membership.hasFourthVersion()) {
+            return Verdict.RESTORE_UNFINISHED;
+        }
         if (!Request.isAsExpected(append.expected(), record.retention(), end)) {
             return Verdict.WRONG_POSITION;
         }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param source a fingerprint of the chosen copy's rank
  * @param end that rank itself and its commit point, by which a copy can be seen to be a prefix of the chosen one. Earlier versions did not keep it
  * @param earlier the recovery before this one, if there was one and {@code end} is known
- * @param cut below this position, the recovery is known to have changed no event; or {@link #NO_CUT} if it did not record that
+ * @param cut below this position, the recovery is known to have changed no event; or {@link #NO_CUT} if it did not record that. Of a
+ *     restore, it is where the stream is to end, which is beyond its {@code source} while a later generation is being added
  * @param unconfirmedCut the lowest cut of the recoveries since the operator last confirmed that subscribers were reset, or
  *     {@link #NO_CUT} if there has been none
  */
@@ -120,6 +121,23 @@ public record ForcedRecovery(
     /** Whether the operator has yet to confirm that no subscriber keeps a position from before a recovery. */
     public boolean awaitsReset() {
         return unconfirmedCut != NO_CUT;
+    }
+
+    /**
+     * Whether a stream that ends there lacks events which a restore is to bring. Its cuts speak for those positions, so no others may
+     * take them.
+     */
+    public boolean isUnfinishedAt(long streamEnd) {
+        return awaitsReset() && (streamEnd < unconfirmedCut || (cut != NO_CUT && streamEnd < cut));
+    }
+
+    /** The restore that a record must {@linkplain #taking take} for none of its cuts to lie beyond the end of its stream. */
+    public ForcedRecovery givenUpAt(long streamEnd) {
+        long unconfirmed = awaitsReset() ? Math.min(unconfirmedCut, streamEnd) : NO_CUT;
+        return isRestore()
+                ? new ForcedRecovery(
+                        epoch, Math.min(source, streamEnd), end, earlier, Math.min(cut, streamEnd), unconfirmed)
+                : withCuts(cut, unconfirmed).restoredInPlace();
     }
 
     private ForcedRecovery limitedTo(int ends) {

@@ -99,7 +99,7 @@ class AfterRestoreTest {
                     .succeeded();
 
             assertThat(fresh.blocking.describe("owed").factor()).isEqualTo(2);
-            assertThat(resume(fresh, "2@" + epoch)).isEqualTo("id: 3@" + epoch);
+            assertThat(resume(fresh, "2@" + epoch)).isEqualTo("id: 3@" + recoveryEpoch(fresh));
             assertThat(resume(fresh, "2")).isEqualTo("410");
         }
     }

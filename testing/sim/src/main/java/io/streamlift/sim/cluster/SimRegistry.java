@@ -422,6 +422,8 @@ public final class SimRegistry {
                 observe(stream, records.getFirst());
             } else if (request instanceof AdminRequest.ConfirmReset confirm) {
                 observe(cluster.stream(confirm.stream()), records.getFirst());
+            } else if (request instanceof AdminRequest.RecordRestore restore) {
+                observe(cluster.stream(restore.stream()), records.getFirst());
             }
         } else if (request instanceof AdminRequest.CreateStreams(var streams)) {
             for (NewStream created : streams) {

@@ -1,0 +1,148 @@
+package io.streamlift.system;
+
+import static io.streamlift.system.AfterRecoveryTest.resume;
+import static io.streamlift.system.StreamContents.fill;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.client.AppendResult;
+import io.streamlift.client.ClientOptions;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.cluster.ForcedRecovery;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restore is killed in the middle of a stream. The stream takes no append until it is whole or has been given up, and then does. */
+class KilledRestoreTest {
+    private static final int FIRST_EVENTS = 2;
+    private static final int ALL_EVENTS = 82;
+
+    @TempDir
+    static Path saved;
+
+    @TempDir
+    Path own;
+
+    @BeforeAll
+    static void saveTwoGenerationsAndASalvage() throws Exception {
+        try (TestCluster old = new TestCluster("before-killed-restore", 1)) {
+            fill(old, "s", FIRST_EVENTS, 10);
+            old.cli("backup create " + saved.resolve("backup")).succeeded();
+            fill(old, "s", ALL_EVENTS - FIRST_EVENTS, 100_000);
+            old.cli("backup create " + saved.resolve("backup")).succeeded();
+            LocalProcess node = old.local.process("node-1");
+            node.stop();
+            Cli.run("backup salvage " + saved.resolve("salvage") + " " + node.dataDir())
+                    .succeeded();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"nothing", "an early tail", "an earlier generation"})
+    void itTakesAppendsOnceTheRestoreHasBeenRunAgain(String before) throws Exception {
+        Path backup = copyOf("backup");
+        try (TestCluster fresh = new TestCluster("killed-restore", 1)) {
+            if (before.equals("an early tail")) {
+                fresh.blocking.subscribe("s", 0).close();
+            } else if (before.equals("an earlier generation")) {
+                fresh.cli("backup restore " + backup + " --generation 1").succeeded();
+            }
+            killRestoreAndSeeAppendsRefused(fresh, backup);
+
+            fresh.cli("backup restore " + backup).succeeded();
+
+            assertThat(appendInHaste(fresh)).isEqualTo(new AppendResult.Appended(ALL_EVENTS, ALL_EVENTS + 1));
+        }
+    }
+
+    @Test
+    void aSalvageNeedsNoResetOnceItIsWhole() throws Exception {
+        Path salvage = copyOf("salvage");
+        try (TestCluster fresh = new TestCluster("killed-salvage", 1)) {
+            killRestoreAndSeeAppendsRefused(fresh, salvage);
+
+            assertThat(fresh.cli("backup restore " + salvage).succeeded().err()).doesNotContain("confirm-reset");
+
+            fill(fresh, "s", 2, 10);
+            assertThat(resume(fresh, Integer.toString(ALL_EVENTS))).isEqualTo("id: " + (ALL_EVENTS + 1));
+        }
+    }
+
+    @Test
+    void aResetGivesItUpAtItsRealEnd() throws Exception {
+        try (TestCluster fresh = new TestCluster("killed-restore-reset", 1)) {
+            killRestoreAndSeeAppendsRefused(fresh, copyOf("backup"));
+
+            fresh.cli("stream confirm-reset --all").succeeded();
+
+            long end = endOf(fresh);
+            assertThat(appendInHaste(fresh)).isEqualTo(new AppendResult.Appended(end, end + 1));
+            assertThat(recoveryOf(fresh).source())
+                    .as("the cut of tails that name an epoch")
+                    .isEqualTo(end);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"backup/part-1-of-1/000002", "salvage/part-1-of-1/000001"})
+    void damageGivesItUpAtItsRealEnd(String generation) throws Exception {
+        Path backup = copyOf(generation.substring(0, generation.indexOf('/')));
+        try (TestCluster fresh = new TestCluster("killed-restore-damage", 1)) {
+            killRestoreAndSeeAppendsRefused(fresh, backup);
+            Files.delete(own.resolve(generation).resolve("000000.data"));
+
+            fresh.cli("backup restore " + backup).failedSaying("is missing");
+
+            long end = endOf(fresh);
+            assertThat(appendInHaste(fresh)).isEqualTo(new AppendResult.Appended(end, end + 1));
+            assertThat(resume(fresh, Long.toString(end - 1))).startsWith("id: " + end);
+            assertThat(resume(fresh, Long.toString(end))).isEqualTo("410");
+        }
+    }
+
+    private static void killRestoreAndSeeAppendsRefused(TestCluster cluster, Path backup) throws Exception {
+        String line = "backup restore " + backup + " --cap 0.5 --dir " + cluster.local.dir();
+        Process restore = Cli.java("io.streamlift.cli.Main", line.split(" ", -1))
+                .inheritIO()
+                .start();
+        try {
+            TestCluster.eventually("the restore is under way", () -> endOf(cluster) > FIRST_EVENTS);
+        } finally {
+            restore.destroyForcibly().waitFor();
+        }
+
+        assertThat(appendInHaste(cluster).toString()).contains("the restore of this stream has not finished");
+        assertThat(endOf(cluster)).isLessThan(ALL_EVENTS);
+    }
+
+    private static AppendResult appendInHaste(TestCluster cluster) {
+        try (StreamliftClient hasty = StreamliftClient.connect(
+                ClientOptions.of(cluster.local.addresses()).withDeadline(Duration.ofSeconds(3)))) {
+            return hasty.append("s", TestCluster.oneEvent()).join();
+        }
+    }
+
+    private static long endOf(TestCluster cluster) {
+        return cluster.client.retention("s").get().join().nextPosition();
+    }
+
+    private static ForcedRecovery recoveryOf(TestCluster cluster) {
+        return cluster.blocking.describe("s").record().recovery();
+    }
+
+    /** A restore notes its cluster in a salvage, and some tests damage their copy. */
+    private Path copyOf(String name) throws Exception {
+        try (var files = Files.walk(saved.resolve(name))) {
+            for (Path file : files.toList()) {
+                Files.copy(file, own.resolve(saved.relativize(file)));
+            }
+        }
+        return own.resolve(name);
+    }
+}
