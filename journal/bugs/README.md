@@ -506,3 +506,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [An address was taken for a directory](address-taken-for-a-directory.md)
 - [An export lost the measured ages](export-loses-measured-ages.md)
 - [Half of a restored copy outranked a longer one](half-a-restored-copy-outranks-a-longer-one.md)
+- [An unfinished restore took appends, and a tail passed over them](unfinished-restore-takes-appends.md)

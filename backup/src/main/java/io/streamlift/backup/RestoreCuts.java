@@ -55,11 +55,7 @@ final class RestoreCuts {
 
     /** For a stream that an early tail has created, or an earlier restore that gave no cuts or whose reset has been confirmed. */
     void lower() {
-        if (existed
-                && !isCutSettled
-                && origin == Origin.ANOTHER_CLUSTER
-                && lastRecovery().unconfirmedCut() > own.unconfirmedCut()
-                && endBefore <= saved.nextPosition()) {
+        if (origin == Origin.ANOTHER_CLUSTER && needsLowerCut()) {
             recordInPlace();
         }
     }
@@ -70,8 +66,7 @@ final class RestoreCuts {
             return;
         }
         keepsAppendsOut = true;
-        lower();
-        if (!lastRecovery().isRestore() && lastRecovery().unconfirmedCut() > own.unconfirmedCut()) {
+        if (needsLowerCut()) {
             recordInPlace();
         }
         record(this::reachingTheSavedEnd);
@@ -79,11 +74,11 @@ final class RestoreCuts {
 
     /** Damage has cut the stream short. It takes appends again, and the positions beyond its end will go to other events. */
     void giveUp() {
-        lower();
         Response.Surveyed now = stream.survey();
         seen = now.record();
         long end = now.nextPosition();
-        if (origin == Origin.COMPLETE_SALVAGE && !lastRecovery().awaitsReset() && endBefore <= saved.nextPosition()) {
+        // An unfinished restore has cuts that hold for all that it has stored, though this run could not read so far.
+        if (!lastRecovery().isUnfinishedAt(end) && needsLowerCut()) {
             recordInPlace();
         }
         record(last -> last.isUnfinishedAt(end) ? last.givenUpAt(end) : last);
@@ -106,6 +101,14 @@ final class RestoreCuts {
         }
         record(this::withGoneIds);
         return lastRecovery().epoch() == 0 || lastRecovery().isRestore() ? GoneIds.NONE : own.goneIds();
+    }
+
+    private boolean needsLowerCut() {
+        return existed
+                && !isCutSettled
+                && isOfAnotherCluster()
+                && lastRecovery().unconfirmedCut() > own.unconfirmedCut()
+                && endBefore <= saved.nextPosition();
     }
 
     private boolean isOfAnotherCluster() {
