@@ -86,7 +86,8 @@ final class RestoreCuts {
 
     /** The stream has all the saved events. Returns the ids of gone events that the record has no room for. */
     GoneIds finish() {
-        // Under a prefix that an earlier restore has marked, even a stream that brings no recovery is created with a cut.
+        // Under a prefix that an earlier restore has marked, even a stream that brings no recovery is created with a
+        // cut.
         if (!existed && origin == Origin.COMPLETE_SALVAGE && (own.epoch() == 0 || isWholeSalvage())) {
             seen = stream.survey().record();
         } else if (!existed || origin == Origin.THIS_CLUSTER) {

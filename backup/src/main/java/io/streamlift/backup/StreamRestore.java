@@ -14,7 +14,6 @@ import io.streamlift.protocol.stream.ImportedBirths;
 import io.streamlift.protocol.stream.StreamMetadata;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.UnaryOperator;
 
 /**
  * Restores one stream, whose record exists by now. If the stream was there before, its factor, limits, deletions, metadata and events are

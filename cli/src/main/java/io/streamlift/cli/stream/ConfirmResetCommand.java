@@ -1,12 +1,12 @@
 package io.streamlift.cli.stream;
 
-import io.streamlift.protocol.cluster.ForcedRecovery;
-import io.streamlift.protocol.client.Response;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
 import io.streamlift.client.BlockingClient;
 import io.streamlift.client.StreamliftException;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;

@@ -108,13 +108,14 @@ class UnfinishedRestoreTest {
         Runnable mend = List.<Runnable>of(victim::start, victim::resume, cluster.registry()::start, () -> {})
                 .get(kind);
         AtomicBoolean mended = new AtomicBoolean();
-        cluster.world().after(Duration.ofNanos(random.nextLong(random.nextBoolean() ? 5_000_000 : 2_000_000_000)), () -> {
-            fail.run();
-            cluster.world().after(ofSeconds(2), () -> {
-                mend.run();
-                mended.set(true);
-            });
-        });
+        cluster.world()
+                .after(Duration.ofNanos(random.nextLong(random.nextBoolean() ? 5_000_000 : 2_000_000_000)), () -> {
+                    fail.run();
+                    cluster.world().after(ofSeconds(2), () -> {
+                        mend.run();
+                        mended.set(true);
+                    });
+                });
         return mended;
     }
 
