@@ -91,6 +91,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [The Kubernetes manifests](kubernetes.md)
 - [Routine care: drains, native libraries and small traps](routine-care.md)
 - [Tails that may not create their stream](waiting-tails.md)
+- [Checked positions](checked-positions.md)
 - [Serving stock KurrentDB clients](grpc.md)
 - [Setting metadata and its limits in one step](metadata-in-the-registry.md)
 - [Many tails on one connection](many-tails.md)

@@ -25,34 +25,33 @@ export class Channels {
 
     await Promise.race([channel.opened, closed]);
     if (response.destroyed) return;
-    const place = lastId === undefined ? channel : placeAfter(lastId);
-    watcher.next = place.next;
-    if (place.epoch !== channel.epoch || place.next > channel.next) await this.#requireResumable(stream, lastId, closed);
-    if (response.destroyed) return;
-    // Firefox keeps only the id of a message that has a data field.
-    response.writeHead(200, { "content-type": "text/event-stream" }).write(`id: ${watcher.next - 1}${channel.epoch}\nevent: start\ndata\n\n`);
-    // Nothing is awaited between the last comparison and going live, so no message falls between the two.
-    while (watcher.next < channel.next && !response.destroyed) {
-      const end = channel.next;
-      const page = await this.#cluster.read(stream, { from: watcher.next, limit: 200 });
-      page.forEach((event) => send(watcher, event, channel));
-      if (page.length === 0) watcher.next = end; // They have expired.
-      if (response.writableNeedDrain) await Promise.race([once(response, "drain"), closed]);
-    }
-    watcher.live = true;
+    if (lastId === undefined || lastId === channel.id) start(watcher, channel.id, channel);
+    else await this.#catchUp(stream, lastId, watcher, channel, closed);
   }
 
-  /** A recovery or a restore may have given the watcher's positions to other messages. Only a node can tell. */
-  async #requireResumable(stream, lastId, closed) {
-    const trial = new Tails(this.#cluster);
-    const opened = new Promise((onOpen, reject) => {
-      trial.follow(stream, { onOpen, onEvent: onOpen, onFailure: (error) => reject(asFinal(error)) }, lastId);
+  /**
+   * Gives the watcher a tail of its own until it has reached the channel's. A recovery or a restore may have given its position to
+   * another message, and only a node can tell.
+   */
+  async #catchUp(stream, lastId, watcher, channel, closed) {
+    const own = new Tails(this.#cluster);
+    const caughtUp = new Promise((resolve, reject) => {
+      const unlessLive = (step) => (...given) => {
+        if (!watcher.live) step(...given);
+        if (watcher.live) resolve();
+      };
+      const listener = {
+        onOpen: unlessLive((id) => start(watcher, id, channel)),
+        onEvent: unlessLive((event, id) => send(watcher, event, id, channel)),
+        onFailure: (error) => (watcher.response.headersSent ? watcher.response.destroy() : reject(asFinal(error))),
+      };
+      own.follow(stream, listener, lastId);
     });
-    await Promise.race([opened, closed]).finally(() => trial.close());
+    await Promise.race([caughtUp, closed]).finally(() => own.close());
   }
 
   #follow(stream) {
-    const channel = { next: undefined, epoch: undefined, watchers: new Set() };
+    const channel = { id: undefined, next: undefined, epoch: undefined, watchers: new Set() };
     this.#open.set(stream, channel);
     channel.opened = new Promise((resolve, reject) =>
       this.#tails.follow(stream, {
@@ -60,8 +59,7 @@ export class Channels {
         onEvent: (event, id) => {
           advance(channel, id);
           for (const watcher of channel.watchers) {
-            if (watcher.live && watcher.response.writableLength > MAX_UNSENT_BYTES) watcher.response.destroy();
-            else if (watcher.live) send(watcher, event, channel);
+            if (watcher.live) send(watcher, event, id, channel);
           }
         },
         onFailure: (error) => {
@@ -90,8 +88,8 @@ export const messageOf = (event) => ({ position: event.position, id: event.id, t
 /** An EventSource does not come back after these statuses. */
 const asFinal = (error) => Object.assign(error, { status: error.code === "forbidden" ? 403 : 410 });
 
-/** An id is a position, followed by "@" and an epoch once the stream has been recovered or restored. */
-const placeAfter = (id) => ({ next: Number.parseInt(id) + 1, epoch: id.replace(/^[^@]*/, "") });
+/** An id begins with a position. The epoch of the stream's last recovery or restore follows "@", and is 1 if it has had none. */
+const placeAfter = (id) => ({ id, next: Number.parseInt(id) + 1, epoch: id.match(/@(\d+)/)?.[1] ?? "1" });
 
 /** In a new epoch the watchers are cut off, so that each comes back and has its last id checked. */
 function advance(channel, id) {
@@ -100,10 +98,23 @@ function advance(channel, id) {
   Object.assign(channel, place);
 }
 
-/** A read may have been ahead of the tail. */
-function send(watcher, event, { epoch }) {
-  if (event.position >= watcher.next) {
-    watcher.next = event.position + 1;
-    watcher.response.write(`id: ${event.position}${epoch}\ndata: ${JSON.stringify(messageOf(event))}\n\n`);
+function start(watcher, id, channel) {
+  // Firefox keeps only the id of a message that has a data field.
+  if (!watcher.response.headersSent) watcher.response.writeHead(200, { "content-type": "text/event-stream" }).write(`id: ${id}\nevent: start\ndata\n\n`);
+  reach(watcher, id, channel);
+}
+
+/** The watcher's own tail may have been ahead of the channel's. */
+function send(watcher, event, id, channel) {
+  if (watcher.response.writableLength > MAX_UNSENT_BYTES) watcher.response.destroy();
+  else if (event.position >= watcher.next) {
+    watcher.response.write(`id: ${id}\ndata: ${JSON.stringify(messageOf(event))}\n\n`);
+    reach(watcher, id, channel);
   }
+}
+
+/** Nothing is awaited between this comparison and going live, so no message falls between the two. */
+function reach(watcher, id, channel) {
+  watcher.next = placeAfter(id).next;
+  watcher.live ||= watcher.next >= channel.next;
 }

@@ -34,7 +34,7 @@ const routes = {
 
   async "GET /channels/NAME/live"({ stream, request, response }) {
     const last = request.headers["last-event-id"];
-    if (last !== undefined && !/^(-1|\d{1,15})(@\d{1,10})?$/.test(last)) throw malformed("Last-Event-ID must be an id as it came");
+    if (last !== undefined && !/^(-1|\d{1,15})(@\d{1,10})?(~[\w-]{32})?$/.test(last)) throw malformed("Last-Event-ID must be an id as it came");
     await channels.watch(stream, last, response);
   },
 

@@ -1,4 +1,5 @@
-// Follows any number of streams over one connection. When that breaks, it opens another from its positions.
+// Follows any number of streams over one connection. When that breaks, it opens another from its last ids.
+// Those are checked ids, which name their events, so a tail never goes on in another history after a recovery or a restore.
 import { setTimeout as sleep } from "node:timers/promises";
 import { StreamliftError } from "./cluster.js";
 
@@ -76,7 +77,7 @@ class Connection {
   async run() {
     const silence = setTimeout(() => this.abort(), SILENCE_MILLIS);
     try {
-      const answer = await this.#cluster.send(this.#node, "POST", "/v1/tails", {}, this.#aborter.signal);
+      const answer = await this.#cluster.send(this.#node, "POST", "/v1/tails?ids=checked", {}, this.#aborter.signal);
       let rest = "";
       for await (const text of answer.body.pipeThrough(new TextDecoderStream())) {
         silence.refresh();

@@ -72,7 +72,11 @@ paths:
           schema: { type: string, format: date-time }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, default: 1000 } }
         - { name: direction, in: query, schema: { enum: [forward, backward], default: forward } }
-        - { name: Last-Event-ID, in: header, description: Resumes a tail after the message with this id., schema: { type: string, pattern: "^[-+]?[0-9]+(@[0-9]+)?$" } }
+        - name: ids
+          in: query
+          description: With "checked", the id of each event of a tail also names that event, so that a tail which resumes from it is told "lost" exactly if the stream no longer has it.
+          schema: { enum: [position, checked], default: position }
+        - { name: Last-Event-ID, in: header, description: Resumes a tail after the message with this id., schema: { type: string, pattern: "^[-+]?[0-9]+(@[0-9]+)?(~[-_0-9A-Za-z]{32})?$" } }
       responses:
         "200":
           description: The events. Going backward, the newest is first.
@@ -342,6 +346,11 @@ paths:
       tags: [streams]
       summary: Follow many streams in one answer, for as long as the connection lasts.
       description: Each stream needs the read right, and its tail fails alone. A tail creates its stream if the caller may append to it.
+      parameters:
+        - name: ids
+          in: query
+          description: With "checked", the id of each event in the set also names that event, so that a tail which resumes from it is told "lost" exactly if the stream no longer has it.
+          schema: { enum: [position, checked], default: position }
       requestBody:
         required: true
         content:
@@ -619,7 +628,7 @@ components:
         properties:
           stream: { type: string }
           from: { anyOf: [{ $ref: "#/components/schemas/Count" }, { const: end }] }
-          after: { type: string, pattern: "^[-+]?[0-9]+(@[0-9]+)?$", description: The last id that the stream's earlier tail was sent. }
+          after: { type: string, pattern: "^[-+]?[0-9]+(@[0-9]+)?(~[-_0-9A-Za-z]{32})?$", description: The last id that the stream's earlier tail was sent. }
 
     NewEvent:
       type: object

@@ -50,7 +50,7 @@ async function watch(channel, lastId) {
       rest = parts.pop();
       for (const { id, event, data } of parts.map(fieldsOf)) {
         if (data === undefined) continue; // As Firefox does.
-        if (event === "start") watcher.first = Number(id) + 1;
+        if (event === "start") watcher.first = Number.parseInt(id) + 1;
         else watcher.messages.push(JSON.parse(data));
       }
     }

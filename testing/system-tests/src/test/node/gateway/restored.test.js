@@ -25,3 +25,15 @@ test("a watcher who had more than the backup is told so, also once the channel h
   const [, epoch] = (await resume("a", "0")).match(/^0(@\d+)$/);
   assert.equal(await resume("a", `2${epoch}`), `2${epoch}`);
 });
+
+test("a watcher is given ids that name their messages, and one that names another message is refused", async () => {
+  const answer = await fetch(`${gateway.http}/channels/a/live`, { headers: { "last-event-id": "0" } });
+  let heard = "";
+  for await (const text of answer.body.pipeThrough(new TextDecoderStream())) {
+    if ((heard += text).includes("two")) break;
+  }
+  const [first, second] = heard.match(/(?<=^id: )\d+@\d+~.*/gm);
+
+  assert.equal(await resume("a", second), second);
+  assert.equal(await resume("a", second.replace(/~.*/, first.match(/~.*/)[0])), 410);
+});

@@ -1,5 +1,6 @@
 package io.streamlift.client;
 
+import io.streamlift.protocol.client.LastEvent;
 import static io.streamlift.protocol.Invariants.check;
 
 import io.streamlift.client.nio.IoLoop;
@@ -12,12 +13,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 public final class EventBatch {
     private final long firstPosition;
     private final EventBlock block;
+    private final int recoveryEpoch;
     private final Subscription subscription;
     private boolean held;
 
-    EventBatch(long firstPosition, EventBlock block, Subscription subscription) {
+    EventBatch(long firstPosition, EventBlock block, int recoveryEpoch, Subscription subscription) {
         this.firstPosition = firstPosition;
         this.block = block;
+        this.recoveryEpoch = recoveryEpoch;
         this.subscription = subscription;
     }
 
@@ -28,6 +31,16 @@ public final class EventBatch {
     /** The position at which the next batch will start. */
     public long nextPosition() {
         return firstPosition + block.count();
+    }
+
+    /** What to store once all of these events have been handled. */
+    public Checkpoint checkpoint() {
+        return new Checkpoint(nextPosition(), recoveryEpoch, LastEvent.of(block));
+    }
+
+    /** What to store once this one of the batch's events has been handled. */
+    public Checkpoint checkpointAfter(StoredEvent event) {
+        return Checkpoint.after(event, recoveryEpoch);
     }
 
     /** Decodes the events, anew each time. */

@@ -1,5 +1,6 @@
 package io.streamlift.client;
 
+import org.jspecify.annotations.Nullable;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.time.Duration;
 import java.util.List;
@@ -14,14 +15,25 @@ import java.util.function.Supplier;
 public final class EventCursor implements AutoCloseable {
     private final BlockingQueue<Supplier<List<StoredEvent>>> arrivals = new LinkedBlockingQueue<>();
     private final Subscription subscription;
-    private final long startPosition;
+    private final Checkpoint start;
 
-    EventCursor(Function<SubscriptionListener, Subscription> subscribe) {
-        CompletableFuture<Long> opened = new CompletableFuture<>();
+    /** The last that {@link #poll} has returned. */
+    private @Nullable EventBatch polled;
+
+    EventCursor(Function<SubscriptionListener, Subscription> subscribe, @Nullable Checkpoint resumed) {
+        CompletableFuture<Checkpoint> opened = new CompletableFuture<>();
         subscription = subscribe.apply(new SubscriptionListener() {
+            private int recoveryEpoch;
+
+            @Override
+            public void onRecoveryEpoch(int epoch) {
+                recoveryEpoch = epoch;
+            }
+
             @Override
             public void onOpen(long position) {
-                opened.complete(position);
+                boolean isWhereItWas = resumed != null && resumed.nextPosition() == position;
+                opened.complete(isWhereItWas ? resumed : new Checkpoint(position, recoveryEpoch, null));
             }
 
             @Override
@@ -29,6 +41,7 @@ public final class EventCursor implements AutoCloseable {
                 Runnable release = batch.hold();
                 arrivals.add(() -> {
                     release.run();
+                    polled = batch;
                     return batch.events();
                 });
             }
@@ -39,12 +52,22 @@ public final class EventCursor implements AutoCloseable {
                 failFromNowOn(error);
             }
         });
-        startPosition = BlockingClient.await(opened);
+        start = BlockingClient.await(opened);
     }
 
     /** The position of the first event that this cursor gives. */
     public long startPosition() {
-        return startPosition;
+        return start.nextPosition();
+    }
+
+    /** What to store once all the events that have been polled are handled. Before the first, it is where this cursor starts. */
+    public Checkpoint checkpoint() {
+        return polled == null ? start : polled.checkpoint();
+    }
+
+    /** What to store once this one of the events that were polled last has been handled. */
+    public Checkpoint checkpointAfter(StoredEvent event) {
+        return polled == null ? Checkpoint.after(event) : polled.checkpointAfter(event);
     }
 
     /**

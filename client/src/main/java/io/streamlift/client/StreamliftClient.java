@@ -1,5 +1,6 @@
 package io.streamlift.client;
 
+import io.streamlift.protocol.client.LastEvent;
 import io.streamlift.client.core.ClientCore;
 import io.streamlift.client.core.Consent;
 import io.streamlift.client.core.RetentionChange;
@@ -170,7 +171,7 @@ public final class StreamliftClient implements AutoCloseable {
 
     /** The same, but with {@code create} false the subscription waits for the stream whatever the client's rights. */
     public Subscription subscribe(String stream, long from, boolean create, SubscriptionListener listener) {
-        return subscribe(stream, from, false, 0, create, listener);
+        return subscribe(stream, from, false, 0, null, create, listener);
     }
 
     /** The same, for a caller that has had the events before {@code from}. It ends as lost if the stream is now shorter. */
@@ -187,7 +188,12 @@ public final class StreamliftClient implements AutoCloseable {
         if (recoveryEpoch < 0 || recoveryEpoch == Request.Subscribe.UNCHECKED) {
             throw new StreamliftException(ErrorCode.INVALID, "no recovery has the epoch " + recoveryEpoch);
         }
-        return subscribe(stream, from, true, recoveryEpoch, create, listener);
+        return subscribe(stream, from, true, recoveryEpoch, null, create, listener);
+    }
+
+    /** The same, from a stored checkpoint. Unlike a position, that tells whether the stream still has the events that the caller had. */
+    public Subscription resume(String stream, Checkpoint from, boolean create, SubscriptionListener listener) {
+        return subscribe(stream, from.nextPosition(), true, from.recoveryEpoch(), from.lastEvent(), create, listener);
     }
 
     private Subscription subscribe(
@@ -195,6 +201,7 @@ public final class StreamliftClient implements AutoCloseable {
             long from,
             boolean resumes,
             int recoveryEpoch,
+            @Nullable LastEvent lastEvent,
             boolean create,
             SubscriptionListener listener) {
         StreamName name = nameOf(stream);
@@ -203,7 +210,7 @@ public final class StreamliftClient implements AutoCloseable {
         }
         Subscription subscription = new Subscription(laneOf(name).loop, listener);
         subscription.start(
-                name, from, resumes, recoveryEpoch, create, user, options.subscriptionWindowBytes(), timeoutMillis);
+                name, from, resumes, recoveryEpoch, lastEvent, create, user, options.subscriptionWindowBytes(), timeoutMillis);
         return subscription;
     }
 

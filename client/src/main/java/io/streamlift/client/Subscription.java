@@ -1,5 +1,6 @@
 package io.streamlift.client;
 
+import io.streamlift.protocol.client.LastEvent;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.client.core.Tail;
@@ -39,12 +40,13 @@ public final class Subscription implements AutoCloseable {
             long from,
             boolean resumes,
             int recoveryEpoch,
+            @Nullable LastEvent lastEvent,
             boolean create,
             long user,
             int windowBytes,
             long timeoutMillis) {
         loop.execute(core -> tail = core.subscribe(
-                stream, from, resumes, recoveryEpoch, create, user, windowBytes, timeoutMillis, this::hear));
+                stream, from, resumes, recoveryEpoch, lastEvent, create, user, windowBytes, timeoutMillis, this::hear));
     }
 
     void release(int bytes) {
@@ -69,7 +71,7 @@ public final class Subscription implements AutoCloseable {
                 listener.onRecoveryEpoch(toldRecoveryEpoch);
             }
             if (response instanceof Response.Delivery delivery) {
-                EventBatch batch = new EventBatch(delivery.firstPosition(), delivery.events(), this);
+                EventBatch batch = new EventBatch(delivery.firstPosition(), delivery.events(), Math.max(1, toldRecoveryEpoch), this);
                 listener.onEvents(batch);
                 if (!batch.isHeld()) {
                     requireNonNull(tail).consumed(delivery.events().sizeBytes());

@@ -14,8 +14,9 @@ public interface SubscriptionListener {
     }
 
     /**
-     * The stream was recovered by force in this epoch. Store it with each position from now on, for {@link StreamliftClient#resume(String,
-     * long, int, boolean, SubscriptionListener)}. It comes before {@link #onOpen}, and again if the subscription outlasts another recovery.
+     * The stream was recovered by force in this epoch. It comes before {@link #onOpen}, and again if the subscription outlasts another
+     * recovery. A {@link Checkpoint} has it already. A listener that stores bare positions keeps it with each from now on, for {@link
+     * StreamliftClient#resume(String, long, int, boolean, SubscriptionListener)}.
      */
     default void onRecoveryEpoch(int epoch) {}
 

@@ -1,5 +1,8 @@
 package io.streamlift.cli.stream;
 
+import java.util.Optional;
+import java.nio.file.Path;
+import io.streamlift.client.Checkpoint;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
@@ -43,6 +46,14 @@ public final class TailCommand implements Callable<Integer> {
     @Option(names = "--limit", paramLabel = "N", description = "Stop after this many. Default: never.")
     long limit = Long.MAX_VALUE;
 
+    @Option(
+            names = "--checkpoint",
+            paramLabel = "FILE",
+            description = "Note in this file what has been printed, and go on from there if the file exists."
+                    + " It fails as lost if a recovery or a restore has taken the last event that was printed.")
+    @Nullable
+    Path checkpoint;
+
     @Mixin
     Target target;
 
@@ -54,9 +65,15 @@ public final class TailCommand implements Callable<Integer> {
         if (from != StreamliftClient.END && fromTime != null) {
             throw new IllegalArgumentException("give --from or --from-time, not both");
         }
+        Optional<CheckpointFile> file = Optional.ofNullable(checkpoint).map(CheckpointFile::new);
+        Checkpoint stored = file.flatMap(CheckpointFile::read).orElse(null);
         try (Session session = target.connect();
-                EventCursor cursor = subscribe(session.client().blocking())) {
-            long next = cursor.startPosition();
+                EventCursor cursor = subscribe(session.client().blocking(), stored)) {
+            long next = stored == null ? cursor.startPosition() : stored.nextPosition();
+            // The end, or a time such as "an hour ago", would be another place by the next run.
+            if (stored == null && from == StreamliftClient.END) {
+                file.ifPresent(each -> each.write(cursor.checkpoint()));
+            }
             for (long left = limit; left > 0; ) {
                 List<StoredEvent> events = cursor.poll(Duration.ofMinutes(1));
                 if (!events.isEmpty()) {
@@ -66,15 +83,22 @@ public final class TailCommand implements Callable<Integer> {
                     }
                     next = events.getLast().position() + 1;
                 }
-                EventView.print(events.stream().limit(left).toList(), output);
+                List<StoredEvent> shown = events.stream().limit(left).toList();
+                EventView.print(shown, output);
                 output.requireOpen();
+                if (!shown.isEmpty()) {
+                    file.ifPresent(each -> each.write(cursor.checkpointAfter(shown.getLast())));
+                }
                 left -= events.size();
             }
         }
         return 0;
     }
 
-    private EventCursor subscribe(BlockingClient client) {
+    private EventCursor subscribe(BlockingClient client, @Nullable Checkpoint stored) {
+        if (stored != null) {
+            return client.resume(stream, stored);
+        }
         return fromTime == null ? client.subscribe(stream, from) : client.subscribe(stream, fromTime);
     }
 }

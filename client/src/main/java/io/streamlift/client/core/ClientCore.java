@@ -1,5 +1,6 @@
 package io.streamlift.client.core;
 
+import io.streamlift.protocol.client.LastEvent;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
@@ -114,16 +115,17 @@ public final class ClientCore {
      */
     public Tail subscribe(
             StreamName stream, long from, boolean create, int windowBytes, long timeoutMillis, Consumer<Response> to) {
-        return subscribe(stream, from, false, 0, create, 0, windowBytes, timeoutMillis, to);
+        return subscribe(stream, from, false, 0, null, create, 0, windowBytes, timeoutMillis, to);
     }
 
     /** The same. If it {@code resumes} an earlier tail, the stream has reached that position, and a shorter one has lost events.
-     * {@code recoveryEpoch} is what {@link Tail#recoveryEpoch} was at that position, or 0 if that is not known. */
+     * {@code recoveryEpoch} is what {@link Tail#recoveryEpoch} was at that position, or 0 if that is not known. {@code lastEvent} is the one before it. */
     public Tail subscribe(
             StreamName stream,
             long from,
             boolean resumes,
             int recoveryEpoch,
+            @Nullable LastEvent lastEvent,
             boolean create,
             long user,
             int windowBytes,
@@ -134,6 +136,7 @@ public final class ClientCore {
                 from,
                 resumes,
                 recoveryEpoch,
+                lastEvent,
                 create,
                 user,
                 windowBytes,

@@ -35,7 +35,7 @@ public final class Tail extends StreamCall {
     /** Whether the stream is known to have reached {@link #nextPosition}. A caller may also start beyond the end. */
     private boolean reached;
 
-    /** The event just before {@link #nextPosition}, if it was delivered. */
+    /** The event just before {@link #nextPosition}, if it was delivered or the caller has named it. */
     private @Nullable LastEvent lastEvent;
 
     /** The epoch of the stream's last recovery when the tail was last opened, or 1 if it had none. Until then, what the caller said. */
@@ -64,6 +64,7 @@ public final class Tail extends StreamCall {
             long from,
             boolean resumes,
             int recoveryEpoch,
+            @Nullable LastEvent lastEvent,
             boolean create,
             long user,
             int mostWindowBytes,
@@ -74,6 +75,7 @@ public final class Tail extends StreamCall {
         this.nextPosition = from;
         this.reached = resumes;
         this.seenInEpoch = recoveryEpoch;
+        this.lastEvent = lastEvent;
         this.create = create;
         this.user = user;
         this.mostWindowBytes = mostWindowBytes;

@@ -1,5 +1,7 @@
 package io.streamlift.gateway.sharing;
 
+import io.streamlift.protocol.client.LastEvent;
+import io.streamlift.client.Checkpoint;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.client.EventBatch;
@@ -55,6 +57,10 @@ final class Feed implements SubscriptionListener {
     private @Nullable ArrayDeque<Hold> holds;
     private @Nullable Subscription subscription;
     private @Nullable Place place;
+
+    /** After the last batch, for a tail that leaves at the next one. */
+    private @Nullable Checkpoint reached;
+
     private int recoveryEpoch;
     private long endAtOpening;
 
@@ -90,7 +96,7 @@ final class Feed implements SubscriptionListener {
             SharedTail tail = tails.get(0);
             if (!tail.opened) {
                 tail.opened = true;
-                tail.listener.onOpen(from > end ? TailStart.at(from) : TailStart.resuming(from, recoveryEpoch));
+                tail.listener.onOpen(from > end ? TailStart.at(from) : resumingAt(from, tail.start));
                 tail.reader.arrived(tail);
             } else if (from > tail.start.from()) {
                 tail.listener.onSkip(from);
@@ -120,11 +126,13 @@ final class Feed implements SubscriptionListener {
                 SharedTail tail = tails.get(i);
                 if (!tail.reader.offer(tail, batch)) {
                     remove(tail);
-                    tail.start =
-                            TailStart.resuming(events.firstPosition(), Math.max(BEFORE_ANY_RECOVERY, recoveryEpoch));
+                    long from = events.firstPosition();
+                    tail.start = new TailStart(
+                            from, true, Math.max(BEFORE_ANY_RECOVERY, recoveryEpoch), lastEventBefore(from, tail.start));
                     tail.reader.pause(tail, batch.backlogBytes());
                 }
             }
+            reached = events.checkpoint();
             moveTo(events.nextPosition());
         }
     }
@@ -137,6 +145,21 @@ final class Feed implements SubscriptionListener {
                 tail.listener.onError(error);
             }
         }
+    }
+
+    /** A caller stores this in place of the start that it gave, so it must name the same event. */
+    private TailStart resumingAt(long from, TailStart asked) {
+        LastEvent last = lastEventBefore(from, asked);
+        return last == null
+                ? TailStart.resuming(from, recoveryEpoch)
+                : new TailStart(from, true, Math.max(BEFORE_ANY_RECOVERY, recoveryEpoch), last);
+    }
+
+    private @Nullable LastEvent lastEventBefore(long position, TailStart asked) {
+        if (reached != null && reached.nextPosition() == position) {
+            return reached.lastEvent();
+        }
+        return asked.from() == position ? asked.lastEvent() : null;
     }
 
     void remove(SharedTail tail) {

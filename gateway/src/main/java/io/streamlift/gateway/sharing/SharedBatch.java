@@ -1,5 +1,6 @@
 package io.streamlift.gateway.sharing;
 
+import io.streamlift.client.Checkpoint;
 import io.streamlift.client.EventBatch;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.util.IdentityHashMap;
@@ -52,6 +53,10 @@ public final class SharedBatch {
     /** That of the last forced recovery before these events, or 0. */
     public int recoveryEpoch() {
         return recoveryEpoch;
+    }
+
+    public Checkpoint checkpointAfter(StoredEvent event) {
+        return batch.checkpointAfter(event);
     }
 
     public int sizeBytes() {

@@ -61,6 +61,11 @@ final class Tails implements Subscription.Source {
         long last = subscription.lastEventPosition();
         if (last >= expiry.firstKept() && last < replica.log().committed().position()) {
             openIfItFollows(subscription, last);
+        } else if (last >= replica.log().committed().position()
+                && replica.record().recovery().isUnfinishedAt(last)
+                && shard.membership.hasFourthVersion()) {
+            subscription.fail(
+                    ErrorCode.REFUSED, "the restore of " + replica.stream() + " has yet to reach position " + last);
         } else {
             openUncompared(subscription);
         }

@@ -1,9 +1,19 @@
 package io.streamlift.protocol.client;
 
+import io.streamlift.protocol.stream.StoredEvent;
+import java.util.UUID;
 import io.streamlift.protocol.stream.EventBlock;
 
-/** Identifies the last event that a subscriber was given. The time tells it from the same event appended anew. */
+/**
+ * Identifies the last event that a subscriber was given. The time tells it from the same event appended anew. It has nothing of the
+ * event's content, which may be erased.
+ */
 public record LastEvent(long idHigh, long idLow, long timeMillis) {
+    public static LastEvent of(StoredEvent event) {
+        UUID id = event.event().id();
+        return new LastEvent(id.getMostSignificantBits(), id.getLeastSignificantBits(), event.timeMillis());
+    }
+
     /** The last event of a block that is not empty. */
     public static LastEvent of(EventBlock events) {
         int offset = 0;

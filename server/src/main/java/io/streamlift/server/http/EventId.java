@@ -1,41 +1,54 @@
 package io.streamlift.server.http;
 
+import io.streamlift.client.Checkpoint;
+import io.streamlift.gateway.sharing.SharedBatch;
 import io.streamlift.gateway.sharing.TailStart;
+import io.streamlift.protocol.stream.StoredEvent;
 
 /**
- * The id of a server-sent event: its position, or {@code position@epoch} once the stream has been recovered by force. A recovery may
- * use positions again, and the epoch says which of their events a subscriber has had.
- *
- * @param exists false for the opening of a tail that starts beyond the end, whose id is {@code +position}. A shorter stream has lost
- *     nothing of that tail's. The id is still a number, so that nodes of the second release take it
+ * The forms of a server-sent event's id. Each is the text of a {@link Checkpoint}, but for the opening of a tail that starts beyond the
+ * end. That has {@code +position}, since a shorter stream has lost nothing of such a tail's.
  */
-record EventId(long position, int recoveryEpoch, boolean exists) {
+enum EventId {
+    /** The event's position, or {@code position@epoch} once the stream has been recovered by force. */
+    POSITION,
+
+    /** It also names the event, which tells it from any that a recovery or a restore puts in its place. */
+    CHECKED;
+
+    static final String PARAMETER = "ids";
+
     private static final String AWAITED = "+";
 
-    EventId(long position, int recoveryEpoch) {
-        this(position, recoveryEpoch, true);
+    static EventId askedFor(ApiRequest request) {
+        return switch (request.parameter(PARAMETER)) {
+            case "", "position" -> POSITION;
+            case "checked" -> CHECKED;
+            default -> throw ApiException.malformed(PARAMETER + " must be position or checked");
+        };
     }
 
-    /** The id after which a tail has that start. */
-    static EventId before(TailStart start) {
-        return new EventId(start.from() - 1, start.recoveryEpoch(), start.resumes());
+    /** Where a tail goes on whose reader has had the message with that id, in any form. */
+    static TailStart after(String what, String id) {
+        try {
+            Checkpoint checkpoint = Checkpoint.parse(id);
+            return id.startsWith(AWAITED) && checkpoint.recoveryEpoch() == 0 && checkpoint.lastEvent() == null
+                    ? TailStart.at(checkpoint.nextPosition())
+                    : TailStart.resuming(checkpoint);
+        } catch (IllegalArgumentException e) {
+            throw ApiException.malformed(what + " must be an id as it came, or the position of the last event");
+        }
     }
 
-    static EventId parse(String what, String text) {
-        String[] parts = text.split("@", 2);
-        long position = ApiRequest.number(what, parts[0], -1, Long.MAX_VALUE - 1);
-        long epoch =
-                parts.length == 1 ? 0 : ApiRequest.number("the epoch in " + what, parts[1], 1, Integer.MAX_VALUE - 1);
-        return new EventId(position, (int) epoch, parts.length > 1 || !text.startsWith(AWAITED));
+    /** The id after which a tail has that start. It names an event only if the reader has. */
+    static String before(TailStart start) {
+        return (start.resumes() ? "" : AWAITED) + start.checkpoint();
     }
 
-    /** Where a tail goes on whose reader has had this event. */
-    TailStart next() {
-        return new TailStart(position + 1, exists, recoveryEpoch);
-    }
-
-    @Override
-    public String toString() {
-        return (exists ? "" : AWAITED) + position + (recoveryEpoch == 0 ? "" : "@" + recoveryEpoch);
+    String of(StoredEvent event, SharedBatch batch) {
+        return (this == CHECKED
+                        ? batch.checkpointAfter(event)
+                        : new Checkpoint(event.position() + 1, batch.recoveryEpoch(), null))
+                .toString();
     }
 }

@@ -78,7 +78,7 @@ final class EventStream implements TailListener {
 
     @Override
     public void onEvents(SharedBatch batch) {
-        response.send(batch, SseText.Format.OF_ONE_STREAM);
+        response.send(batch, SseText.Format.ofOneStream(asked.ids()));
     }
 
     @Override

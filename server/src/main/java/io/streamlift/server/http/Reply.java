@@ -18,11 +18,11 @@ sealed interface Reply {
      * @param tellsStart whether the caller does not know the position at which it starts
      */
     record Tail(
-            StreamliftClient client, Caller caller, String stream, TailStart start, boolean tellsStart, boolean create)
+            StreamliftClient client, Caller caller, String stream, TailStart start, boolean tellsStart, boolean create, EventId ids)
             implements Reply {}
 
     /** The same, for many streams. */
-    record Tails(StreamliftClient client, Caller caller, TailChanges first) implements Reply {}
+    record Tails(StreamliftClient client, Caller caller, TailChanges first, EventId ids) implements Reply {}
 
     static Whole ok(String contentType, byte[] body) {
         return new Whole(200, contentType, Map.of(), body);

@@ -43,7 +43,7 @@ final class Routes {
             get("/metrics/cluster", listing(TABLE, ClusterRoutes::new, ClusterRoutes::metrics)),
             post("/v1/streams/{name}/events", streams(StreamRoutes::append)).withBody(),
             get("/v1/streams/{name}/events", streams(StreamRoutes::read))
-                    .withParameters("from", "from_time", "limit", "direction"),
+                    .withParameters("from", "from_time", "limit", "direction", EventId.PARAMETER),
             get("/v1/streams/{name}", streams(StreamRoutes::describe)),
             delete("/v1/streams/{name}", retention(RetentionRoutes::delete))
                     .withParameters(RetentionRoutes.EXPECTED, RetentionRoutes.FOR_GOOD),
@@ -60,7 +60,7 @@ final class Routes {
             delete("/v1/retention-defaults", defaults(RetentionDefaultRoutes::remove))
                     .withParameters(RetentionDefaultRoutes.PREFIX, RetentionDefaultRoutes.EXPECTED),
             post("/v1/heads", many((routes, _) -> routes.heads())).withBody(),
-            post("/v1/tails", many((routes, _) -> routes.openTails())).withBody(),
+            post("/v1/tails", many((routes, _) -> routes.openTails())).withParameters(EventId.PARAMETER).withBody(),
             patch("/v1/tails/{id}", many(ManyStreamsRoutes::changeTails)).withBody(),
             get("/v1/waves", listing(TABLE, ClusterRoutes::new, ClusterRoutes::listWaves)),
             post("/v1/waves", cluster((routes, _) -> routes.startWave())).withBody(),

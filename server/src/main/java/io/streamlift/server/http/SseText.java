@@ -13,19 +13,37 @@ final class SseText {
 
     /** How events are shown. Each is a message with its {@link EventId}. */
     enum Format {
-        OF_ONE_STREAM,
-        WITH_STREAM;
+        OF_ONE_STREAM(false, EventId.POSITION),
+        OF_ONE_STREAM_CHECKED(false, EventId.CHECKED),
+        WITH_STREAM(true, EventId.POSITION),
+        WITH_STREAM_CHECKED(true, EventId.CHECKED);
+
+        private final boolean namesStream;
+        private final EventId ids;
+
+        Format(boolean namesStream, EventId ids) {
+            this.namesStream = namesStream;
+            this.ids = ids;
+        }
+
+        static Format ofOneStream(EventId ids) {
+            return ids == EventId.CHECKED ? OF_ONE_STREAM_CHECKED : OF_ONE_STREAM;
+        }
+
+        static Format withStream(EventId ids) {
+            return ids == EventId.CHECKED ? WITH_STREAM_CHECKED : WITH_STREAM;
+        }
 
         byte[] encode(SharedBatch batch) {
             ByteArrayOutputStream text = new ByteArrayOutputStream();
             for (StoredEvent event : batch.events()) {
                 byte[] json = Json.object(out -> {
-                    if (this == WITH_STREAM) {
+                    if (namesStream) {
                         out.writeStringProperty("stream", batch.stream());
                     }
                     EventJson.write(event, out);
                 });
-                text.writeBytes(message("id: " + new EventId(event.position(), batch.recoveryEpoch()), json));
+                text.writeBytes(message("id: " + ids.of(event, batch), json));
             }
             return text.toByteArray();
         }

@@ -60,6 +60,9 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
         if (request.header("accept").contains(SseText.CONTENT_TYPE)) {
             return tail(stream, backward);
         }
+        if (!request.parameter(EventId.PARAMETER).isEmpty()) {
+            throw ApiException.malformed("only a tail takes " + EventId.PARAMETER);
+        }
         long from = from(backward ? StreamliftClient.END : 0);
         if (from == StreamliftClient.END && !backward) {
             throw ApiException.malformed("only a backward read or a tail can start at the end");
@@ -137,15 +140,16 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
         }
         long from = from(0);
         Instant time = fromTime();
+        EventId ids = EventId.askedFor(request);
         String lastSeen = request.header("last-event-id");
         boolean create = caller.may(Right.APPEND, stream) && !SiteCheck.isFromAnUnknownPage(request);
         if (!lastSeen.isEmpty()) {
-            TailStart start = EventId.parse("Last-Event-ID", lastSeen).next();
-            return completedFuture(new Reply.Tail(client, caller, stream, start, false, create));
+            TailStart start = EventId.after("Last-Event-ID", lastSeen);
+            return completedFuture(new Reply.Tail(client, caller, stream, start, false, create, ids));
         }
         boolean tellsStart = time != null || from == StreamliftClient.END;
         return (time == null ? completedFuture(TailStart.at(from)) : startAt(stream, time))
-                .thenApply(start -> new Reply.Tail(client, caller, stream, start, tellsStart, create));
+                .thenApply(start -> new Reply.Tail(client, caller, stream, start, tellsStart, create, ids));
     }
 
     private CompletableFuture<TailStart> startAt(String stream, Instant time) {

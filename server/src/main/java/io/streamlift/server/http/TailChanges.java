@@ -41,7 +41,7 @@ record TailChanges(List<Add> add, List<String> drop) {
                 case "stream" -> stream = in.streamName();
                 case "from" -> start = once(start, TailStart.at(position(in)));
                 case "after" ->
-                    start = once(start, EventId.parse(field, in.string()).next());
+                    start = once(start, EventId.after(field, in.string()));
                 default -> throw in.unknownField();
             }
         }

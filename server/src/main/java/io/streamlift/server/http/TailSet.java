@@ -39,6 +39,7 @@ final class TailSet {
     private final SseResponse response;
     private final Traffic traffic;
     private final Caller caller;
+    private final SseText.Format format;
     private final Budget.Share places;
     private final Map<String, Entry> tails = new HashMap<>();
     private boolean ended;
@@ -47,6 +48,7 @@ final class TailSet {
         response = new SseResponse(connection, asked.client(), asked.caller(), MAX_BACKLOG_BYTES);
         traffic = connection.traffic();
         caller = asked.caller();
+        format = SseText.Format.withStream(asked.ids());
         // It is only ever pinned, so it is never evicted.
         places = traffic.tailsInSets.open(() -> {}).identifyAs(connection.slot());
     }
@@ -161,7 +163,7 @@ final class TailSet {
 
         @Override
         public void onEvents(SharedBatch batch) {
-            response.send(batch, SseText.Format.WITH_STREAM);
+            response.send(batch, format);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.streamlift.sim.cluster;
 
+import io.streamlift.client.Checkpoint;
 import io.streamlift.client.core.ClientCore;
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.client.core.Tail;
@@ -197,9 +198,14 @@ public final class SimClient {
 
     /** The same, for a subscriber that has stored a position with the epoch of the stream's last recovery. */
     public List<Response> resume(SimStream stream, long from, int recoveryEpoch) {
+        return resume(stream, new Checkpoint(from, recoveryEpoch, null));
+    }
+
+    /** The same, for one that has stored a checkpoint. */
+    public List<Response> resume(SimStream stream, Checkpoint checkpoint) {
         List<Response> heard = new ArrayList<>();
         execute(() ->
-                core.subscribe(stream.name(), from, true, recoveryEpoch, false, 0, 1 << 20, timeoutMillis, heard::add));
+                core.subscribe(stream.name(), checkpoint.nextPosition(), true, checkpoint.recoveryEpoch(), checkpoint.lastEvent(), false, 0, 1 << 20, timeoutMillis, heard::add));
         return heard;
     }
 

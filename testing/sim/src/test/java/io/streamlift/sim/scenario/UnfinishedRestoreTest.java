@@ -1,5 +1,7 @@
 package io.streamlift.sim.scenario;
 
+import org.junit.jupiter.api.Test;
+import io.streamlift.client.Checkpoint;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,12 +49,7 @@ class UnfinishedRestoreTest {
     void itTakesNoAppendUntilItIsWholeOrGivenUpAndThenDoes(long seed) {
         var cluster = SimulatedCluster.of(seed, "a", "b", "c", "d");
         SplittableRandom random = new SplittableRandom(seed);
-        SimStream stream = cluster.stream(STREAM);
-        stream.history().keeping().restoredWith(Retention.EVERYTHING);
-        var restore = ForcedRecovery.NONE.thenRestored(1_000, SAVED_EVENTS, GoneIds.NONE);
-        cluster.registry()
-                .administer(new AdminRequest.CreateStreams(
-                        List.of(new NewStream(STREAM, random.nextBoolean() ? 1 : 3, Retention.EVERYTHING, restore))));
+        SimStream stream = beginRestore(cluster, random.nextBoolean() ? 1 : 3);
         int restored = random.nextBoolean() ? SAVED_EVENTS : random.nextInt(SAVED_EVENTS);
         List<String> expected = new ArrayList<>();
 
@@ -85,6 +82,32 @@ class UnfinishedRestoreTest {
                 .map(StoredEvent::event)
                 .map(Event::type)
                 .isEqualTo(expected);
+    }
+
+    @Test
+    void aCheckpointWaitsForTheRestoreToBringItsEvent() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = beginRestore(cluster, 3);
+        Checkpoint stored = Checkpoint.after(new StoredEvent(1, 1_001, event("saved", 1)));
+        List<Response> heard = cluster.addPatientClient().resume(stream, stored);
+
+        for (int position = 0; position < 3; position++) {
+            cluster.runFor(ofSeconds(1));
+            assertThat(importAt(cluster, position)).isInstanceOf(Response.Appended.class);
+        }
+        cluster.runFor(ofSeconds(3));
+
+        assertThat(heard).hasExactlyElementsOfTypes(Response.Subscribed.class, Response.Delivery.class);
+    }
+
+    private static SimStream beginRestore(SimulatedCluster cluster, int factor) {
+        SimStream stream = cluster.stream(STREAM);
+        stream.history().keeping().restoredWith(Retention.EVERYTHING);
+        var restore = ForcedRecovery.NONE.thenRestored(1_000, SAVED_EVENTS, GoneIds.NONE);
+        cluster.registry()
+                .administer(new AdminRequest.CreateStreams(
+                        List.of(new NewStream(STREAM, factor, Retention.EVERYTHING, restore))));
+        return stream;
     }
 
     /** The command tells only the registry, as if it had died before it told the nodes. */

@@ -1,0 +1,111 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.client.Checkpoint;
+import io.streamlift.protocol.client.LastEvent;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.stream.StoredEvent;
+import io.streamlift.sim.cluster.OldDisk;
+import io.streamlift.sim.cluster.SimClient;
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * P7: a stream is lost again and again, and recovered from any of its earlier copies. Subscribers have stored a checkpoint after every
+ * event that it ever had. Each is told "lost" exactly if its event is gone, whether or not the operator has confirmed a reset.
+ */
+class CheckedTailTest {
+    /** More than a record remembers. */
+    private static final int RECOVERIES = 4;
+
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Long.getLong("seeds", 12));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aCheckpointIsToldLostExactlyIfItsEventIsGone(long seed) {
+        SimulatedCluster cluster = SimulatedCluster.of(seed, "a", "b");
+        SplittableRandom random = new SplittableRandom(seed);
+        SimClient subscriber = cluster.addPatientClient();
+        SimStream stream = cluster.createStreamOn("a");
+        List<Checkpoint> stored = new ArrayList<>();
+        for (int round = 0; round < RECOVERIES; round++) {
+            SimNode owner = cluster.node(stream.quorum().getFirst());
+            appendSome(stream, random);
+            var earlier = owner.backUp();
+            appendSome(stream, random);
+            int epoch = Math.max(1, stream.record().recovery().epoch());
+            for (StoredEvent event : historyOf(cluster, stream)) {
+                stored.add(new Checkpoint(event.position() + 1, random.nextBoolean() ? epoch : 0, LastEvent.of(event)));
+            }
+            cluster.runFor(ofSeconds(3));
+            if (random.nextInt(4) > 0) {
+                owner.restore(earlier);
+            }
+            owner.crash();
+            owner.retire();
+            cluster.healAndVerify();
+            stream.salvageOnto(
+                    owner.name().equals("a") ? "b" : "a",
+                    Objects.requireNonNull(owner.oldDisks().getLast().copyOf(stream, 1 << 10)));
+            if (random.nextBoolean()) {
+                stream.confirmReset();
+            }
+        }
+        appendSome(stream, random);
+        List<StoredEvent> history = historyOf(cluster, stream);
+        cluster.runFor(ofSeconds(random.nextBoolean() ? 0 : 60));
+
+        Map<Checkpoint, List<Response>> heard = new LinkedHashMap<>();
+        stored.forEach(checkpoint -> heard.put(checkpoint, subscriber.resume(stream, checkpoint)));
+        SimNode owner = cluster.node(stream.quorum().getFirst());
+        cluster.runFor(Duration.ofNanos(random.nextLong(5_000_000)));
+        owner.crash();
+        owner.start();
+        cluster.runFor(ofSeconds(20));
+
+        heard.forEach((checkpoint, responses) -> {
+            boolean isKept = checkpoint.nextPosition() <= history.size()
+                    && LastEvent.of(history.get((int) checkpoint.nextPosition() - 1)).equals(checkpoint.lastEvent());
+            assertThat(outcomeOf(responses, checkpoint))
+                    .as("%s", checkpoint)
+                    .isEqualTo(isKept ? "reaches " + history.size() : "LOST");
+        });
+    }
+
+    private static String outcomeOf(List<Response> responses, Checkpoint from) {
+        if (responses.getFirst() instanceof Response.Failure failure) {
+            return failure.code().name();
+        }
+        return "reaches "
+                + (responses.getLast() instanceof Response.Delivery last
+                        ? last.firstPosition() + last.events().count()
+                        : from.nextPosition());
+    }
+
+    private static void appendSome(SimStream stream, SplittableRandom random) {
+        for (int left = 1 + random.nextInt(3); left > 0; left--) {
+            stream.appendAndAwaitAck("x".repeat(1 + random.nextInt(2_000)));
+        }
+    }
+
+    private static List<StoredEvent> historyOf(SimulatedCluster cluster, SimStream stream) {
+        var page = (Response.Page) cluster.client()
+                .callUnchecked((core, to) -> core.read(stream.name(), 0, 1_000, false, 1 << 20, 60_000, to));
+        return page.events().toEvents(0);
+    }
+}

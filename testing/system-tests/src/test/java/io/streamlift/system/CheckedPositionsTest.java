@@ -1,0 +1,158 @@
+package io.streamlift.system;
+
+import static io.streamlift.system.AfterRecoveryTest.resume;
+import static io.streamlift.system.StreamContents.fill;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.streamlift.client.Checkpoint;
+import io.streamlift.client.EventCursor;
+import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.stream.StoredEvent;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A position that names its last event is told "lost" exactly if the stream no longer has that, through every interface. */
+class CheckedPositionsTest {
+    @TempDir
+    Path dir;
+
+    /** The restored cluster cannot know of the recovery, so it lets a bare position from after that go on. */
+    @Test
+    void oneFromARecoveryAfterTheBackupIsToldLost() throws Exception {
+        Path file = dir.resolve("checkpoint");
+        List<String> ids;
+        try (TestCluster old = new TestCluster("before-checked-positions", 2)) {
+            fill(old, "s", 1, 10);
+            old.wave("", 1, "node-2");
+            LocalProcess owner = old.local.process("node-2");
+            fill(old, "s", 3, 10);
+            old.cli("backup create " + dir.resolve("backup")).succeeded();
+            String first = checkedIds(old, 1).getFirst();
+            owner.stop();
+            old.cli("node retire node-2 --force --accept-data-loss").succeeded();
+            old.cli("stream recover s --accept-data-loss --allow-empty --empty-on node-1")
+                    .succeeded();
+            long kept = old.client.retention("s").get().join().nextPosition();
+            assertThat(kept).isLessThan(3);
+            fill(old, "s", 3 - (int) kept, 10);
+            ids = List.of(first, checkedIds(old, 3).getLast());
+            old.cli("tail s --from 0 --limit 3 --checkpoint " + file).succeeded();
+            assertThat(Files.readString(file)).isEqualTo(ids.getLast() + "\n");
+        }
+
+        try (TestCluster fresh = new TestCluster("after-checked-positions", 1)) {
+            fresh.cli("backup restore " + dir.resolve("backup")).succeeded();
+            fresh.cli("stream confirm-reset --all").succeeded();
+            String kept = ids.getFirst();
+            String gone = ids.getLast();
+
+            assertThat(resume(fresh, "2")).startsWith("id: 3");
+            assertThat(resume(fresh, gone)).isEqualTo("410");
+            assertThat(followInASet(fresh, gone, 2).getLast()).contains("\"error\":\"lost\"");
+            assertThatThrownBy(() -> fresh.blocking.resume("s", Checkpoint.parse(gone)))
+                    .hasMessageContaining("now holds another");
+            fresh.cli("tail s --checkpoint " + file).failedSaying("now holds another");
+
+            List<String> now = checkedIds(fresh, 4);
+            assertThat(resume(fresh, kept)).startsWith("id: 1@").doesNotContain("~");
+            assertThat(followInASet(fresh, kept, 3))
+                    .as("the id of the opening names the same event")
+                    .filteredOn(message -> message.contains("id: "))
+                    .map(CheckedPositionsTest::idIn)
+                    .isEqualTo(now.subList(0, 2));
+            try (EventCursor cursor = fresh.blocking.resume("s", Checkpoint.parse(kept))) {
+                assertThat(cursor.checkpoint()).hasToString(kept);
+                StoredEvent next = cursor.poll(TestCluster.PATIENCE).getFirst();
+                assertThat(cursor.checkpointAfter(next)).hasToString(now.get(1));
+            }
+            Files.writeString(file, "\uFEFF" + kept + " \r\n");
+            assertThat(fresh.cli("tail s --limit 2 --json --checkpoint " + file).jsonLines())
+                    .map(line -> line.get("position").asLong())
+                    .containsExactly(1L, 2L);
+            assertThat(Files.readString(file)).isEqualTo(now.get(2) + "\n");
+        }
+    }
+
+    /** The early tail creates the stream in the first epoch, so its record cannot take the salvage's recoveries. */
+    @Test
+    void oneGoesOnAfterAnEarlyTailABackupAndACompleteSalvage() throws Exception {
+        try (TestCluster first = new TestCluster("long-before-early-tail", 1)) {
+            fill(first, "s", 1, 10);
+            first.cli("backup create " + dir.resolve("long-ago")).succeeded();
+        }
+        String checked;
+        try (TestCluster second = new TestCluster("before-early-tail", 1)) {
+            second.cli("backup restore " + dir.resolve("long-ago")).succeeded();
+            second.cli("stream confirm-reset --all").succeeded();
+            second.cli("backup create " + dir.resolve("backup")).succeeded();
+            fill(second, "s", 3, 10);
+            checked = checkedIds(second, 3).getLast();
+            LocalProcess node = second.local.process("node-1");
+            node.stop();
+            Cli.run("backup salvage " + dir.resolve("salvage") + " " + node.dataDir())
+                    .succeeded();
+        }
+        try (TestCluster third = new TestCluster("after-early-tail", 1)) {
+            third.blocking.subscribe("s", 0).close();
+            third.cli("backup restore " + dir.resolve("backup")).succeeded();
+            third.cli("backup restore " + dir.resolve("salvage")).succeeded();
+
+            assertThat(resume(third, checked)).isEqualTo("id: 3");
+            assertThat(resume(third, "2")).isEqualTo("id: 3");
+        }
+    }
+
+    /** Those of the stream's first events, from a single tail. */
+    private static List<String> checkedIds(TestCluster cluster, int count) throws Exception {
+        var request = requestTo(cluster, "/v1/streams/s/events?ids=checked").header("Accept", "text/event-stream");
+        return messages(request, count).stream().map(CheckedPositionsTest::idIn).toList();
+    }
+
+    private static List<String> followInASet(TestCluster cluster, String after, int count) throws Exception {
+        String body = "{\"add\": [{\"stream\": \"s\", \"after\": \"" + after + "\"}]}";
+        return messages(
+                requestTo(cluster, "/v1/tails?ids=checked").POST(HttpRequest.BodyPublishers.ofString(body)), count);
+    }
+
+    private static HttpRequest.Builder requestTo(TestCluster cluster, String path) {
+        return HttpRequest.newBuilder(URI.create(cluster.local.process("node-1").http() + path));
+    }
+
+    /** The first messages that have data, each as its lines. */
+    private static List<String> messages(HttpRequest.Builder request, int count) throws Exception {
+        HttpClient http = HttpClient.newHttpClient();
+        try {
+            var lines = http.send(request.build(), HttpResponse.BodyHandlers.ofLines())
+                    .body()
+                    .iterator();
+            List<String> messages = new ArrayList<>();
+            for (String message = ""; messages.size() < count; ) {
+                String line = lines.next();
+                message = line.isEmpty() ? "" : message + line + "\n";
+                if (line.startsWith("data: ")) {
+                    messages.add(message);
+                }
+            }
+            return messages;
+        } finally {
+            http.shutdownNow();
+        }
+    }
+
+    private static String idIn(String message) {
+        return message.lines()
+                .filter(line -> line.startsWith("id: "))
+                .findFirst()
+                .orElseThrow()
+                .substring("id: ".length());
+    }
+}
