@@ -208,7 +208,8 @@ public final class Restore {
         long end = events.readableEnd(saved);
         if (isFinal && saved.problem().isEmpty() && end == saved.nextPosition()) {
             hasCut.compareAndSet(false, last.awaitsReset());
-            // If it is given up, only a later epoch has its cut apply to tails that name the saved one. None names the first.
+            // If it is given up, only a later epoch has its cut apply to tails that name the saved one. None names the
+            // first.
             int epoch = last.epoch() <= 1 ? 1 : last.epoch() + 1;
             return saved.extents().isEmpty() ? uncut : last.thenRestored(epoch, end, gone);
         }

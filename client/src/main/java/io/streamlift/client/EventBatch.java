@@ -1,9 +1,9 @@
 package io.streamlift.client;
 
-import io.streamlift.protocol.client.LastEvent;
 import static io.streamlift.protocol.Invariants.check;
 
 import io.streamlift.client.nio.IoLoop;
+import io.streamlift.protocol.client.LastEvent;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.streamlift.client;
 
-import org.jspecify.annotations.Nullable;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.time.Duration;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A subscription that one thread pulls events from. What it has not pulled is bounded by the subscription window. */
 public final class EventCursor implements AutoCloseable {

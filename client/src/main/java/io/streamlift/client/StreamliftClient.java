@@ -1,11 +1,11 @@
 package io.streamlift.client;
 
-import io.streamlift.protocol.client.LastEvent;
 import io.streamlift.client.core.ClientCore;
 import io.streamlift.client.core.Consent;
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.LastEvent;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ClusterView;
@@ -210,7 +210,15 @@ public final class StreamliftClient implements AutoCloseable {
         }
         Subscription subscription = new Subscription(laneOf(name).loop, listener);
         subscription.start(
-                name, from, resumes, recoveryEpoch, lastEvent, create, user, options.subscriptionWindowBytes(), timeoutMillis);
+                name,
+                from,
+                resumes,
+                recoveryEpoch,
+                lastEvent,
+                create,
+                user,
+                options.subscriptionWindowBytes(),
+                timeoutMillis);
         return subscription;
     }
 

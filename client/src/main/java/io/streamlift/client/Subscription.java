@@ -1,11 +1,11 @@
 package io.streamlift.client;
 
-import io.streamlift.protocol.client.LastEvent;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.client.core.Tail;
 import io.streamlift.client.nio.IoLoop;
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.LastEvent;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.function.Consumer;
@@ -71,7 +71,8 @@ public final class Subscription implements AutoCloseable {
                 listener.onRecoveryEpoch(toldRecoveryEpoch);
             }
             if (response instanceof Response.Delivery delivery) {
-                EventBatch batch = new EventBatch(delivery.firstPosition(), delivery.events(), Math.max(1, toldRecoveryEpoch), this);
+                EventBatch batch = new EventBatch(
+                        delivery.firstPosition(), delivery.events(), Math.max(1, toldRecoveryEpoch), this);
                 listener.onEvents(batch);
                 if (!batch.isHeld()) {
                     requireNonNull(tail).consumed(delivery.events().sizeBytes());

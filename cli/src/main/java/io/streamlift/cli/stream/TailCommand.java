@@ -1,18 +1,18 @@
 package io.streamlift.cli.stream;
 
-import java.util.Optional;
-import java.nio.file.Path;
-import io.streamlift.client.Checkpoint;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
 import io.streamlift.client.BlockingClient;
+import io.streamlift.client.Checkpoint;
 import io.streamlift.client.EventCursor;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.stream.StoredEvent;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

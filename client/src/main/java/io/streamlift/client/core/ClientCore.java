@@ -1,7 +1,7 @@
 package io.streamlift.client.core;
 
-import io.streamlift.protocol.client.LastEvent;
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.client.LastEvent;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ClusterView;

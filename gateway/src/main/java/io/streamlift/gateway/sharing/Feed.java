@@ -1,13 +1,13 @@
 package io.streamlift.gateway.sharing;
 
-import io.streamlift.protocol.client.LastEvent;
-import io.streamlift.client.Checkpoint;
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.client.Checkpoint;
 import io.streamlift.client.EventBatch;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.client.Subscription;
 import io.streamlift.client.SubscriptionListener;
+import io.streamlift.protocol.client.LastEvent;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -128,7 +128,10 @@ final class Feed implements SubscriptionListener {
                     remove(tail);
                     long from = events.firstPosition();
                     tail.start = new TailStart(
-                            from, true, Math.max(BEFORE_ANY_RECOVERY, recoveryEpoch), lastEventBefore(from, tail.start));
+                            from,
+                            true,
+                            Math.max(BEFORE_ANY_RECOVERY, recoveryEpoch),
+                            lastEventBefore(from, tail.start));
                     tail.reader.pause(tail, batch.backlogBytes());
                 }
             }

@@ -1,11 +1,11 @@
 package io.streamlift.gateway.sharing;
 
-import io.streamlift.protocol.client.LastEvent;
-import org.jspecify.annotations.Nullable;
 import io.streamlift.client.Checkpoint;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.Subscription;
 import io.streamlift.client.SubscriptionListener;
+import io.streamlift.protocol.client.LastEvent;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a tail begins.
@@ -14,7 +14,11 @@ import io.streamlift.client.SubscriptionListener;
  * @param resumes whether its caller has had the events before that, as for {@link StreamliftClient#resume}
  * @param lastEvent the one before {@code from}, if the caller has named it
  */
-public record TailStart(long from, boolean resumes, int recoveryEpoch, @Nullable LastEvent lastEvent) {
+public record TailStart(
+        long from,
+        boolean resumes,
+        int recoveryEpoch,
+        @Nullable LastEvent lastEvent) {
     public static TailStart at(long from) {
         return new TailStart(from, false, 0, null);
     }

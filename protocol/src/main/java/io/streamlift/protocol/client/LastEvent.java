@@ -1,8 +1,8 @@
 package io.streamlift.protocol.client;
 
+import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.util.UUID;
-import io.streamlift.protocol.stream.EventBlock;
 
 /**
  * Identifies the last event that a subscriber was given. The time tells it from the same event appended anew. It has nothing of the

@@ -24,7 +24,8 @@ record ManyStreamsRoutes(StreamliftClient client, ApiRequest request, Caller cal
     private static final int HEAD_BYTES = 1 << 10;
 
     CompletableFuture<Reply> openTails() {
-        return completedFuture(new Reply.Tails(client, caller, TailChanges.parse(request.body(), false), EventId.askedFor(request)));
+        return completedFuture(
+                new Reply.Tails(client, caller, TailChanges.parse(request.body(), false), EventId.askedFor(request)));
     }
 
     CompletableFuture<Reply> changeTails(String id) {

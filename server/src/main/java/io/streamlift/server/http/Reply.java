@@ -18,7 +18,13 @@ sealed interface Reply {
      * @param tellsStart whether the caller does not know the position at which it starts
      */
     record Tail(
-            StreamliftClient client, Caller caller, String stream, TailStart start, boolean tellsStart, boolean create, EventId ids)
+            StreamliftClient client,
+            Caller caller,
+            String stream,
+            TailStart start,
+            boolean tellsStart,
+            boolean create,
+            EventId ids)
             implements Reply {}
 
     /** The same, for many streams. */

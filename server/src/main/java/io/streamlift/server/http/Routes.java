@@ -60,7 +60,9 @@ final class Routes {
             delete("/v1/retention-defaults", defaults(RetentionDefaultRoutes::remove))
                     .withParameters(RetentionDefaultRoutes.PREFIX, RetentionDefaultRoutes.EXPECTED),
             post("/v1/heads", many((routes, _) -> routes.heads())).withBody(),
-            post("/v1/tails", many((routes, _) -> routes.openTails())).withParameters(EventId.PARAMETER).withBody(),
+            post("/v1/tails", many((routes, _) -> routes.openTails()))
+                    .withParameters(EventId.PARAMETER)
+                    .withBody(),
             patch("/v1/tails/{id}", many(ManyStreamsRoutes::changeTails)).withBody(),
             get("/v1/waves", listing(TABLE, ClusterRoutes::new, ClusterRoutes::listWaves)),
             post("/v1/waves", cluster((routes, _) -> routes.startWave())).withBody(),

@@ -40,8 +40,7 @@ record TailChanges(List<Add> add, List<String> drop) {
             switch (field) {
                 case "stream" -> stream = in.streamName();
                 case "from" -> start = once(start, TailStart.at(position(in)));
-                case "after" ->
-                    start = once(start, EventId.after(field, in.string()));
+                case "after" -> start = once(start, EventId.after(field, in.string()));
                 default -> throw in.unknownField();
             }
         }

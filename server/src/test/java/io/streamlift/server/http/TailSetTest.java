@@ -40,7 +40,8 @@ class TailSetTest {
         var connection =
                 new SseResponse.Connection(channel, HttpVersion.HTTP_1_1, traffic.connections.open(() -> {}), traffic);
         try (StreamliftClient unreachable = StreamliftClient.connect("127.0.0.1:1")) {
-            new TailSet(connection, new Reply.Tails(unreachable, Caller.UNLIMITED, changes, EventId.POSITION)).start(changes);
+            new TailSet(connection, new Reply.Tails(unreachable, Caller.UNLIMITED, changes, EventId.POSITION))
+                    .start(changes);
             int taken = traffic.tails.get();
             channel.finishAndReleaseAll();
             return taken;

@@ -204,8 +204,17 @@ public final class SimClient {
     /** The same, for one that has stored a checkpoint. */
     public List<Response> resume(SimStream stream, Checkpoint checkpoint) {
         List<Response> heard = new ArrayList<>();
-        execute(() ->
-                core.subscribe(stream.name(), checkpoint.nextPosition(), true, checkpoint.recoveryEpoch(), checkpoint.lastEvent(), false, 0, 1 << 20, timeoutMillis, heard::add));
+        execute(() -> core.subscribe(
+                stream.name(),
+                checkpoint.nextPosition(),
+                true,
+                checkpoint.recoveryEpoch(),
+                checkpoint.lastEvent(),
+                false,
+                0,
+                1 << 20,
+                timeoutMillis,
+                heard::add));
         return heard;
     }
 

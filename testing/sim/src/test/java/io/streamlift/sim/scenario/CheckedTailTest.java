@@ -7,7 +7,6 @@ import io.streamlift.client.Checkpoint;
 import io.streamlift.protocol.client.LastEvent;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.StoredEvent;
-import io.streamlift.sim.cluster.OldDisk;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
@@ -80,7 +79,8 @@ class CheckedTailTest {
 
         heard.forEach((checkpoint, responses) -> {
             boolean isKept = checkpoint.nextPosition() <= history.size()
-                    && LastEvent.of(history.get((int) checkpoint.nextPosition() - 1)).equals(checkpoint.lastEvent());
+                    && LastEvent.of(history.get((int) checkpoint.nextPosition() - 1))
+                            .equals(checkpoint.lastEvent());
             assertThat(outcomeOf(responses, checkpoint))
                     .as("%s", checkpoint)
                     .isEqualTo(isKept ? "reaches " + history.size() : "LOST");
