@@ -25,7 +25,7 @@ export class Channels {
 
     await Promise.race([channel.opened, closed]);
     if (response.destroyed) return;
-    if (lastId === undefined || lastId === channel.id) start(watcher, channel.id, channel);
+    if (lastId === undefined || (lastId === channel.id && lastId.includes("~"))) start(watcher, channel.id, channel);
     else await this.#catchUp(stream, lastId, watcher, channel, closed);
   }
 

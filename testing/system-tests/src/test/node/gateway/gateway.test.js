@@ -17,7 +17,7 @@ after(gateway.stop);
 async function postAgainst(answers, message) {
   const ids = [];
   const node = createServer(async (request, response) => {
-    if (request.url === "/v1/tails") return;
+    if (request.url.startsWith("/v1/tails")) return;
     const [status, error] = answers[ids.push((await json(request)).events[0].id) - 1];
     if (status === 0) response.destroy();
     else response.writeHead(status).end(JSON.stringify({ error }));
@@ -86,7 +86,7 @@ test("a post that may be stored is answered unknown, whatever its last attempt m
 test("one channel's failure sends no other channel's posts to a silent node", async () => {
   const asked = [];
   const sound = createServer((request, response) => {
-    if (request.url !== "/v1/tails") response.writeHead(request.url.includes("dead") ? 503 : 200).end("{}");
+    if (!request.url.startsWith("/v1/tails")) response.writeHead(request.url.includes("dead") ? 503 : 200).end("{}");
   });
   const silent = createServer((request) => asked.push(request.url));
   await Promise.all([sound, silent].map((node) => once(node.listen(0, "127.0.0.1"), "listening")));

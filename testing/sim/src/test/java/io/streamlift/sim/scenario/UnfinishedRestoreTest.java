@@ -100,6 +100,18 @@ class UnfinishedRestoreTest {
         assertThat(heard).hasExactlyElementsOfTypes(Response.Subscribed.class, Response.Delivery.class);
     }
 
+    /** With more nodes, the client would bring the leader the new epoch from another. */
+    @Test
+    void aNodeThatWasNotToldOfTheResetFindsOutByItself() {
+        var cluster = SimulatedCluster.of(1, "a");
+        SimStream stream = beginRestore(cluster, 1);
+        assertThat(importAt(cluster, 0)).isInstanceOf(Response.Appended.class);
+
+        giveUp(cluster, stream, 1, true);
+
+        assertThat(append(cluster, 1, "new", HASTY_MILLIS)).isInstanceOf(Response.Appended.class);
+    }
+
     private static SimStream beginRestore(SimulatedCluster cluster, int factor) {
         SimStream stream = cluster.stream(STREAM);
         stream.history().keeping().restoredWith(Retention.EVERYTHING);
