@@ -15,12 +15,14 @@ import io.streamlift.protocol.cluster.Reach;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.StreamName;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A node that is cut off sends gRPC clients elsewhere. */
 class CutOffTest {
@@ -116,17 +118,33 @@ class CutOffTest {
         }
     }
 
-    @Test
-    void aClientSettlesOnItOnlyForWantOfAnotherAndIfItMayServeSomething() throws IOException {
-        settleOn(Reach.NOBODY);
-        assertThat(List.of(isChosen(), isChosen(), isChosen())).containsOnly(false);
+    @ParameterizedTest
+    @EnumSource(names = {"MINORITY", "NOBODY"})
+    void ofClientsThatAskInTurnNoneIsTurnedAwayThreeTimesInARow(Reach reach) throws IOException {
+        settleOn(reach);
+        List<Boolean> first = new ArrayList<>();
+        for (int round = 0; round < 3; round++) {
+            first.add(isChosen());
+            var _ = List.of(isChosen(), isChosen());
+        }
 
-        settleOn(Reach.MINORITY);
+        assertThat(first).startsWith(false).contains(true);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"MINORITY", "NOBODY"})
+    void aClientSettlesOnItOnlyForWantOfAnother(Reach reach) throws IOException {
+        settleOn(reach);
+
         assertThat(List.of(isChosen(), isChosen(), isChosen())).containsExactly(false, false, true);
+    }
 
+    @Test
+    void itTurnsNobodyAwayJustAfterAPause() throws IOException {
         cutOff.observe(Reach.ENOUGH);
         cutOff.observe(Reach.NOBODY);
-        assertThat(isChosen()).as("just after a pause").isTrue();
+
+        assertThat(isChosen()).isTrue();
     }
 
     private static byte[] subscriptionTo(String stream) {
