@@ -41,6 +41,17 @@ function countEvictions(calls) {
   return () => calls.filter((call) => told.has(call) || call.rstCode === http2.constants.NGHTTP2_ENHANCE_YOUR_CALM).length;
 }
 
+/** Returns how many of the calls have had each status or reset, which says why too few were evicted. */
+function tallyOutcomes(calls) {
+  const statuses = new Map();
+  for (const call of calls) {
+    const note = (headers) => statuses.set(call, `status ${headers["grpc-status"]}: ${headers["grpc-message"]}`);
+    call.on("response", note).on("trailers", note);
+  }
+  const outcome = (call) => `reset ${call.rstCode}, ${statuses.get(call)}`;
+  return () => calls.map(outcome).reduce((tally, key) => tally.set(key, (tally.get(key) ?? 0) + 1), new Map());
+}
+
 test("what cannot be understood is answered with a status, and the connection goes on", async () => {
   const status = async (...call) => Number((await answerTo(...call))["grpc-status"]);
   const [INVALID_ARGUMENT, RESOURCE_EXHAUSTED, UNIMPLEMENTED] = [3, 8, 12];
@@ -103,7 +114,8 @@ test("readers that ask for more than the heap all at once harm only themselves",
     const calls = range(0, 5000).map((n) => open("Read").end(request(n)));
     calls.forEach((call) => call.on("error", () => {}));
     const cutOff = countEvictions(calls);
-    await eventually("most are cut off", () => cutOff() > calls.length / 2);
+    const outcomes = tallyOutcomes(calls);
+    await eventually("most are cut off", () => cutOff() > calls.length / 2).finally(() => console.log(outcomes()));
     calls.forEach((call) => call.close(http2.constants.NGHTTP2_CANCEL));
     await eventually("their memory is given back", async () => (await gauge(node, "grpc_held_bytes")) === 0);
     assert.equal((await read(client, "wide")).length, events.length);

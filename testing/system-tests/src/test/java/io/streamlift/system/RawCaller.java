@@ -11,6 +11,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import javax.net.ssl.SSLContext;
@@ -24,7 +25,12 @@ final class RawCaller implements AutoCloseable {
     static final int SETTINGS = 4;
     static final int WINDOW_UPDATE = 8;
     static final int END_STREAM = 1;
+    private static final int PING = 6;
+    private static final int ACK = 1;
     private static final int END_HEADERS = 4;
+
+    /** A node pings a connection that has been silent for so long, and closes it after twice that. */
+    private static final Duration PINGED_AFTER = Duration.ofSeconds(60);
 
     private final LocalProcess node;
     private final @Nullable SSLContext tls;
@@ -57,13 +63,27 @@ final class RawCaller implements AutoCloseable {
     /** Opens HTTP/2 with windows so large that only TCP holds the node back, and sends the frames. */
     Socket grpc(byte[] frames) throws IOException {
         byte[] window = ByteBuffer.allocate(4).putInt(1 << 30).array();
-        return send(
+        Socket socket = send(
                 node.grpc(),
                 join(
                         "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(ISO_8859_1),
                         frame(SETTINGS, 0, 0, join(new byte[] {0, 4}, window)),
                         frame(WINDOW_UPDATE, 0, 0, window),
                         frames));
+        Thread.ofVirtual().start(() -> answerPings(socket));
+        return socket;
+    }
+
+    /** Every HTTP/2 client must. This one goes by the clock, since it must leave the socket's input to the test. */
+    private static void answerPings(Socket socket) {
+        try {
+            while (true) {
+                Thread.sleep(PINGED_AFTER);
+                socket.getOutputStream().write(frame(PING, ACK, 0, new byte[Long.BYTES]));
+            }
+        } catch (IOException | InterruptedException closed) {
+            // The test is over, or the node has cut the caller off.
+        }
     }
 
     /** Greets the native port as a client, and waits for the reply. */

@@ -26,6 +26,7 @@ import java.net.ConnectException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.IntFunction;
@@ -340,7 +341,15 @@ class SmallHeapTest {
 
         /** Shows that the attack has got as far as the limit. */
         void awaitGauge(String name, long least) throws InterruptedException {
-            TestCluster.eventually(name + " reaches " + least, () -> gauge(name) >= least);
+            DoubleSummaryStatistics seen = new DoubleSummaryStatistics();
+            try {
+                TestCluster.eventually(name + " reaches " + least, () -> {
+                    seen.accept(gauge(name));
+                    return seen.getMax() >= least;
+                });
+            } catch (AssertionError e) {
+                throw new AssertionError(name + " was " + seen, e);
+            }
         }
 
         private double gauge(String name) {
