@@ -7,6 +7,11 @@ slow_seconds=10
 hung_after=40m
 # It runs the README's "npm install". Every other job has only a loopback network of its own, where that is permitted.
 needs_the_internet=io.streamlift.system.ReadmeTest
+# These count as more than their measured load. The first must keep up with a load that they offer at a fixed rate, and the last
+# five start servers that outlive their parents, whose processor time is not measured.
+needs_spare_cores='Storm Kurrent SmallHeap ManyTails Trial Workload FaultRun ExtendedFaultRun BackupFaultRun'
+needs_spare_cores+=' CommandLine Readme Installation Kubernetes ManyMachines'
+spare_cores=3.3
 
 # Every test class, the slowest first, as "MODULE CLASS KIND". The kind is "slow" if it is listed or starts clusters, or else "quick".
 test_classes() {
@@ -22,13 +27,16 @@ test_classes() {
 # The quick classes of a module share a JVM. A slow class has its own, and so has each of its listed methods, unless the methods
 # share a set-up. The class's own job runs every method that is not listed, so a stale list loses no test.
 jobs_for() {
-  awk -v root="$root" '
+  awk -v root="$root" -v spared="[.]system[.](${needs_spare_cores// /|})Test(#|$)" -v spare_cores=$spare_cores '
     function source_of(module, class,   file, line, text) {
       gsub(/\./, "/", class); file = root "/" module "/src/test/java/" class ".java"
       while ((getline line <file) > 0) text = text line "\n"
       close(file); return text
     }
-    function cores_of(test) { return test in busy ? busy[test] : 2 }
+    function cores_of(test,   measured) {
+      measured = test in busy ? busy[test] : 2
+      return test ~ spared && measured < spare_cores + 0 ? spare_cores : measured
+    }
     NR == FNR { seconds[$2] = $1; if ($3) busy[$2] = $3; if (split($2, part, "#") == 2) listed[part[1]] = listed[part[1]] " " part[2]; next }
     split($2, part, "#") == 2 { print seconds[$2] + 0, $2, $1, cores_of($2), "--fail-if-no-tests --select-class=" part[1], "--include-methodname=.*#" part[2]; next }
     $3 == "quick" { shared[$1] = shared[$1] " --select-class=" $2; classes[$1]++; next }
