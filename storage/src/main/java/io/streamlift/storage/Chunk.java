@@ -1,5 +1,6 @@
 package io.streamlift.storage;
 
+import java.util.function.LongPredicate;
 import io.streamlift.protocol.stream.EventBlock;
 import org.jspecify.annotations.Nullable;
 
@@ -20,5 +21,12 @@ public record Chunk(
 
     public long endPosition() {
         return firstPosition + events.count();
+    }
+
+
+    /** As {@link EventBlock#erase}. A changed chunk is no longer what its block holds. */
+    public Chunk erase(LongPredicate positions) {
+        EventBlock masked = events.erase(firstPosition, positions);
+        return masked == events ? this : new Chunk(firstPosition, label, masked);
     }
 }

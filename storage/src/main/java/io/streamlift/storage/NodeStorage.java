@@ -79,6 +79,9 @@ public interface NodeStorage {
     /** Keeps what has been heard of each peer, if it can. One loop calls it while shards run. It blocks only if the file must be made anew. */
     void saveHeard(Map<Integer, Heard> peers);
 
+    /** What the last {@link ShardStorage#wipe} of an earlier process covered, or 0. */
+    long wipedBeforeMillis();
+
     /** Opens one shard's access. Its callbacks run on {@code loop}. */
     ShardStorage openShard(Executor loop);
 

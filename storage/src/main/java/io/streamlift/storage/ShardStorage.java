@@ -1,5 +1,6 @@
 package io.streamlift.storage;
 
+import java.util.function.ToLongFunction;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import java.util.function.Consumer;
@@ -80,7 +81,7 @@ public interface ShardStorage {
      * have been sealed. It starts at the low end, or at the high end if {@code backward}, and stops once it has
      * {@code maxBytes}. The list is in rising order either way. It stops short of a chunk that is missing or fails its
      * checksum, so an empty list means damage at the starting end (or that the copy was dropped meanwhile). It also
-     * stops where mended chunks overlap the old ones; the next read then starts with a chunk that straddles the seam.
+     * stops where mended chunks overlap the old ones; the next read then starts with a chunk that straddles the seam. Events that a sealed erasure names come erased.
      *
      * @param background whether the read may wait behind those that a client is waiting for
      */
@@ -120,6 +121,16 @@ public interface ShardStorage {
      * reported again and again, ever more seldom, until it is mended or deleted. A damaged state stops the node.
      */
     void scrub(Consumer<DamagedRange> found);
+
+    /**
+     * Takes out of every file all that the seals applied so far, by any shard, have erased, truncated, dropped or replaced, and all that has
+     * been journalled. One shard calls this, and not again before it is done. It waits while the disk is too full.
+     *
+     * @param floorOf gives the first position that a replica keeps. It is called on a worker
+     * @param coversMillis what {@link NodeStorage#wipedBeforeMillis} is to give if this succeeds, or 0 to leave that as it is
+     * @param done told whether it has succeeded. It has not if damage keeps a table from being rewritten
+     */
+    void wipe(ToLongFunction<SealedState> floorOf, long coversMillis, Consumer<Boolean> done);
 
     /** Lists a page of all shards' sealed states in name order. {@link SealedState#resumeAfter} says if there are more. */
     void scanStates(@Nullable StreamName after, int limit, Consumer<List<SealedState>> scanned);

@@ -1,5 +1,6 @@
 package io.streamlift.node.replica;
 
+import io.streamlift.node.log.LoggedErasures;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.node.log.Ballot;
@@ -47,7 +48,7 @@ public final class LogReader {
 
     private static final long BYTES_PER_SHORTCUT = 16 << 20;
 
-    private record Copied(StreamLog log, long from, long toExclusive, EventBlock events) {}
+    private record Copied(StreamLog log, long committed, long from, long toExclusive, EventBlock events) {}
 
     private record Fetcher(StreamName stream, int peer) {}
 
@@ -74,7 +75,7 @@ public final class LogReader {
     /** Those whose fetch is being read. They repeat it while they wait. */
     private final Set<Fetcher> fetchers = new HashSet<>();
 
-    /** A stream's tails all ask for the same events, one after another. */
+    /** A stream's tails all ask for the same events, one after another. A commit in between may have erased some. */
     private @Nullable Copied lastCopied;
 
     private long mends;
@@ -204,13 +205,14 @@ public final class LogReader {
         Copied last = lastCopied;
         if (last != null
                 && last.log() == log
-                && last.from() == from
+                && last.committed() == log.committed().position()
+&& last.from() == from
                 && last.toExclusive() == toExclusive
                 && last.events().sizeBytes() <= maxBytes) {
             return last.events();
         }
         EventBlock events = log.events(from, toExclusive, backward, maxBytes);
-        lastCopied = events.count() == toExclusive - from ? new Copied(log, from, toExclusive, events) : null;
+        lastCopied = events.count() == toExclusive - from ? new Copied(log, log.committed().position(), from, toExclusive, events) : null;
         return events;
     }
 
@@ -391,13 +393,14 @@ public final class LogReader {
                     return;
                 }
                 replica.pins++;
-                storage.readHistory(replica.stream(), position, position + 1, false, 1, true, chunks -> {
+                LoggedErasures erasures = log.committedErasures();
+storage.readHistory(replica.stream(), position, position + 1, false, 1, true, chunks -> {
                     replica.pins--;
                     settle.accept(
                             chunks.isEmpty() ? 0 : chunks.getFirst().events().sizeBytes());
                     send.accept(
                             log == replica.log()
-                                    ? chunks.stream().limit(1).map(Run::of).toList()
+                                    ? chunks.stream().limit(1).map(Run::of).map(erasures::mask).toList()
                                     : List.of());
                 });
             });
@@ -459,6 +462,7 @@ public final class LogReader {
         StreamLog log = replica.log();
         replica.pins++;
         long read = background ? 0 : openReads.begin();
+LoggedErasures erasures = log.committedErasures();
         storage.readHistory(replica.stream(), from, toExclusive, backward, maxBytes, background, chunks -> {
             openReads.end(read);
             replica.pins--;
@@ -467,7 +471,7 @@ public final class LogReader {
                 long next = from;
                 for (Chunk chunk : chunks) {
                     if (chunk.endPosition() > next) {
-                        runs.add(Run.of(chunk).from(next));
+                        runs.add(erasures.mask(Run.of(chunk).from(next)));
                         next = chunk.endPosition();
                     }
                 }

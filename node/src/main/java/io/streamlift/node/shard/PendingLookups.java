@@ -221,7 +221,7 @@ final class PendingLookups {
             waitingTails.add(tail);
         } else if (createsStream(request) || call instanceof Subscription) {
             call.redirect(StreamRecord.NONE, shard.homeOf(request.stream()));
-        } else if (request instanceof Request.Append) {
+        } else if (request instanceof Request.Append append && !append.isErasure()) {
             call.answer(new Response.WrongPosition(call.id(), 0));
         } else {
             call.fail(ErrorCode.NO_SUCH_STREAM, "there is no stream " + request.stream());
@@ -260,7 +260,7 @@ final class PendingLookups {
     private static boolean createsStream(Request.Routed request) {
         return (request instanceof Request.Subscribe subscribe && subscribe.create())
                 || (request instanceof Request.Retain retain && !retain.onlyAsks())
-                || (request instanceof Request.Append append && append.expected() <= 0);
+                || (request instanceof Request.Append append && append.expected() <= 0 && !append.isErasure());
     }
 
     private boolean needsRecovery(Replica replica) {

@@ -31,6 +31,7 @@ final class Validation {
             case Request.Append append when append.events().count() == 0 -> "an append needs at least one event";
             case Request.Append append when append.expected() < Request.ANY_POSITION -> "positions count from 0";
             case Request.Append append when append.isImport() -> problemWithImport(append);
+case Request.Append append when append.isErasure() -> problemWithErasure(append);
             case Request.Append append
             when repeatsAnId(append.events()) -> "the events of an append need different ids";
             case Request.Append append
@@ -52,6 +53,13 @@ final class Validation {
         return problem != null;
     }
 
+    private static @Nullable String problemWithErasure(Request.Append append) {
+        if (append.events().count() != 1 || append.events().erasedBy(0, Long.MAX_VALUE).length == 0) {
+            return "only an erasure, appended by itself, may have the flags of one";
+        }
+        return append.expected() == Request.ANY_POSITION ? null : "an erasure takes no expected position";
+    }
+
     /** An import may repeat an id, or go to a name that ends in {@code $$}, since the history that it restores may have. */
     private static @Nullable String problemWithImport(Request.Append append) {
         if (append.expected() < 0 || append.expected() > Limits.MAX_POSITION) {
@@ -61,7 +69,11 @@ final class Validation {
         if (!append.births().isEmpty() && append.births().millis().size() != events.count()) {
             return "an import gives the births of all its events, or of none";
         }
-        for (int offset = 0; offset < events.sizeBytes(); offset = events.after(offset)) {
+        long position = append.expected();
+        for (int offset = 0; offset < events.sizeBytes(); offset = events.after(offset), position++) {
+            if (events.erasedBy(offset, position).length < events.erasedBy(offset, Long.MAX_VALUE).length) {
+                return "an imported erasure must come after the events that it erases";
+            }
             if (events.timeMillis(offset) < 1 || events.timeMillis(offset) > Limits.MAX_TIME_MILLIS) {
                 return "an imported event needs a time between the years 1970 and 9999";
             }

@@ -1,5 +1,6 @@
 package io.streamlift.protocol.client;
 
+import io.streamlift.protocol.stream.Erasure;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
@@ -77,6 +78,11 @@ public sealed interface Request {
 
         public boolean isImport() {
             return importMillis != 0;
+        }
+
+        /** Whether it asks to erase events. The node refuses it unless it is one {@link Erasure}. */
+        public boolean isErasure() {
+            return !isImport() && events.hasMarks();
         }
     }
 

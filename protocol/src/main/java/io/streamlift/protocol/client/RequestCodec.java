@@ -40,6 +40,9 @@ final class RequestCodec {
     private static final int FETCH_VIEW_SINCE = 36;
     private static final int IMPORT_WITH_BIRTHS = 37;
 
+    /** An append or an import with marked events. A node of an earlier release would store those without their marks, so it must not read this. */
+    private static final int MARKED = 62;
+
     private static final int INSIST = 1;
     private static final int HAS_POSITION = 2;
     private static final int BACKWARD = 4;
@@ -77,14 +80,16 @@ final class RequestCodec {
 
     static void write(Request request, WireWriter out) {
         if (request instanceof Request.Append append) {
-            int kind = !append.births().isEmpty() ? IMPORT_WITH_BIRTHS : append.isImport() ? IMPORT : APPEND;
+            int kind = append.events().hasMarks() ? MARKED : !append.births().isEmpty() ? IMPORT_WITH_BIRTHS : append.isImport() ? IMPORT : APPEND;
             writeRouted(kind, append, 0, append.expected(), out);
             append.events().write(out);
             if (kind != APPEND) {
                 out.varint(append.importMillis());
             }
-            if (kind == IMPORT_WITH_BIRTHS) {
-                append.births().write(out);
+            if (kind == MARKED) {
+out.bool(!append.births().isEmpty());
+}
+if (!append.births().isEmpty()) { append.births().write(out);
             }
         } else if (request instanceof Request.Read read) {
             writeRouted(READ, read, read.backward() ? BACKWARD : 0, read.from(), out);
@@ -160,7 +165,7 @@ final class RequestCodec {
         int kind = in.u8();
         long id = in.varlong();
         return switch (kind) {
-            case APPEND, IMPORT, IMPORT_WITH_BIRTHS, READ, SUBSCRIBE, RETAIN, RETAIN_EXCLUSIVE, RETAIN_WITH_METADATA ->
+            case APPEND, IMPORT, IMPORT_WITH_BIRTHS, MARKED, READ, SUBSCRIBE, RETAIN, RETAIN_EXCLUSIVE, RETAIN_WITH_METADATA ->
                 readRouted(kind, id, in);
             case CREDIT -> {
                 byte[] name = in.bytes();
@@ -248,10 +253,10 @@ final class RequestCodec {
         int flags = in.u8();
         boolean insist = (flags & INSIST) != 0;
         long position = (flags & HAS_POSITION) != 0 ? in.varlong() : Request.END;
-        if (kind == APPEND || kind == IMPORT || kind == IMPORT_WITH_BIRTHS) {
+        if (kind == APPEND || kind == IMPORT || kind == IMPORT_WITH_BIRTHS || kind == MARKED) {
             byte[] events = in.bytes();
             long importMillis = kind == APPEND ? 0 : in.varlong();
-            ImportedBirths births = kind == IMPORT_WITH_BIRTHS
+            ImportedBirths births = kind == IMPORT_WITH_BIRTHS || (kind == MARKED && in.bool())
                     ? ImportedBirths.read(in, events.length / EventBlock.HEADER_BYTES)
                     : ImportedBirths.NONE;
             return new Request.Append(

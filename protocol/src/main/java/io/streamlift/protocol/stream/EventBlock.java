@@ -1,5 +1,6 @@
 package io.streamlift.protocol.stream;
 
+import java.util.function.LongPredicate;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.protocol.wire.MalformedException;
@@ -20,6 +21,10 @@ import java.util.UUID;
  * <p>Each is a 32-byte header (id 16, time 8, flags 1, type length 1, metadata length 2, data length 4) and then
  * its type, metadata and data. Methods that take an {@code offset} want the start of an event: 0 for the first,
  * and {@link #after} for each next one.
+ *
+ * <p>An {@link Erasure} and an erased event have a <i>mark</i>, and their content tells them apart: an erased event's is all zeros. Earlier
+ * releases stored any unknown flag that a client sent. So the mark is a new flag together with two that every leader has overwritten, and a
+ * marked event keeps the values of those two in other bits.
  */
 public final class EventBlock {
     public static final EventBlock EMPTY = new EventBlock(new byte[0], 0);
@@ -33,7 +38,13 @@ public final class EventBlock {
     private static final int OUT_OF_ORDER_FLAG = 4 << 24;
     private static final int MAY_BE_AHEAD_FLAG = 8 << 24;
     private static final int UNDATED_FLAG = 16 << 24;
-    private static final int TIME_FLAGS = OUT_OF_ORDER_FLAG | MAY_BE_AHEAD_FLAG | UNDATED_FLAG;
+    private static final int FIRST_RELEASE_FLAGS = OUT_OF_ORDER_FLAG | MAY_BE_AHEAD_FLAG;
+    private static final int MARK = 128 << 24 | FIRST_RELEASE_FLAGS;
+
+    /** How far a marked event moves {@link #FIRST_RELEASE_FLAGS} up. */
+    private static final int MOVED_BITS = 3;
+
+    private static final int LENGTHS = JSON_FLAG - 1;
 
     private final byte[] bytes;
     private final int count;
@@ -74,6 +85,22 @@ public final class EventBlock {
     public static EventBlock timed(Event event, long timeMillis) {
         EventBlock block = of(List.of(event));
         Bytes.putLong(block.bytes, TIME, timeMillis);
+        return block;
+    }
+
+    /** The same, for one that may have been erased or be an erasure. */
+    public static EventBlock timed(StoredEvent stored) {
+        EventBlock block = timed(stored.event(), stored.timeMillis());
+        if (stored.kind() == StoredEvent.Kind.ERASURE) {
+            block.mark(0);
+        }
+        return stored.erased() ? block.erase(0, _ -> true) : block;
+    }
+
+    /** Encodes an {@link Erasure} with its mark. */
+    public static EventBlock erasing(Event erasure) {
+        EventBlock block = of(List.of(erasure));
+        block.mark(0);
         return block;
     }
 
@@ -147,8 +174,11 @@ public final class EventBlock {
         return Bytes.getLong(bytes, offset + Long.BYTES);
     }
 
-    /** Whether the event at the offset has the same type, metadata and data as one in another block. */
+    /** Whether the event at the offset has the same type, metadata and data as one in another block. An erased event may have had any. */
     public boolean hasSameContent(int offset, EventBlock other, int otherOffset) {
+        if (isErased(offset) || other.isErased(otherOffset)) {
+            return true;
+        }
         int lengthsAndJson = CONTINUED_FLAG - 1;
         return ((Bytes.getInt(bytes, offset + SHAPE) ^ Bytes.getInt(other.bytes, otherOffset + SHAPE)) & lengthsAndJson)
                         == 0
@@ -162,6 +192,9 @@ public final class EventBlock {
     }
 
     public boolean hasSameData(int offset, EventBlock other, int otherOffset) {
+        if (isErased(offset) || other.isErased(otherOffset)) {
+            return true;
+        }
         int end = after(offset);
         int otherEnd = other.after(otherOffset);
         return Arrays.equals(
@@ -175,9 +208,17 @@ public final class EventBlock {
 
     /** A hash of the first event's id and data, which replicas store. Metadata is left out, since tracing changes it with each attempt. */
     public long digestOfFirst() {
+        return isErased(0) ? digestOfFirstId() : digestOfFirst(Bytes.getInt(bytes, DATA_LENGTH));
+    }
+
+    /** What {@link #digestOfFirst} gives once that event has been erased. */
+    public long digestOfFirstId() {
+        return ~digestOfFirst(0);
+    }
+
+    private long digestOfFirst(int dataBytes) {
         try {
             MessageDigest digest = MessageDigest.getInstance("SHA-256");
-            int dataBytes = Bytes.getInt(bytes, DATA_LENGTH);
             digest.update(bytes, 0, TIME);
             digest.update(bytes, after(0) - dataBytes, dataBytes);
             return Bytes.getLong(digest.digest(), 0);
@@ -201,7 +242,7 @@ public final class EventBlock {
 
     /** Whether the first release, which alone sets this flag, found that an earlier event of the stream has a far later time. */
     public boolean isOutOfOrder(int offset) {
-        return (Bytes.getInt(bytes, offset + SHAPE) & OUT_OF_ORDER_FLAG) != 0;
+        return (firstReleaseFlags(offset) & OUT_OF_ORDER_FLAG) != 0;
     }
 
     /** Whether the event was imported as exactly as old as the one before it, so that its own time says nothing of its age. */
@@ -216,7 +257,73 @@ public final class EventBlock {
 
     /** Whether the first release, which alone sets this flag, could not rule out that the event's time was far in the future. */
     public boolean mayBeAhead(int offset) {
-        return (Bytes.getInt(bytes, offset + SHAPE) & MAY_BE_AHEAD_FLAG) != 0;
+        return (firstReleaseFlags(offset) & MAY_BE_AHEAD_FLAG) != 0;
+    }
+
+    private int firstReleaseFlags(int offset) {
+        return Bytes.getInt(bytes, offset + SHAPE) >>> (isMarked(offset) ? MOVED_BITS : 0) & FIRST_RELEASE_FLAGS;
+    }
+
+    /** Whether any event has the mark. Only a caller that may erase can have such a block stored. */
+    public boolean hasMarks() {
+        for (int offset = 0; offset < bytes.length; offset = after(offset)) {
+            if (isMarked(offset)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public boolean isMarked(int offset) {
+        return (Bytes.getInt(bytes, offset + SHAPE) & MARK) == MARK;
+    }
+
+    public boolean isErased(int offset) {
+        if (!isMarked(offset)) {
+            return false;
+        }
+        int end = after(offset);
+        int at = metadataAt(offset);
+        while (at < end && bytes[at] == 0) {
+            at++;
+        }
+        return at == end;
+    }
+
+    /** The positions that the event erases, in rising order. There are none unless it is an erasure, and lies after them all. */
+    public long[] erasedBy(int offset, long position) {
+        long[] listed = isMarked(offset) && !isErased(offset) ? Erasure.positionsIn(eventAt(offset)) : Erasure.NONE;
+        return listed.length > 0 && listed[listed.length - 1] < position ? listed : Erasure.NONE;
+    }
+
+    /** A copy in which the events at those positions are erased, or this very block if they are already. An erasure stays as it is. */
+    public EventBlock erase(long firstPosition, LongPredicate positions) {
+        EventBlock result = this;
+        long position = firstPosition;
+        for (int offset = 0; offset < bytes.length; offset = after(offset), position++) {
+            if (positions.test(position) && !isErased(offset) && erasedBy(offset, position).length == 0) {
+                result = result == this ? new EventBlock(bytes.clone(), count) : result;
+                Arrays.fill(result.bytes, metadataAt(offset), after(offset), (byte) 0);
+                result.mark(offset);
+                Bytes.putInt(result.bytes, offset + SHAPE, Bytes.getInt(result.bytes, offset + SHAPE) & ~JSON_FLAG);
+            }
+        }
+        return result;
+    }
+
+    private void mark(int offset) {
+        int kept = Bytes.getInt(bytes, offset + SHAPE) & (LENGTHS | JSON_FLAG | CONTINUED_FLAG | UNDATED_FLAG);
+        Bytes.putInt(bytes, offset + SHAPE, kept | firstReleaseFlags(offset) << MOVED_BITS | MARK);
+    }
+
+    /** The lengths, and the flags that a writer decides. A mark counts only on an erasure or an erased event. */
+    private int shapeAsSent(int offset) {
+        boolean marked = isErased(offset) || erasedBy(offset, Long.MAX_VALUE).length > 0;
+        return (Bytes.getInt(bytes, offset + SHAPE) & (LENGTHS | JSON_FLAG)) | (marked ? MARK : 0);
+    }
+
+    private int metadataAt(int offset) {
+        return offset + HEADER_BYTES + (Bytes.getInt(bytes, offset + SHAPE) >>> 16 & 0xff);
     }
 
     /**
@@ -231,7 +338,7 @@ public final class EventBlock {
         long timeMillis = Math.max(nowMillis, outOfOrder ? 0 : latestMillis);
         for (int offset = 0, next; offset < bytes.length; offset = next) {
             next = after(offset);
-            int shape = Bytes.getInt(bytes, offset + SHAPE) & ~(CONTINUED_FLAG | TIME_FLAGS);
+            int shape = shapeAsSent(offset);
             int flags = next < bytes.length ? CONTINUED_FLAG : 0;
             Bytes.putLong(bytes, offset + TIME, timeMillis);
             Bytes.putInt(bytes, offset + SHAPE, shape | flags);
@@ -242,8 +349,8 @@ public final class EventBlock {
     public void keepStamps() {
         for (int offset = 0, next; offset < bytes.length; offset = next) {
             next = after(offset);
-            int cleared = TIME_FLAGS | (next < bytes.length ? 0 : CONTINUED_FLAG);
-            Bytes.putInt(bytes, offset + SHAPE, Bytes.getInt(bytes, offset + SHAPE) & ~cleared);
+            int flags = next < bytes.length && isContinued(bytes, offset) ? CONTINUED_FLAG : 0;
+            Bytes.putInt(bytes, offset + SHAPE, shapeAsSent(offset) | flags);
         }
     }
 
@@ -283,19 +390,31 @@ public final class EventBlock {
     public List<StoredEvent> toEvents(long firstPosition) {
         List<StoredEvent> events = new ArrayList<>(count);
         for (int offset = 0; offset < bytes.length; offset = after(offset)) {
-            int shape = Bytes.getInt(bytes, offset + SHAPE);
-            int type = offset + HEADER_BYTES;
-            int metadata = type + (shape >>> 16 & 0xff);
-            int data = metadata + (shape & 0xffff);
-            Event event = new Event(
-                    new UUID(idHigh(offset), idLow(offset)),
-                    new String(bytes, type, metadata - type, StandardCharsets.UTF_8),
-                    Arrays.copyOfRange(bytes, metadata, data),
-                    Arrays.copyOfRange(bytes, data, after(offset)),
-                    (shape & JSON_FLAG) != 0);
-            events.add(new StoredEvent(firstPosition + events.size(), timeMillis(offset), event));
+            long position = firstPosition + events.size();
+            Event event = eventAt(offset);
+            StoredEvent.Kind kind = StoredEvent.Kind.ORDINARY;
+            if (isErased(offset)) {
+                event = new Event(event.id(), event.type(), new byte[0], new byte[0], false);
+                kind = StoredEvent.Kind.ERASED;
+            } else if (erasedBy(offset, position).length > 0) {
+                kind = StoredEvent.Kind.ERASURE;
+            }
+            events.add(new StoredEvent(position, timeMillis(offset), event, kind));
         }
         return events;
+    }
+
+    private Event eventAt(int offset) {
+        int shape = Bytes.getInt(bytes, offset + SHAPE);
+        int type = offset + HEADER_BYTES;
+        int metadata = metadataAt(offset);
+        int data = metadata + (shape & 0xffff);
+        return new Event(
+                new UUID(idHigh(offset), idLow(offset)),
+                new String(bytes, type, metadata - type, StandardCharsets.UTF_8),
+                Arrays.copyOfRange(bytes, metadata, data),
+                Arrays.copyOfRange(bytes, data, after(offset)),
+                (shape & JSON_FLAG) != 0);
     }
 
     private static int skip(byte[] bytes, int start, long events) {

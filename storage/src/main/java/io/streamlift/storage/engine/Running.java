@@ -15,6 +15,7 @@ final class Running implements Flusher.Listener {
     final Flusher flusher;
     final Upkeep upkeep;
     final StatementLog statements;
+    final Wipe wipe;
     private final SealedStore store;
     private final DiskSpaceGuard room;
     private final long retryGrowthBytes;
@@ -43,7 +44,8 @@ final class Running implements Flusher.Listener {
                     volume.measureFree();
                     flusher.consider();
                 });
-        if (!room.isEnoughForAppends(0)) {
+        wipe = new Wipe(this, volume.folder(), settings.geometry(), workers);
+if (!room.isEnoughForAppends(0)) {
             makeRoom();
         }
         flusher.consider();

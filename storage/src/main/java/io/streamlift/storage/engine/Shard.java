@@ -1,5 +1,6 @@
 package io.streamlift.storage.engine;
 
+import java.util.function.ToLongFunction;
 import static io.streamlift.protocol.Invariants.check;
 
 import io.streamlift.protocol.stream.StreamName;
@@ -217,6 +218,11 @@ final class Shard implements ShardStorage {
     @Override
     public void scrub(Consumer<DamagedRange> found) {
         upkeep.scrub(range -> loop.execute(() -> found.accept(range)));
+    }
+
+    @Override
+    public void wipe(ToLongFunction<SealedState> floorOf, long coversMillis, Consumer<Boolean> done) {
+        afterSealsDurable(() -> running.wipe.run(floorOf, coversMillis, wiped -> loop.execute(() -> done.accept(wiped))));
     }
 
     @Override

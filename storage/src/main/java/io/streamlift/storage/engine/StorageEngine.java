@@ -186,6 +186,11 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
     }
 
     @Override
+    public long wipedBeforeMillis() {
+        return Wipe.load(volume.folder());
+    }
+
+    @Override
     public synchronized ShardStorage openShard(Executor loop) {
         if (running == null) {
             running = start(requireNonNull(replayed, "shards are opened after the journal is replayed"));

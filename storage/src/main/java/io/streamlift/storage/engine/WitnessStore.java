@@ -76,6 +76,14 @@ public final class WitnessStore {
         return batch.length > length && Arrays.equals(batch, 0, length, BATCH_PREFIX, 0, length);
     }
 
+    /** A batch that only takes room. It is a statement that says nothing, which every release can replay. */
+    static byte[] padding(int sizeBytes) {
+        WireWriter out = new WireWriter();
+        out.raw(BATCH_PREFIX, 0, BATCH_PREFIX.length);
+        WitnessStatement.of(new DiskWatermark(NodeList.NOBODY, 0, 0), 0, 0).write(out);
+        return Arrays.copyOf(out.toByteArray(), Math.max(sizeBytes, out.size()));
+    }
+
     synchronized List<DiskWatermark> all() {
         return latest.watermarks();
     }

@@ -107,6 +107,21 @@ public final class Journal implements AutoCloseable {
         segments.shrink();
     }
 
+    /** Has every segment that exists now deleted and not recycled, once the journal has passed it and it is released. */
+    public void beginWipe() {
+        segments.beginWipe();
+    }
+
+    /** Whether more must be appended before the journal has passed those segments. */
+    public boolean needsPadding() {
+        return segments.isStale(durablePosition);
+    }
+
+    /** Whether they are all gone. */
+    public boolean isWiped() {
+        return segments.isWiped();
+    }
+
     /** Closes the current file. The executors must have stopped. */
     @Override
     public void close() {

@@ -43,6 +43,15 @@ final class Segments {
     private int wantedSpares = 1;
 
     private boolean shrinking;
+
+    /** A wipe has been asked for, and has yet to set {@link #staleBelow}. */
+    private boolean wiping;
+
+    /** The segments below this may hold what was journalled before the last wipe began, so they are not recycled. */
+    private long staleBelow;
+
+    private long deletedBelow;
+
     private boolean busy;
     private @Nullable Runnable waitingWriter;
 
@@ -139,6 +148,20 @@ final class Segments {
         wake();
     }
 
+    synchronized void beginWipe() {
+        wiping = true;
+        wake();
+    }
+
+    /** Whether the journal must go on from that position before the wipe can end. */
+    synchronized boolean isStale(long position) {
+        return wiping || geometry.segmentOf(position) < staleBelow;
+    }
+
+    synchronized boolean isWiped() {
+        return !wiping && deletedBelow >= staleBelow;
+    }
+
     private long spares() {
         return ready.last() - current;
     }
@@ -152,11 +175,20 @@ final class Segments {
 
     /** Takes a file out of {@link #ready} before touching it, and puts one in only afterwards. */
     private synchronized Runnable nextChore() {
+        if (wiping && spares() > wantedSpares) {
+            long recycled = ready.removeLast();
+            return () -> delete(recycled);
+        }
         long next = ready.last() + 1;
+        staleBelow = wiping ? next : staleBelow;
+        wiping = false;
         if (ready.first() < releasedBelow) {
             long free = ready.removeFirst();
-            if (spares() >= geometry.spareSegments()) {
-                return () -> delete(free);
+            if (free < staleBelow || spares() >= geometry.spareSegments()) {
+                return () -> {
+                    folder.delete(name(free));
+                    deleted(free);
+                };
             }
             return () -> {
                 folder.rename(name(free), name(next));
@@ -179,6 +211,11 @@ final class Segments {
 
     private void delete(long segment) {
         folder.delete(name(segment));
+        choreDone();
+    }
+
+    private synchronized void deleted(long oldest) {
+        deletedBelow = oldest + 1;
         choreDone();
     }
 

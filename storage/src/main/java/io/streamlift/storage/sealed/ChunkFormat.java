@@ -11,7 +11,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The value of a chunk: the label's length 4, the label, the events. */
-final class ChunkFormat {
+public final class ChunkFormat {
     private ChunkFormat() {}
 
     static int length(Chunk chunk) {
@@ -23,14 +23,14 @@ final class ChunkFormat {
     }
 
     /** The same bytes, without copying them. */
-    static byte[][] parts(Chunk chunk) {
+    public static byte[][] parts(Chunk chunk) {
         byte[] length = new byte[Integer.BYTES];
         Bytes.putInt(length, 0, chunk.label().length);
         return new byte[][] {length, chunk.label(), chunk.events().bytes()};
     }
 
     /** The entry's chunk, or null if it is damaged. */
-    static @Nullable Chunk read(Entry entry) {
+    public static @Nullable Chunk read(Entry entry) {
         byte[] value = entry.valueIfReadable();
         return value == null ? null : parse(entry.first(), entry.end(), value, 0, value.length);
     }

@@ -1,5 +1,12 @@
 package io.streamlift.storage.sealed;
 
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.storage.Chunk;
+import java.util.Collection;
+import java.util.TreeSet;
+import java.util.NavigableSet;
+import java.util.HashMap;
+import java.util.Map;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.Seal;
 import io.streamlift.storage.table.RangeTombstone;
@@ -17,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class Memtable {
     /** What the index takes for a stream, beside its name. */
     private static final int STREAM_OVERHEAD_BYTES = 32;
+
+    private static final int TOMBSTONE_BYTES = 56;
 
     private static final Comparator<Place> RUN_ORDER =
             Comparator.comparingLong(Place::end).thenComparingLong(place -> place.end() - place.first());
@@ -39,6 +48,9 @@ final class Memtable {
     private final NameIndex names;
 
     private final SealLog log = new SealLog();
+
+    /** The positions that the erasures among the chunks have erased, less those that were cut afterwards. */
+    private final Map<StreamName, NavigableSet<Long>> erased = new HashMap<>();
     /** The number of a name for each time that it became unsettled. */
     private int[] unsettled = new int[16];
 
@@ -79,7 +91,36 @@ final class Memtable {
             unsettled = unsettledCount < unsettled.length ? unsettled : Arrays.copyOf(unsettled, 2 * unsettledCount);
             unsettled[unsettledCount++] = number;
         }
+        addTombstones(seal);
         sizeBytes = indexBytes + log.sizeBytes();
+    }
+
+    private void addTombstones(Seal seal) {
+        NavigableSet<Long> earlier = erased.isEmpty() ? null : erased.get(seal.stream());
+        if (earlier != null) {
+            earlier.tailSet(seal.discardAbove()).clear();
+            earlier.headSet(seal.truncateBelow()).clear();
+        }
+        for (Chunk chunk : seal.chunks()) {
+            EventBlock events = chunk.events();
+            long position = chunk.firstPosition();
+            for (int offset = 0; offset < events.sizeBytes(); offset = events.after(offset), position++) {
+                for (long target : events.erasedBy(offset, position)) {
+                    erased.computeIfAbsent(seal.stream(), _ -> new TreeSet<>()).add(target);
+                    indexBytes += TOMBSTONE_BYTES;
+                }
+            }
+        }
+    }
+
+    synchronized boolean erases(StreamName stream) {
+        return erased.containsKey(stream);
+    }
+
+    /** The stream's tombstones in a range, in rising order. */
+    synchronized List<Long> erased(StreamName stream, long from, long toExclusive) {
+        NavigableSet<Long> positions = erased.get(stream);
+        return positions == null ? List.of() : List.copyOf(positions.subSet(from, toExclusive));
     }
 
     @Nullable
@@ -133,6 +174,12 @@ final class Memtable {
             sum += names.touch(numbers[i]) + log.touch(names.valueOf(numbers[i]));
         }
         touched = sum;
+    }
+
+    /** The tombstones of the stream with that name, in rising order. */
+    Collection<Long> erased(byte[] name) {
+        NavigableSet<Long> positions = erased.isEmpty() ? null : erased.get(StreamName.decode(name));
+        return positions == null ? List.of() : positions;
     }
 
     byte[] name(int number) {

@@ -1,5 +1,10 @@
 package io.streamlift.storage.sealed;
 
+import io.streamlift.storage.table.RangeTombstone;
+import java.util.Collection;
+import java.util.Arrays;
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import io.streamlift.protocol.Limits;
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.CompressedBlock;
@@ -63,12 +68,18 @@ public final class MemtableFlush {
         }
     }
 
+    private record Tombstones(RangeTombstone cut, Collection<Long> positions) {}
+
     /** Is made in the first step, since sorting is too slow for whoever closes the buffer. */
     private final class Writing {
         final int[] streams = buffer.sorted();
         final RunWriter states = store.newRun(Tree.STATES, 0);
         final RunWriter history = store.newRun(Tree.HISTORY, 0);
         private final Queue<Chunk> wantingIds = new ArrayDeque<>();
+
+        /** What is written after all the streams, under the names of {@link Erasures}. */
+        private final NavigableMap<byte[], Tombstones> tombstones = new TreeMap<>(Arrays::compareUnsigned);
+
         private int nextStream;
         private byte[] name = {};
         private List<Place.Buffered> chunks = List.of();
@@ -99,6 +110,10 @@ public final class MemtableFlush {
                     buffer.warm(streams, nextStream, WARMED_STREAMS);
                 }
                 begin(streams[nextStream++]);
+            } else if (!tombstones.isEmpty()) {
+                var next = tombstones.pollFirstEntry();
+                next.getValue().cut().writeTo(history, next.getKey());
+                next.getValue().positions().forEach(position -> history.add(next.getKey(), Kind.CHUNK, false, position + 1, 1));
             } else {
                 return false;
             }
@@ -111,6 +126,7 @@ public final class MemtableFlush {
             states.add(name, Kind.STATE, latest.unsettled(), 0, 0, latest.bytes(), latest.at(), latest.sizeBytes());
             Memtable.Added added = buffer.added(stream);
             added.cut().writeTo(history, name);
+ noteTombstones(added.cut());
             chunks = added.chunks();
             nextChunk = 0;
             long bytes = 0;
@@ -120,6 +136,15 @@ public final class MemtableFlush {
             hasOwnTable = bytes >= store.sizes().ownTableBytes();
             if (hasOwnTable) {
                 history.endTable();
+            }
+        }
+
+        private void noteTombstones(RangeTombstone cut) {
+            Collection<Long> positions = buffer.erased(name);
+            boolean cutsOlder = !cut.equals(RangeTombstone.NONE)
+                    && store.read(layers -> !Erasures.runsOf(layers.history(), name).isEmpty());
+            if (cutsOlder || !positions.isEmpty()) {
+                tombstones.put(Erasures.nameOf(name), new Tombstones(cutsOlder ? cut : RangeTombstone.NONE, positions));
             }
         }
 

@@ -110,7 +110,7 @@ public final class RunWriter {
      */
     boolean copy(byte[] name, Entry entry, byte[] buffer, int at, BlockCache blocks) {
         Key key = Key.of(name, entry);
-        if (entry.blockBytes == entry.length && entry.length >= sizes.blockBytes()) {
+        if (entry.isCompressed() && entry.blockBytes == entry.length && entry.length >= sizes.blockBytes()) {
             TableWriter writer = tableFor(key, entry.length);
             block.flush(writer);
             writer.addBlock(

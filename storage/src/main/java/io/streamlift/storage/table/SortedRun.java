@@ -41,6 +41,11 @@ public final class SortedRun {
         return from;
     }
 
+    /** Whether the table's file also holds streams that have been merged into another run. */
+    public boolean hasGivenUpPartOf(Table table) {
+        return Arrays.compareUnsigned(table.info().firstName(), from) < 0;
+    }
+
     SortedRun withFrom(byte[] name) {
         return new SortedRun(lineage, tables, name);
     }

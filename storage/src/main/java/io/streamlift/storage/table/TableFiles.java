@@ -1,5 +1,6 @@
 package io.streamlift.storage.table;
 
+import java.util.function.BooleanSupplier;
 import static io.streamlift.protocol.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -38,6 +39,7 @@ public final class TableFiles implements AutoCloseable {
     private final Queue<String> doomed = new ArrayDeque<>();
     private final Set<Table> missing = new HashSet<>();
     private long nextNumber;
+    private long deletedFiles;
 
     public TableFiles(Folder folder, String family, IndexCache cache) {
         this.folder = folder;
@@ -111,8 +113,19 @@ public final class TableFiles implements AutoCloseable {
         folder.delete(name);
         synchronized (this) {
             doomed.remove();
+deletedFiles++;
         }
         return true;
+    }
+
+    /** Gives a test of whether all the files that have been given up so far are gone. */
+    public synchronized BooleanSupplier watchDeletions() {
+        long givenUp = deletedFiles + doomed.size();
+        return () -> hasDeleted(givenUp);
+    }
+
+    private synchronized boolean hasDeleted(long files) {
+        return deletedFiles >= files;
     }
 
     @Override

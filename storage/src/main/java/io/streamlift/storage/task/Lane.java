@@ -1,5 +1,6 @@
 package io.streamlift.storage.task;
 
+import java.util.function.BooleanSupplier;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -7,6 +8,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Runs tasks one at a time and in order, on an executor that promises neither. What only they touch needs no lock. */
 public final class Lane implements Executor {
+    public static final long POLL_MILLIS = 250;
+
     private final Executor executor;
     private final Scheduler scheduler;
     private final Queue<Runnable> queue = new ConcurrentLinkedQueue<>();
@@ -29,6 +32,17 @@ public final class Lane implements Executor {
         } else {
             scheduler.schedule(delayMillis, () -> execute(task));
         }
+    }
+
+    /** Tests the condition on the lane, now and then, and runs the task there once it holds. */
+    public void until(BooleanSupplier condition, Runnable task) {
+        execute(() -> {
+            if (condition.getAsBoolean()) {
+                task.run();
+            } else {
+                after(POLL_MILLIS, () -> until(condition, task));
+            }
+        });
     }
 
     private void wake() {

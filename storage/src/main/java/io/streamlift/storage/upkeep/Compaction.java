@@ -73,7 +73,7 @@ final class Compaction {
             @Nullable Table onlyTable,
             long nowMillis,
             Findings findings,
-            LeftOut leftOut) {
+            LeftOut leftOut, @Nullable Remnants remnants) {
         this.store = store;
         this.tree = tree;
         this.inputs = onlyTable == null
@@ -90,7 +90,7 @@ final class Compaction {
                 Math.min(total / MAX_ADOPTED_TABLES, RunWriter.tableBytes(sizes, total) / 2));
         sieve = tree == Tree.STATES
                 ? new StateFilter(store)
-                : new HistoryFilter(store, inputs, this::newerCuts, nowMillis, findings, leftOut);
+                : new HistoryFilter(store, inputs, this::newerCuts, nowMillis, findings, leftOut, remnants);
         if (tree == Tree.HISTORY && onlyTable == null) {
             inputs.stream()
                     .flatMap(run -> run.tables().stream())

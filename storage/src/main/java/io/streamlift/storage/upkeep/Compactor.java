@@ -1,5 +1,6 @@
 package io.streamlift.storage.upkeep;
 
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.storage.sealed.SealedStore;
@@ -63,6 +64,8 @@ final class Compactor {
         final long roomBytes;
         final LeftOut leftOut;
         final long cutsAtStart = store.spillsWithCuts();
+        final long number = ++jobsBegun;
+        boolean takesAllRuns;
         private double sealedAtStart = store.bytesSealed(tree);
 
         Job(Compaction merge, long roomBytes, LeftOut leftOut) {
@@ -131,6 +134,12 @@ final class Compactor {
     private final Obstacles obstacles;
     private final List<Job> jobs = new ArrayList<>();
     private final Set<Table> toRewrite = new LinkedHashSet<>();
+    private long jobsBegun;
+
+    /** The number of the last job that has merged all the runs there were. */
+    private long lastOfAllRuns;
+
+    private Supplier<@Nullable Remnants> remnants = () -> null;
     private boolean wantsOneRun;
     private boolean wantsFewRuns;
     private boolean running;
@@ -239,6 +248,39 @@ final class Compactor {
         consider();
     }
 
+    /** Stands for this moment, in {@link #mergeAllUnlessDoneSince}. */
+    long mark() {
+        return jobsBegun;
+    }
+
+    /** Says whether nothing that had been replaced at the mark is left in the runs. If something may be, it sees to a merge of them all. */
+    boolean mergeAllUnlessDoneSince(long mark) {
+        boolean done = lastOfAllRuns > mark || store.runs(tree).size() <= 1;
+        if (!done && jobs.stream().noneMatch(job -> job.takesAllRuns && job.number > mark)) {
+            mergeAll();
+        }
+        return done;
+    }
+
+    /** From now on, all that is written is without its remnants. The merges under way have copied some, so they begin again. */
+    void beginWiping(Supplier<@Nullable Remnants> finder) {
+        remnants = finder;
+        List<Job> abandoned = List.copyOf(jobs);
+        jobs.clear();
+        abandoned.forEach(job -> job.merge.abandon());
+        consider();
+        abandoned.forEach(job -> listener.merged(job.cutsAtStart));
+    }
+
+    void endWiping() {
+        remnants = () -> null;
+    }
+
+    /** Whether the table has a chunk that cannot be read, and so cannot be rewritten. */
+    boolean isObstacle(Table table) {
+        return obstacles.includes(table);
+    }
+
     /** Merges, this once, runs whose result is only three times the largest. A cold page costs a read for each run that has part of it. */
     void mergeClosely() {
         wantsFewRuns = true;
@@ -277,7 +319,8 @@ final class Compactor {
             boolean finished = job.merge.step(job.urgency());
             writtenBytes.addAndGet(job.merge.writtenBytes() - before);
             if (finished) {
-                plan();
+lastOfAllRuns = job.takesAllRuns ? job.number : lastOfAllRuns;
+plan();
                 listener.merged(store.spillsWithCuts() == job.cutsAtStart ? Listener.NONE : job.cutsAtStart);
             } else if (job.merge.obstacle() != null) {
                 goRound(job.merge, requireNonNull(job.merge.obstacle()));
@@ -425,6 +468,7 @@ final class Compactor {
         long roomBytes = onlyTable == null ? Compaction.roomFor(inputs, store.sizes()) : 0;
         var leftOut = new LeftOut(() -> jobs.stream().map(job -> job.leftOut));
         jobs.add(new Job(
-                new Compaction(store, tree, inputs, onlyTable, clock.millis(), findings, leftOut), roomBytes, leftOut));
+                new Compaction(store, tree, inputs, onlyTable, clock.millis(), findings, leftOut, remnants.get()), roomBytes, leftOut));
+jobs.getLast().takesAllRuns = onlyTable == null && inputs.size() == store.runs(tree).size();
     }
 }

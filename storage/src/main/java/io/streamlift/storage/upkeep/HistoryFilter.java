@@ -1,5 +1,8 @@
 package io.streamlift.storage.upkeep;
 
+import io.streamlift.storage.sealed.ChunkFormat;
+import io.streamlift.storage.Chunk;
+import java.util.function.LongPredicate;
 import io.streamlift.storage.sealed.ChunkIds;
 import io.streamlift.storage.sealed.History;
 import io.streamlift.storage.sealed.SealedStore;
@@ -16,7 +19,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Leaves out what was cut, second copies, ids that nobody will ask for, and damaged chunks that have been mended.
+ * Leaves out what was cut, second copies, ids that nobody will ask for, and damaged chunks that have been mended. During a wipe it also blanks {@link Remnants}.
  *
  * <p>A chunk that cannot be read, and has not been mended, is reported and stops the merge. The fault may be the read's
  * and not the file's, and then the input holds the only true bytes of it.
@@ -32,6 +35,10 @@ final class HistoryFilter implements CompactionFilter {
 
     private final LeftOut leftOut;
 
+    /** Null unless the store is being wiped. */
+    private final @Nullable Remnants remnants;
+
+
     private @Nullable Entry lastIntact;
 
     HistoryFilter(
@@ -40,8 +47,9 @@ final class HistoryFilter implements CompactionFilter {
             Supplier<NewerTombstones> newerCuts,
             long nowMillis,
             Findings findings,
-            LeftOut leftOut) {
-        this.leftOut = leftOut;
+            LeftOut leftOut, @Nullable Remnants remnants) {
+this.remnants = remnants;
+this.leftOut = leftOut;
         this.store = store;
         this.nowMillis = nowMillis;
         this.findings = findings;
@@ -74,7 +82,7 @@ final class HistoryFilter implements CompactionFilter {
             byte[] buffer = cursor.buffer();
             if (cursor.isIntact()
                     && (entry.kind() != Kind.IDS || ChunkIds.isWorthKeeping(entry, buffer, at, nowMillis))
-                    && cursor.copyTo(out, name, at)) {
+                    && copy(name, entry, cursor, out, at)) {
                 lastIntact = entry;
             } else if (entry.kind() == Kind.CHUNK && !leavesOutAsMended(entry)) {
                 findings.add(entry);
@@ -83,6 +91,18 @@ final class HistoryFilter implements CompactionFilter {
         }
         cursor.next();
         return true;
+    }
+
+    private boolean copy(byte[] name, Entry entry, MergedCursor cursor, RunWriter out, int at) {
+        LongPredicate gone = remnants == null ? null : remnants.in(entry);
+        if (gone == null) {
+            return cursor.copyTo(out, name, at);
+        }
+        Chunk chunk = ChunkFormat.read(entry);
+        if (chunk != null) {
+            out.add(name, Kind.CHUNK, false, entry.end(), entry.count(), ChunkFormat.parts(chunk.erase(gone)));
+        }
+        return chunk != null;
     }
 
     private boolean leavesOutAsMended(Entry damaged) {

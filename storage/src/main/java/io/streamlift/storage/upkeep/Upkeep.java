@@ -1,5 +1,7 @@
 package io.streamlift.storage.upkeep;
 
+import io.streamlift.storage.SealedState;
+import java.util.function.ToLongFunction;
 import io.streamlift.storage.DamagedRange;
 import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.sealed.Tree;
@@ -13,7 +15,9 @@ import java.util.function.LongSupplier;
 
 /** The way in. Any thread may call it, and nothing blocks. */
 public final class Upkeep {
-    private final Lane stateLane;
+    private final SealedStore store;
+private final long reclaimMillis;
+private final Lane stateLane;
     private final Lane historyLane;
     private final Findings findings;
     private final Compactor stateMerger;
@@ -53,7 +57,9 @@ public final class Upkeep {
             InstantSource clock,
             LongSupplier spareBytes,
             Runnable afterMerge) {
-        this.afterMerge = afterMerge;
+        this.store = store;
+reclaimMillis = times.reclaimMillis();
+this.afterMerge = afterMerge;
         afterImportMillis = times.reclaimMillis() / 3;
         stateLane = new Lane(executor, scheduler);
         historyLane = new Lane(executor, scheduler);
@@ -107,6 +113,22 @@ public final class Upkeep {
         historyLane.execute(() -> findings.reportTo(listener));
         stateScrubber.start();
         historyScrubber.start();
+    }
+
+    /**
+     * Takes all that the runs have replaced, deleted or erased so far out of their files, and deletes the old files. One wipe runs at a time.
+     *
+     * @param done told on a worker whether it has succeeded. It has not if damage keeps a table from being rewritten
+     */
+    public void wipe(ToLongFunction<SealedState> floorOf, Consumer<Boolean> done) {
+        var history = new HistoryWipe(store, historyMerger, historyLane, reclaimMillis, () -> new Remnants(store, floorOf), done);
+        stateLane.execute(() -> {
+            long mark = stateMerger.mark();
+            stateLane.until(() -> stateMerger.mergeAllUnlessDoneSince(mark), () -> {
+                stateMerger.consider();
+                stateLane.until(store.files(Tree.STATES).watchDeletions(), () -> historyLane.execute(history::start));
+            });
+        });
     }
 
     /** What the merges that are under way or due have yet to read. */

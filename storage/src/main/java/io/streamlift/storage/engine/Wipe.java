@@ -1,0 +1,88 @@
+package io.streamlift.storage.engine;
+
+import io.streamlift.storage.NoRoomException;
+import java.util.function.Consumer;
+import io.streamlift.storage.SealedState;
+import java.util.function.ToLongFunction;
+import java.io.UncheckedIOException;
+import io.streamlift.storage.file.Checksums;
+import io.streamlift.protocol.wire.Bytes;
+import io.streamlift.storage.journal.Geometry;
+import io.streamlift.storage.task.Lane;
+import io.streamlift.storage.file.Folder;
+import io.streamlift.storage.NodeStorage;
+import io.streamlift.storage.ShardStorage;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+/**
+ * Takes all that has been erased, truncated, dropped or replaced out of every file, as {@link ShardStorage#wipe} describes. The journal comes
+ * first: it is padded past the segments that it has, and the spill that frees those also rewrites what this node holds as a witness.
+ */
+final class Wipe {
+    private static final Logger LOG = LoggerFactory.getLogger(Wipe.class);
+
+    /** It holds a time of day in 8 bytes, and their CRC. */
+    private static final String FILE = "wiped";
+
+    private static final int FILE_BYTES = Long.BYTES + Integer.BYTES;
+
+    /** Appends share the padding's flushes, so it comes in small pieces. */
+    private static final int PADDING_BYTES = 64 << 10;
+
+    private static final long REST_MILLIS = 4;
+
+    private final Running running;
+    private final Folder folder;
+    private final Lane lane;
+    private final int paddingBytes;
+
+    Wipe(Running running, Folder folder, Geometry geometry, Workers workers) {
+        this.running = running;
+        this.folder = folder;
+        lane = new Lane(workers.background(), workers.scheduler());
+        paddingBytes = Math.min(PADDING_BYTES, geometry.frameBytes());
+    }
+
+    /** As {@link NodeStorage#wipedBeforeMillis}. */
+    static long load(Folder folder) {
+        try {
+            byte[] bytes = folder.list().contains(FILE) ? folder.read(FILE, FILE_BYTES) : new byte[0];
+            boolean intact = bytes.length == FILE_BYTES && Bytes.getInt(bytes, Long.BYTES) == Checksums.of(bytes, 0, Long.BYTES);
+            return intact ? Bytes.getLong(bytes, 0) : 0;
+        } catch (UncheckedIOException e) {
+            LOG.warn("The time of the last wipe cannot be read: {}", e.toString());
+            return 0;
+        }
+    }
+
+    /** The seals that it is to cover must be durable. */
+    void run(ToLongFunction<SealedState> floorOf, long coversMillis, Consumer<Boolean> done) {
+        running.journal.beginWipe();
+        pad(() -> lane.until(running.journal::isWiped, () -> running.upkeep.wipe(floorOf, wiped -> {
+            if (wiped && coversMillis > 0) {
+                save(coversMillis);
+            }
+            done.accept(wiped);
+        })));
+    }
+
+    /** It ends with a batch beyond the stale segments, whose release is what lets a quiet journal go. */
+    private void pad(Runnable done) {
+        lane.until(running.statements::hasRoom, () -> {
+            Runnable next = running.journal.needsPadding() ? () -> pad(done) : done;
+            running.statements.append(WitnessStore.padding(paddingBytes), () -> lane.after(REST_MILLIS, next));
+            running.journal.wake();
+        });
+    }
+
+    private void save(long coversMillis) {
+        byte[] bytes = new byte[FILE_BYTES];
+        Bytes.putLong(bytes, 0, coversMillis);
+        Bytes.putInt(bytes, Long.BYTES, Checksums.of(bytes, 0, Long.BYTES));
+        try {
+            folder.replace(FILE, bytes);
+        } catch (NoRoomException e) {
+            LOG.debug("There is no room to note the wipe, so the next start will repeat it", e);
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package io.streamlift.storage.upkeep;
+
+import io.streamlift.storage.sealed.States;
+import io.streamlift.storage.sealed.Tree;
+import io.streamlift.storage.sealed.Erasures;
+import io.streamlift.storage.table.Kind;
+import io.streamlift.storage.table.Entry;
+import io.streamlift.storage.table.RangeTombstone;
+import io.streamlift.storage.table.Table;
+import io.streamlift.storage.table.SortedRun;
+import io.streamlift.storage.SealedState;
+import io.streamlift.storage.sealed.SealedStore;
+import org.jspecify.annotations.Nullable;
+import java.util.function.LongPredicate;
+import java.util.function.ToLongFunction;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.List;
+/**
+ * Finds what a wipe must take out of the chunks that stay: erased events, and those that a truncation has left at the start of a chunk. It
+ * belongs to the lane of the history, and is quickest if it is shown the chunks in the order of a run.
+ */
+final class Remnants {
+    private final SealedStore store;
+    private final ToLongFunction<SealedState> floorOf;
+
+    /** All that is known below was read with these runs in the store. A later cut may have taken tombstones, so it is then read again. */
+    private List<SortedRun> runs = List.of();
+
+    private final Map<Table, NewerTombstones> newerCuts = new HashMap<>();
+    private byte[] name = {};
+    private List<SortedRun> erasing = List.of();
+    private long floor;
+    private final Map<Table, RangeTombstone> cuts = new HashMap<>();
+
+    Remnants(SealedStore store, ToLongFunction<SealedState> floorOf) {
+        this.store = store;
+        this.floorOf = floorOf;
+    }
+
+    /** The positions of the entry whose content must go, or null if there are none. It reads no chunk. */
+    @Nullable
+    LongPredicate in(Entry entry) {
+        if (entry.kind() != Kind.CHUNK || entry.length() == 0) {
+            return null;
+        }
+        turnTo(entry);
+        if (cuts.computeIfAbsent(entry.table(), this::cutOver).deletes(entry.end())) {
+            return _ -> true;
+        }
+        Set<Long> erased = new HashSet<>();
+        Erasures.collect(erasing, name, RangeTombstone.NONE, entry.first(), entry.end(), erased);
+        long firstKept = floor;
+        return erased.isEmpty() && entry.first() >= firstKept
+                ? null
+                : position -> position < firstKept || erased.contains(position);
+    }
+
+    private void turnTo(Entry entry) {
+        List<SortedRun> present = store.runs(Tree.HISTORY);
+        boolean changed = !present.equals(runs);
+        if (changed) {
+            runs = present;
+            newerCuts.clear();
+        }
+        if (changed || entry.compareName(name) != 0) {
+            name = entry.name();
+            erasing = Erasures.runsOf(runs, name);
+            byte[] state = new States(store).load(entry.stream());
+            floor = state == null ? 0 : floorOf.applyAsLong(new SealedState(entry.stream(), state));
+            cuts.clear();
+        }
+    }
+
+    private RangeTombstone cutOver(Table table) {
+        return newerCuts
+                .computeIfAbsent(table, _ -> new NewerTombstones(runs, holderOf(table)::equals))
+                .of(name);
+    }
+
+    private SortedRun holderOf(Table table) {
+        return runs.stream().filter(run -> run.tables().contains(table)).findFirst().orElseThrow();
+    }
+}
