@@ -129,6 +129,8 @@ public final class ClientSession {
             case Request.ReadHeldEvents(long id, int owner) ->
                 caller.send(new Response.HeldEvents(
                         id, Objects.requireNonNull(node.get()).agent().heldEventsOf(owner)));
+            case Request.AskWiped ask ->
+                caller.send(Objects.requireNonNull(node.get()).agent().answer(ask));
             case Request.Deadline _ -> caller.send(new Response.Clock(clockMillis));
             case Request.FetchView fetch -> caller.send(answer(fetch, context.membership.views()));
             case Request.Administer administer -> shard.forward(administer, reply -> passOn(caller, administer, reply));

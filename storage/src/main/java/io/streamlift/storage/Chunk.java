@@ -1,7 +1,7 @@
 package io.streamlift.storage;
 
-import java.util.function.LongPredicate;
 import io.streamlift.protocol.stream.EventBlock;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +22,6 @@ public record Chunk(
     public long endPosition() {
         return firstPosition + events.count();
     }
-
 
     /** As {@link EventBlock#erase}. A changed chunk is no longer what its block holds. */
     public Chunk erase(LongPredicate positions) {

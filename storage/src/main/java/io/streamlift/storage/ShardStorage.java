@@ -1,10 +1,10 @@
 package io.streamlift.storage;
 
-import java.util.function.ToLongFunction;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -6,6 +6,7 @@ package io.streamlift.node.host;
  * @param memoryBytes the heap that cached replicas, unsealed events and queued requests may take, over all shards
  * @param replacesLostDisk whether a new data directory may retire its predecessor though streams at factor 1 or 2 are lost by that
  * @param cacheBytes the part of the memory beyond which idle replicas are evicted; only the simulator chooses it
+ * @param wipeWithinMillis the time in which erased and deleted events leave its files
  */
 public record NodeSettings(
         String name,
@@ -14,13 +15,20 @@ public record NodeSettings(
         String http,
         long memoryBytes,
         boolean replacesLostDisk,
-        long cacheBytes) {
+        long cacheBytes,
+        long wipeWithinMillis) {
+    public static final long DEFAULT_WIPE_WITHIN_MILLIS = 30 * 86_400_000L;
+
     public NodeSettings(
             String name, String zone, String address, String http, long memoryBytes, boolean replacesLostDisk) {
-        this(name, zone, address, http, memoryBytes, replacesLostDisk, memoryBytes / 2);
+        this(name, zone, address, http, memoryBytes, replacesLostDisk, memoryBytes / 2, DEFAULT_WIPE_WITHIN_MILLIS);
     }
 
     public NodeSettings withCacheBytes(long bytes) {
-        return new NodeSettings(name, zone, address, http, memoryBytes, replacesLostDisk, bytes);
+        return new NodeSettings(name, zone, address, http, memoryBytes, replacesLostDisk, bytes, wipeWithinMillis);
+    }
+
+    public NodeSettings withWipeWithin(long millis) {
+        return new NodeSettings(name, zone, address, http, memoryBytes, replacesLostDisk, cacheBytes, millis);
     }
 }

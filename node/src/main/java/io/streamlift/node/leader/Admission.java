@@ -20,6 +20,8 @@ final class Admission {
     enum Verdict {
         ADMITTED,
         WRONG_POSITION,
+        CANNOT_ERASE_YET,
+        ERASES_NO_EVENT,
         MAY_REPEAT_UNRESTORED,
         LEADER_DISK_FULL,
         QUORUM_DISKS_FULL,
@@ -32,6 +34,12 @@ final class Admission {
     static Verdict judge(LeaderContext shard, StreamRecord record, long end, Request.Append append) {
         if (!Request.isAsExpected(append.expected(), record.retention(), end)) {
             return Verdict.WRONG_POSITION;
+        }
+        if (append.events().hasMarks() && !shard.membership.hasFourthVersion()) {
+            return Verdict.CANNOT_ERASE_YET;
+        }
+        if (append.isErasure() && !ErasureRule.allows(append, record.retention(), end)) {
+            return Verdict.ERASES_NO_EVENT;
         }
         // An append that names the end as its position cannot have been stored before it.
         if (append.expected() != end && RetryDetector.mayRepeatUnrestored(shard.dedup, record, append.events())) {

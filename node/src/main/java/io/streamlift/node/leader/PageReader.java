@@ -57,7 +57,10 @@ final class PageReader {
         if (committed == replica.log().last().position()) {
             return true;
         }
-        if (replica.log().hasUncommittedErasure() || retention.maxCount() != Retention.UNLIMITED || read.from() == Request.END || read.from() >= committed) {
+        if (replica.log().hasUncommittedErasure()
+                || retention.maxCount() != Retention.UNLIMITED
+                || read.from() == Request.END
+                || read.from() >= committed) {
             return false;
         }
         // An empty page would name the end.

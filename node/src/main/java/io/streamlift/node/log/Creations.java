@@ -77,8 +77,8 @@ public record Creations(List<Creation> all) {
     /** Where this append created the stream, or {@link #ABSENT}. */
     public long positionOf(EventBlock append) {
         long digest = all.isEmpty() ? 0 : append.digestOfFirst();
-// An event that was erased before it was noted is known by its id alone.
-long digestIfErased = all.isEmpty() ? 0 : append.digestOfFirstId();
+        // An event that was erased before it was noted is known by its id alone.
+        long digestIfErased = all.isEmpty() ? 0 : append.digestOfFirstId();
         for (Creation creation : all) {
             if (creation.digest == digest || creation.digest == digestIfErased) {
                 return creation.position;

@@ -1,11 +1,12 @@
 package io.streamlift.node.log;
 
 import io.streamlift.protocol.stream.EventBlock;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.Set;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+
 /** The erasures among the events that a log has in memory (P11). It is immutable, so a read can keep those that it began with. */
 public final class LoggedErasures {
     static final LoggedErasures NONE = new LoggedErasures(List.of());

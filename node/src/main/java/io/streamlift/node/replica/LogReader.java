@@ -1,10 +1,10 @@
 package io.streamlift.node.replica;
 
-import io.streamlift.node.log.LoggedErasures;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.LogSlice;
+import io.streamlift.node.log.LoggedErasures;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.log.Run;
 import io.streamlift.node.log.Runs;
@@ -206,13 +206,15 @@ public final class LogReader {
         if (last != null
                 && last.log() == log
                 && last.committed() == log.committed().position()
-&& last.from() == from
+                && last.from() == from
                 && last.toExclusive() == toExclusive
                 && last.events().sizeBytes() <= maxBytes) {
             return last.events();
         }
         EventBlock events = log.events(from, toExclusive, backward, maxBytes);
-        lastCopied = events.count() == toExclusive - from ? new Copied(log, log.committed().position(), from, toExclusive, events) : null;
+        lastCopied = events.count() == toExclusive - from
+                ? new Copied(log, log.committed().position(), from, toExclusive, events)
+                : null;
         return events;
     }
 
@@ -394,13 +396,17 @@ public final class LogReader {
                 }
                 replica.pins++;
                 LoggedErasures erasures = log.committedErasures();
-storage.readHistory(replica.stream(), position, position + 1, false, 1, true, chunks -> {
+                storage.readHistory(replica.stream(), position, position + 1, false, 1, true, chunks -> {
                     replica.pins--;
                     settle.accept(
                             chunks.isEmpty() ? 0 : chunks.getFirst().events().sizeBytes());
                     send.accept(
                             log == replica.log()
-                                    ? chunks.stream().limit(1).map(Run::of).map(erasures::mask).toList()
+                                    ? chunks.stream()
+                                            .limit(1)
+                                            .map(Run::of)
+                                            .map(erasures::mask)
+                                            .toList()
                                     : List.of());
                 });
             });
@@ -462,7 +468,7 @@ storage.readHistory(replica.stream(), position, position + 1, false, 1, true, ch
         StreamLog log = replica.log();
         replica.pins++;
         long read = background ? 0 : openReads.begin();
-LoggedErasures erasures = log.committedErasures();
+        LoggedErasures erasures = log.committedErasures();
         storage.readHistory(replica.stream(), from, toExclusive, backward, maxBytes, background, chunks -> {
             openReads.end(read);
             replica.pins--;

@@ -79,7 +79,9 @@ public final class Rows {
 
     /** Whether the row can take the events. One that holds too much is unfolded instead, and so comes to be sealed. Only a replica knows erasures. */
     public boolean hasRoomFor(int row, EventBlock events) {
-        return events.sizeBytes() <= MAX_APPEND_BYTES && !events.hasMarks() && table.get(row, Column.UNSEALED_BYTES) < Sealer.LARGE_BYTES;
+        return events.sizeBytes() <= MAX_APPEND_BYTES
+                && !events.hasMarks()
+                && table.get(row, Column.UNSEALED_BYTES) < Sealer.LARGE_BYTES;
     }
 
     /** Adds events that are born now to the end of the log, and raises the commit point as far as the log then goes. */

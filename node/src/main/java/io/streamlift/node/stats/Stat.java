@@ -58,6 +58,7 @@ public enum Stat {
     ROWS_SPLICED,
     REPLICAS_SCANNED,
     REPLICAS_TRIMMED,
+    WIPES,
     REPLICAS_DOUBTED,
     REPLICAS_PROVEN,
     IDS_LOADED,
@@ -90,7 +91,10 @@ public enum Stat {
     PEER_CUT(true),
     AGE_CLOCK_LAG_SECONDS(true),
     PEERS_TO_COMPARE(true),
-    UNPROVEN_REPLICAS(true);
+    UNPROVEN_REPLICAS(true),
+
+    /** How far the last complete wipe is beyond the time that it must be within. */
+    WIPE_OVERDUE_SECONDS(true);
 
     private final boolean gauge;
 

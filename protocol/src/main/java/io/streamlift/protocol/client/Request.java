@@ -1,9 +1,9 @@
 package io.streamlift.protocol.client;
 
-import io.streamlift.protocol.stream.Erasure;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.stream.Erasure;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.ImportedBirths;
 import io.streamlift.protocol.stream.StreamMetadata;
@@ -288,6 +288,13 @@ public sealed interface Request {
      * @param votersEpoch that of the voters by which it counts a majority
      */
     record SyncTokens(long id, int from, long version, int votersEpoch) implements Request {}
+
+    /**
+     * Asks this very node how long ago it began its last complete wipe. Answered at once by {@code Wiped}.
+     *
+     * @param maxAgeMillis if it was longer ago than this, the node begins another
+     */
+    record AskWiped(long id, long maxAgeMillis) implements Request {}
 
     /** Answered by {@code Pong}; shows that the node is alive. */
     record Ping(long id) implements Request {}

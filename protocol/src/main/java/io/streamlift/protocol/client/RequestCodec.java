@@ -43,6 +43,8 @@ final class RequestCodec {
     /** An append or an import with marked events. A node of an earlier release would store those without their marks, so it must not read this. */
     private static final int MARKED = 62;
 
+    private static final int ASK_WIPED = 63;
+
     private static final int INSIST = 1;
     private static final int HAS_POSITION = 2;
     private static final int BACKWARD = 4;
@@ -80,16 +82,19 @@ final class RequestCodec {
 
     static void write(Request request, WireWriter out) {
         if (request instanceof Request.Append append) {
-            int kind = append.events().hasMarks() ? MARKED : !append.births().isEmpty() ? IMPORT_WITH_BIRTHS : append.isImport() ? IMPORT : APPEND;
+            int kind = append.events().hasMarks()
+                    ? MARKED
+                    : !append.births().isEmpty() ? IMPORT_WITH_BIRTHS : append.isImport() ? IMPORT : APPEND;
             writeRouted(kind, append, 0, append.expected(), out);
             append.events().write(out);
             if (kind != APPEND) {
                 out.varint(append.importMillis());
             }
             if (kind == MARKED) {
-out.bool(!append.births().isEmpty());
-}
-if (!append.births().isEmpty()) { append.births().write(out);
+                out.bool(!append.births().isEmpty());
+            }
+            if (!append.births().isEmpty()) {
+                append.births().write(out);
             }
         } else if (request instanceof Request.Read read) {
             writeRouted(READ, read, read.backward() ? BACKWARD : 0, read.from(), out);
@@ -137,6 +142,9 @@ if (!append.births().isEmpty()) { append.births().write(out);
         } else if (request instanceof Request.ReadHeldEvents read) {
             writeHead(READ_HELD_EVENTS, read, out);
             out.varint(read.owner());
+        } else if (request instanceof Request.AskWiped ask) {
+            writeHead(ASK_WIPED, ask, out);
+            out.varint(ask.maxAgeMillis());
         } else if (request instanceof Request.Credit credit) {
             writeHead(CREDIT, credit, out);
             out.varint(credit.bytes());
@@ -165,8 +173,15 @@ if (!append.births().isEmpty()) { append.births().write(out);
         int kind = in.u8();
         long id = in.varlong();
         return switch (kind) {
-            case APPEND, IMPORT, IMPORT_WITH_BIRTHS, MARKED, READ, SUBSCRIBE, RETAIN, RETAIN_EXCLUSIVE, RETAIN_WITH_METADATA ->
-                readRouted(kind, id, in);
+            case APPEND,
+                    IMPORT,
+                    IMPORT_WITH_BIRTHS,
+                    MARKED,
+                    READ,
+                    SUBSCRIBE,
+                    RETAIN,
+                    RETAIN_EXCLUSIVE,
+                    RETAIN_WITH_METADATA -> readRouted(kind, id, in);
             case CREDIT -> {
                 byte[] name = in.bytes();
                 int bytes = in.varint();
@@ -182,6 +197,7 @@ if (!append.births().isEmpty()) { append.births().write(out);
             }
             case READ_HELD_EVENTS -> new Request.ReadHeldEvents(id, in.varint());
             case SYNC_TOKENS -> new Request.SyncTokens(id, in.varint(), in.varlong(), in.varint());
+            case ASK_WIPED -> new Request.AskWiped(id, in.varlong());
             case PING -> new Request.Ping(id);
             case DEADLINE -> new Request.Deadline(in.varlong());
             case FETCH_VIEW_SINCE -> new Request.FetchView(id, in.varlong());

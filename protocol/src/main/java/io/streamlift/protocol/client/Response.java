@@ -165,6 +165,17 @@ public sealed interface Response {
     record HeldEvents(long id, byte[] runs) implements Response {}
 
     /**
+     * How far a node has wiped its files (P11).
+     *
+     * @param ageMillis all that was erased, truncated or deleted longer ago than this has left them. It is {@link #NEVER} if nothing is known
+     * @param withinMillis the age that the node keeps below
+     * @param progress what the wipe under way is doing, or what kept the last from being complete; otherwise empty
+     */
+    record Wiped(long id, long ageMillis, long withinMillis, String progress) implements Response {
+        public static final long NEVER = Long.MAX_VALUE;
+    }
+
+    /**
      * Flow control, which answers no request: how many requests the connection may have unanswered from now on.
      *
      * @param subscriptions how many it may be opening, besides

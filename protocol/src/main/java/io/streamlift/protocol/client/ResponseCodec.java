@@ -39,6 +39,7 @@ final class ResponseCodec {
     private static final int VIEW_CHANGED = 36;
     private static final int SURVEYED = 44;
     private static final int TIMES = 48;
+    private static final int WIPED = 63;
 
     private static final ErrorCode[] CODES = ErrorCode.values();
 
@@ -110,6 +111,11 @@ final class ResponseCodec {
             if (part.notes().length > 0) {
                 out.bytes(part.notes());
             }
+        } else if (response instanceof Response.Wiped wiped) {
+            writeHead(WIPED, response, out);
+            out.varint(wiped.ageMillis());
+            out.varint(wiped.withinMillis());
+            out.string(wiped.progress());
         } else if (response instanceof Response.HeldEvents held) {
             writeHead(HELD_EVENTS, response, out);
             out.bytes(held.runs());
@@ -197,6 +203,7 @@ final class ResponseCodec {
                         in.bytes(),
                         EventBlock.read(in),
                         kind == COPY_PART ? new byte[0] : in.bytes());
+            case WIPED -> new Response.Wiped(id, in.varlong(), in.varlong(), in.string());
             case HELD_EVENTS -> new Response.HeldEvents(id, in.bytes());
             case RETAINED -> new Response.Retained(id, StreamRecord.read(in), in.varlong(), in.varlong(), in.bool());
             case SURVEYED ->

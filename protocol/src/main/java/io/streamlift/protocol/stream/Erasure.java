@@ -2,9 +2,10 @@ package io.streamlift.protocol.stream;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import java.util.UUID;
+
 /**
  * The event that erases others of its stream (P11). Its data is {@code {"positions":[17,20]}}, in rising order and with no blanks. Anyone
  * may append an event that looks so. It erases only if it also has the mark of {@link EventBlock}, which needs the right to erase.
@@ -35,15 +36,19 @@ public final class Erasure {
     /** The positions that the event lists, or none unless {@link #of} would give exactly that event. */
     public static long[] positionsIn(Event event) {
         String text = new String(event.data(), StandardCharsets.US_ASCII);
-        if (!event.type().equals(TYPE) || event.metadata().length > 0 || !text.startsWith(OPENING) || !text.endsWith(CLOSING)) {
+        if (!event.type().equals(TYPE)
+                || event.metadata().length > 0
+                || !text.startsWith(OPENING)
+                || !text.endsWith(CLOSING)) {
             return NONE;
         }
         try {
-            long[] positions = Arrays.stream(text.substring(OPENING.length(), text.length() - CLOSING.length()).split(",", -1))
+            long[] positions = Arrays.stream(text.substring(OPENING.length(), text.length() - CLOSING.length())
+                            .split(",", -1))
                     .mapToLong(Long::parseLong)
                     .toArray();
             return Arrays.equals(of(event.id(), positions).data(), event.data()) ? positions : NONE;
-        } catch (IllegalArgumentException _) {
+        } catch (IllegalArgumentException notAList) {
             return NONE;
         }
     }

@@ -1,6 +1,5 @@
 package io.streamlift.protocol.stream;
 
-import java.util.function.LongPredicate;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.protocol.wire.MalformedException;
@@ -14,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.LongPredicate;
 
 /**
  * Consecutive events in encoded form, which nodes store and ship without decoding.
@@ -94,7 +94,7 @@ public final class EventBlock {
         if (stored.kind() == StoredEvent.Kind.ERASURE) {
             block.mark(0);
         }
-        return stored.erased() ? block.erase(0, _ -> true) : block;
+        return stored.erased() ? block.erase(0, position -> true) : block;
     }
 
     /** Encodes an {@link Erasure} with its mark. */

@@ -1,7 +1,8 @@
 package io.streamlift.protocol.stream;
 
-import java.util.stream.LongStream;
 import java.util.List;
+import java.util.stream.LongStream;
+
 /** An event with the position and the time that the stream's leader gave it. */
 public record StoredEvent(long position, long timeMillis, Event event, Kind kind) {
     /** What an event has to do with erasing. No append can choose it. */
@@ -23,6 +24,8 @@ public record StoredEvent(long position, long timeMillis, Event event, Kind kind
 
     /** The positions that this event has erased, in rising order. There are none unless it is an erasure. */
     public List<Long> erases() {
-        return kind == Kind.ERASURE ? LongStream.of(Erasure.positionsIn(event)).boxed().toList() : List.of();
+        return kind == Kind.ERASURE
+                ? LongStream.of(Erasure.positionsIn(event)).boxed().toList()
+                : List.of();
     }
 }

@@ -45,7 +45,7 @@ final class Running implements Flusher.Listener {
                     flusher.consider();
                 });
         wipe = new Wipe(this, volume.folder(), settings.geometry(), workers);
-if (!room.isEnoughForAppends(0)) {
+        if (!room.isEnoughForAppends(0)) {
             makeRoom();
         }
         flusher.consider();

@@ -1,6 +1,5 @@
 package io.streamlift.storage.engine;
 
-import java.util.function.ToLongFunction;
 import static io.streamlift.protocol.Invariants.check;
 
 import io.streamlift.protocol.stream.StreamName;
@@ -24,6 +23,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's access. Its fields belong to the shard's loop. */
@@ -222,7 +222,8 @@ final class Shard implements ShardStorage {
 
     @Override
     public void wipe(ToLongFunction<SealedState> floorOf, long coversMillis, Consumer<Boolean> done) {
-        afterSealsDurable(() -> running.wipe.run(floorOf, coversMillis, wiped -> loop.execute(() -> done.accept(wiped))));
+        afterSealsDurable(
+                () -> running.wipe.run(floorOf, coversMillis, wiped -> loop.execute(() -> done.accept(wiped))));
     }
 
     @Override

@@ -1,19 +1,20 @@
 package io.streamlift.storage.engine;
 
-import io.streamlift.storage.NoRoomException;
-import java.util.function.Consumer;
-import io.streamlift.storage.SealedState;
-import java.util.function.ToLongFunction;
-import java.io.UncheckedIOException;
-import io.streamlift.storage.file.Checksums;
 import io.streamlift.protocol.wire.Bytes;
+import io.streamlift.storage.NoRoomException;
+import io.streamlift.storage.NodeStorage;
+import io.streamlift.storage.SealedState;
+import io.streamlift.storage.ShardStorage;
+import io.streamlift.storage.file.Checksums;
+import io.streamlift.storage.file.Folder;
 import io.streamlift.storage.journal.Geometry;
 import io.streamlift.storage.task.Lane;
-import io.streamlift.storage.file.Folder;
-import io.streamlift.storage.NodeStorage;
-import io.streamlift.storage.ShardStorage;
-import org.slf4j.LoggerFactory;
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Takes all that has been erased, truncated, dropped or replaced out of every file, as {@link ShardStorage#wipe} describes. The journal comes
  * first: it is padded past the segments that it has, and the spill that frees those also rewrites what this node holds as a witness.
@@ -47,7 +48,8 @@ final class Wipe {
     static long load(Folder folder) {
         try {
             byte[] bytes = folder.list().contains(FILE) ? folder.read(FILE, FILE_BYTES) : new byte[0];
-            boolean intact = bytes.length == FILE_BYTES && Bytes.getInt(bytes, Long.BYTES) == Checksums.of(bytes, 0, Long.BYTES);
+            boolean intact =
+                    bytes.length == FILE_BYTES && Bytes.getInt(bytes, Long.BYTES) == Checksums.of(bytes, 0, Long.BYTES);
             return intact ? Bytes.getLong(bytes, 0) : 0;
         } catch (UncheckedIOException e) {
             LOG.warn("The time of the last wipe cannot be read: {}", e.toString());
@@ -58,12 +60,14 @@ final class Wipe {
     /** The seals that it is to cover must be durable. */
     void run(ToLongFunction<SealedState> floorOf, long coversMillis, Consumer<Boolean> done) {
         running.journal.beginWipe();
-        pad(() -> lane.until(running.journal::isWiped, () -> running.upkeep.wipe(floorOf, wiped -> {
-            if (wiped && coversMillis > 0) {
-                save(coversMillis);
-            }
-            done.accept(wiped);
-        })));
+        pad(() -> lane.until(
+                running.journal::isWiped,
+                () -> running.upkeep.wipe(floorOf, wiped -> {
+                    if (wiped && coversMillis > 0) {
+                        save(coversMillis);
+                    }
+                    done.accept(wiped);
+                })));
     }
 
     /** It ends with a batch beyond the stale segments, whose release is what lets a quiet journal go. */

@@ -2,19 +2,20 @@ package io.streamlift.storage.sealed;
 
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.Chunk;
-import io.streamlift.storage.table.Kind;
 import io.streamlift.storage.table.Entry;
-import io.streamlift.storage.table.RunCursor;
-import io.streamlift.storage.table.RangeTombstone;
+import io.streamlift.storage.table.Kind;
 import io.streamlift.storage.table.NameFilter;
+import io.streamlift.storage.table.RangeTombstone;
+import io.streamlift.storage.table.RunCursor;
 import io.streamlift.storage.table.SortedRun;
 import java.nio.ByteBuffer;
-import java.security.NoSuchAlgorithmException;
 import java.security.MessageDigest;
-import java.util.HashSet;
-import java.util.Set;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+
 /**
  * The tombstones of erased events (P11). The store finds the erasures among the chunks that it is given, and masks what it reads by the
  * tombstones of <b>all</b> layers. So a mend from a peer that had yet to learn of an erasure brings nothing back.
@@ -79,7 +80,8 @@ public final class Erasures {
     /** Takes consecutive chunks of the stream, and gives them without the content of erased events. */
     static List<Chunk> mask(Layers layers, StreamName stream, List<Chunk> chunks) {
         List<SortedRun> runs = chunks.isEmpty() ? List.of() : runsOf(layers.history(), stream.utf8());
-        if (chunks.isEmpty() || (runs.isEmpty() && layers.buffers().stream().noneMatch(buffer -> buffer.erases(stream)))) {
+        if (chunks.isEmpty()
+                || (runs.isEmpty() && layers.buffers().stream().noneMatch(buffer -> buffer.erases(stream)))) {
             return chunks;
         }
         long from = chunks.getFirst().firstPosition();
@@ -96,6 +98,8 @@ public final class Erasures {
             cut = added == null ? cut : cut.and(added.cut());
         }
         collect(runs, stream.utf8(), cut, from, toExclusive, erased);
-        return erased.isEmpty() ? chunks : chunks.stream().map(chunk -> chunk.erase(erased::contains)).toList();
+        return erased.isEmpty()
+                ? chunks
+                : chunks.stream().map(chunk -> chunk.erase(erased::contains)).toList();
     }
 }

@@ -36,7 +36,8 @@ public final class History {
 
     /** As {@link ShardStorage#readHistory}. */
     public List<Chunk> read(StreamName stream, long from, long toExclusive, boolean backward, int maxBytes) {
-        return store.read(layers -> Erasures.mask(layers, stream, read(layers, stream, from, toExclusive, backward, maxBytes)));
+        return store.read(
+                layers -> Erasures.mask(layers, stream, read(layers, stream, from, toExclusive, backward, maxBytes)));
     }
 
     /** As {@link ShardStorage#readIds}. Stored ids only save work: where they are missing, the chunks have them too. */

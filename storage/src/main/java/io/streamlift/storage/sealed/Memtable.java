@@ -1,19 +1,19 @@
 package io.streamlift.storage.sealed;
 
 import io.streamlift.protocol.stream.EventBlock;
-import io.streamlift.storage.Chunk;
-import java.util.Collection;
-import java.util.TreeSet;
-import java.util.NavigableSet;
-import java.util.HashMap;
-import java.util.Map;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.storage.Chunk;
 import io.streamlift.storage.Seal;
 import io.streamlift.storage.table.RangeTombstone;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

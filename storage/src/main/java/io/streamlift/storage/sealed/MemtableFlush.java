@@ -1,18 +1,18 @@
 package io.streamlift.storage.sealed;
 
-import io.streamlift.storage.table.RangeTombstone;
-import java.util.Collection;
-import java.util.Arrays;
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import io.streamlift.protocol.Limits;
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.CompressedBlock;
 import io.streamlift.storage.table.Kind;
+import io.streamlift.storage.table.RangeTombstone;
 import io.streamlift.storage.table.RunWriter;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -113,7 +113,9 @@ public final class MemtableFlush {
             } else if (!tombstones.isEmpty()) {
                 var next = tombstones.pollFirstEntry();
                 next.getValue().cut().writeTo(history, next.getKey());
-                next.getValue().positions().forEach(position -> history.add(next.getKey(), Kind.CHUNK, false, position + 1, 1));
+                next.getValue()
+                        .positions()
+                        .forEach(position -> history.add(next.getKey(), Kind.CHUNK, false, position + 1, 1));
             } else {
                 return false;
             }
@@ -126,7 +128,7 @@ public final class MemtableFlush {
             states.add(name, Kind.STATE, latest.unsettled(), 0, 0, latest.bytes(), latest.at(), latest.sizeBytes());
             Memtable.Added added = buffer.added(stream);
             added.cut().writeTo(history, name);
- noteTombstones(added.cut());
+            noteTombstones(added.cut());
             chunks = added.chunks();
             nextChunk = 0;
             long bytes = 0;
@@ -142,7 +144,8 @@ public final class MemtableFlush {
         private void noteTombstones(RangeTombstone cut) {
             Collection<Long> positions = buffer.erased(name);
             boolean cutsOlder = !cut.equals(RangeTombstone.NONE)
-                    && store.read(layers -> !Erasures.runsOf(layers.history(), name).isEmpty());
+                    && store.read(
+                            layers -> !Erasures.runsOf(layers.history(), name).isEmpty());
             if (cutsOlder || !positions.isEmpty()) {
                 tombstones.put(Erasures.nameOf(name), new Tombstones(cutsOlder ? cut : RangeTombstone.NONE, positions));
             }

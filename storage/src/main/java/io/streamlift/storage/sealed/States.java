@@ -41,6 +41,11 @@ public final class States {
         return store.<byte @Nullable []>read(layers -> load(layers, stream, Integer.MAX_VALUE));
     }
 
+    /** The newest state that would survive a crash. It is no older than any run of history that the caller has seen. */
+    public byte @Nullable [] loadDurable(StreamName stream) {
+        return store.<byte @Nullable []>read(_ -> load(new Layers(List.of(), store.runs(Tree.STATES), List.of()), stream, Integer.MAX_VALUE));
+    }
+
     /** For a salvage, when the newest state is damaged: the newest in any run that is not. A node must never act on it. */
     public byte @Nullable [] loadOlder(StreamName stream) {
         return store.<byte @Nullable []>read(layers -> {

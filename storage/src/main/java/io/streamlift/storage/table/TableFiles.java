@@ -1,6 +1,5 @@
 package io.streamlift.storage.table;
 
-import java.util.function.BooleanSupplier;
 import static io.streamlift.protocol.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -113,7 +113,7 @@ public final class TableFiles implements AutoCloseable {
         folder.delete(name);
         synchronized (this) {
             doomed.remove();
-deletedFiles++;
+            deletedFiles++;
         }
         return true;
     }

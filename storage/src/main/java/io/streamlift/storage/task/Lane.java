@@ -1,10 +1,10 @@
 package io.streamlift.storage.task;
 
-import java.util.function.BooleanSupplier;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 
 /** Runs tasks one at a time and in order, on an executor that promises neither. What only they touch needs no lock. */
 public final class Lane implements Executor {

@@ -73,7 +73,8 @@ final class Compaction {
             @Nullable Table onlyTable,
             long nowMillis,
             Findings findings,
-            LeftOut leftOut, @Nullable Remnants remnants) {
+            LeftOut leftOut,
+            @Nullable Remnants remnants) {
         this.store = store;
         this.tree = tree;
         this.inputs = onlyTable == null

@@ -1,6 +1,5 @@
 package io.streamlift.storage.upkeep;
 
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.storage.sealed.SealedStore;
@@ -19,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,7 +139,9 @@ final class Compactor {
     /** The number of the last job that has merged all the runs there were. */
     private long lastOfAllRuns;
 
-    private Supplier<@Nullable Remnants> remnants = () -> null;
+    /** Null unless the tree is being wiped. */
+    private @Nullable Supplier<Remnants> remnants;
+
     private boolean wantsOneRun;
     private boolean wantsFewRuns;
     private boolean running;
@@ -263,7 +265,7 @@ final class Compactor {
     }
 
     /** From now on, all that is written is without its remnants. The merges under way have copied some, so they begin again. */
-    void beginWiping(Supplier<@Nullable Remnants> finder) {
+    void beginWiping(Supplier<Remnants> finder) {
         remnants = finder;
         List<Job> abandoned = List.copyOf(jobs);
         jobs.clear();
@@ -273,7 +275,7 @@ final class Compactor {
     }
 
     void endWiping() {
-        remnants = () -> null;
+        remnants = null;
     }
 
     /** Whether the table has a chunk that cannot be read, and so cannot be rewritten. */
@@ -319,8 +321,8 @@ final class Compactor {
             boolean finished = job.merge.step(job.urgency());
             writtenBytes.addAndGet(job.merge.writtenBytes() - before);
             if (finished) {
-lastOfAllRuns = job.takesAllRuns ? job.number : lastOfAllRuns;
-plan();
+                lastOfAllRuns = job.takesAllRuns ? job.number : lastOfAllRuns;
+                plan();
                 listener.merged(store.spillsWithCuts() == job.cutsAtStart ? Listener.NONE : job.cutsAtStart);
             } else if (job.merge.obstacle() != null) {
                 goRound(job.merge, requireNonNull(job.merge.obstacle()));
@@ -468,7 +470,18 @@ plan();
         long roomBytes = onlyTable == null ? Compaction.roomFor(inputs, store.sizes()) : 0;
         var leftOut = new LeftOut(() -> jobs.stream().map(job -> job.leftOut));
         jobs.add(new Job(
-                new Compaction(store, tree, inputs, onlyTable, clock.millis(), findings, leftOut, remnants.get()), roomBytes, leftOut));
-jobs.getLast().takesAllRuns = onlyTable == null && inputs.size() == store.runs(tree).size();
+                new Compaction(
+                        store,
+                        tree,
+                        inputs,
+                        onlyTable,
+                        clock.millis(),
+                        findings,
+                        leftOut,
+                        remnants == null ? null : remnants.get()),
+                roomBytes,
+                leftOut));
+        jobs.getLast().takesAllRuns =
+                onlyTable == null && inputs.size() == store.runs(tree).size();
     }
 }

@@ -1,8 +1,7 @@
 package io.streamlift.storage.upkeep;
 
-import io.streamlift.storage.sealed.ChunkFormat;
 import io.streamlift.storage.Chunk;
-import java.util.function.LongPredicate;
+import io.streamlift.storage.sealed.ChunkFormat;
 import io.streamlift.storage.sealed.ChunkIds;
 import io.streamlift.storage.sealed.History;
 import io.streamlift.storage.sealed.SealedStore;
@@ -15,6 +14,7 @@ import io.streamlift.storage.table.RunWriter;
 import io.streamlift.storage.table.SortedRun;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +38,6 @@ final class HistoryFilter implements CompactionFilter {
     /** Null unless the store is being wiped. */
     private final @Nullable Remnants remnants;
 
-
     private @Nullable Entry lastIntact;
 
     HistoryFilter(
@@ -47,9 +46,10 @@ final class HistoryFilter implements CompactionFilter {
             Supplier<NewerTombstones> newerCuts,
             long nowMillis,
             Findings findings,
-            LeftOut leftOut, @Nullable Remnants remnants) {
-this.remnants = remnants;
-this.leftOut = leftOut;
+            LeftOut leftOut,
+            @Nullable Remnants remnants) {
+        this.remnants = remnants;
+        this.leftOut = leftOut;
         this.store = store;
         this.nowMillis = nowMillis;
         this.findings = findings;

@@ -1,19 +1,20 @@
 package io.streamlift.storage.upkeep;
 
-import io.streamlift.storage.sealed.ChunkFormat;
 import io.streamlift.storage.Chunk;
+import io.streamlift.storage.sealed.ChunkFormat;
+import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.sealed.Tree;
 import io.streamlift.storage.table.Entry;
 import io.streamlift.storage.table.Table;
 import io.streamlift.storage.task.Lane;
-import io.streamlift.storage.sealed.SealedStore;
-import java.util.function.LongPredicate;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+
 /**
  * One pass that takes all that is deleted or erased out of the files of history. It reads the index of every table, and only those chunks
  * that may have {@link Remnants}, and has each table rewritten that needs it. A restart loses only the reading.
@@ -35,7 +36,13 @@ final class HistoryWipe {
     private boolean needsRewrite;
 
     /** {@code done} is told whether it has succeeded. It has not if damage keeps a table from being rewritten. */
-    HistoryWipe(SealedStore store, Compactor merger, Lane lane, long retryMillis, Supplier<Remnants> finder, Consumer<Boolean> done) {
+    HistoryWipe(
+            SealedStore store,
+            Compactor merger,
+            Lane lane,
+            long retryMillis,
+            Supplier<Remnants> finder,
+            Consumer<Boolean> done) {
         this.store = store;
         this.merger = merger;
         this.lane = lane;
@@ -46,7 +53,7 @@ final class HistoryWipe {
 
     /** A merge that replaces one of these tables leaves nothing in its output, and one that adopts a table leaves it among them. */
     void start() {
-        merger.beginWiping(finder::get);
+        merger.beginWiping(finder);
         store.runs(Tree.HISTORY).forEach(run -> unchecked.addAll(run.tables()));
         checkNext();
     }

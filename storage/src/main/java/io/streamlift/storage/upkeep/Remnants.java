@@ -1,23 +1,24 @@
 package io.streamlift.storage.upkeep;
 
+import io.streamlift.storage.SealedState;
+import io.streamlift.storage.sealed.Erasures;
+import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.sealed.States;
 import io.streamlift.storage.sealed.Tree;
-import io.streamlift.storage.sealed.Erasures;
-import io.streamlift.storage.table.Kind;
 import io.streamlift.storage.table.Entry;
+import io.streamlift.storage.table.Kind;
 import io.streamlift.storage.table.RangeTombstone;
-import io.streamlift.storage.table.Table;
 import io.streamlift.storage.table.SortedRun;
-import io.streamlift.storage.SealedState;
-import io.streamlift.storage.sealed.SealedStore;
-import org.jspecify.annotations.Nullable;
+import io.streamlift.storage.table.Table;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Finds what a wipe must take out of the chunks that stay: erased events, and those that a truncation has left at the start of a chunk. It
  * belongs to the lane of the history, and is quickest if it is shown the chunks in the order of a run.
@@ -68,7 +69,8 @@ final class Remnants {
         if (changed || entry.compareName(name) != 0) {
             name = entry.name();
             erasing = Erasures.runsOf(runs, name);
-            byte[] state = new States(store).load(entry.stream());
+            // A crash would take a later floor back, and could not take back what was blanked below it.
+byte[] state = new States(store).loadDurable(entry.stream());
             floor = state == null ? 0 : floorOf.applyAsLong(new SealedState(entry.stream(), state));
             cuts.clear();
         }
@@ -81,6 +83,9 @@ final class Remnants {
     }
 
     private SortedRun holderOf(Table table) {
-        return runs.stream().filter(run -> run.tables().contains(table)).findFirst().orElseThrow();
+        return runs.stream()
+                .filter(run -> run.tables().contains(table))
+                .findFirst()
+                .orElseThrow();
     }
 }

@@ -1,8 +1,7 @@
 package io.streamlift.storage.upkeep;
 
-import io.streamlift.storage.SealedState;
-import java.util.function.ToLongFunction;
 import io.streamlift.storage.DamagedRange;
+import io.streamlift.storage.SealedState;
 import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.sealed.Tree;
 import io.streamlift.storage.table.Table;
@@ -12,12 +11,13 @@ import java.time.InstantSource;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 
 /** The way in. Any thread may call it, and nothing blocks. */
 public final class Upkeep {
     private final SealedStore store;
-private final long reclaimMillis;
-private final Lane stateLane;
+    private final long reclaimMillis;
+    private final Lane stateLane;
     private final Lane historyLane;
     private final Findings findings;
     private final Compactor stateMerger;
@@ -58,8 +58,8 @@ private final Lane stateLane;
             LongSupplier spareBytes,
             Runnable afterMerge) {
         this.store = store;
-reclaimMillis = times.reclaimMillis();
-this.afterMerge = afterMerge;
+        reclaimMillis = times.reclaimMillis();
+        this.afterMerge = afterMerge;
         afterImportMillis = times.reclaimMillis() / 3;
         stateLane = new Lane(executor, scheduler);
         historyLane = new Lane(executor, scheduler);
@@ -121,7 +121,8 @@ this.afterMerge = afterMerge;
      * @param done told on a worker whether it has succeeded. It has not if damage keeps a table from being rewritten
      */
     public void wipe(ToLongFunction<SealedState> floorOf, Consumer<Boolean> done) {
-        var history = new HistoryWipe(store, historyMerger, historyLane, reclaimMillis, () -> new Remnants(store, floorOf), done);
+        var history = new HistoryWipe(
+                store, historyMerger, historyLane, reclaimMillis, () -> new Remnants(store, floorOf), done);
         stateLane.execute(() -> {
             long mark = stateMerger.mark();
             stateLane.until(() -> stateMerger.mergeAllUnlessDoneSince(mark), () -> {

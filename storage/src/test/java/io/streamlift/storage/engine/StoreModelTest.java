@@ -2,6 +2,10 @@ package io.streamlift.storage.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.stream.Erasure;
+import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.storage.Chunk;
@@ -14,6 +18,7 @@ import io.streamlift.storage.ShuffledTasks;
 import io.streamlift.storage.Stored;
 import io.streamlift.storage.memory.MemoryDisk;
 import io.streamlift.storage.sealed.SealedStore;
+import io.streamlift.storage.sealed.StoredBytes;
 import io.streamlift.storage.sealed.Tree;
 import io.streamlift.storage.table.Entry;
 import io.streamlift.storage.table.Kind;
@@ -25,12 +30,15 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -105,8 +113,44 @@ class StoreModelTest {
         }
     }
 
-    /** Its state is the number of the last call that sealed it. */
-    private record Replica(int call, boolean unsettled, long end, List<Chunk> chunks) {}
+    /** Mends bring erased events back unmasked, and wipes run among the merges. After each, no file may hold what had gone before it. */
+    @Test
+    void andOneWhoseEventsAreErasedAndWiped() {
+        int wipes = 0;
+        for (int seed = 0; seed < SEEDS; seed++) {
+            try {
+                Run run = new Run(seed);
+                run.erases = true;
+                run.compresses = seed % 3 == 0;
+                run.longStreams = seed % 2 == 0;
+                run.misreads = seed % 8 == 0;
+                run.play();
+                wipes += run.wipes;
+            } catch (AssertionError | RuntimeException e) {
+                throw new AssertionError("seed " + seed, e);
+            }
+        }
+        assertThat(wipes).isGreaterThan(SEEDS);
+    }
+
+    /** Its state is the number of the last call that sealed it. Its chunks are as they were sealed. */
+    private record Replica(int call, boolean unsettled, long end, List<Chunk> chunks, long floor, Set<Long> erased) {
+        static final Replica BLANK = new Replica(0, false, 0, List.of(), 0, Set.of());
+
+        /** A wipe may or may not have blanked what lies below the floor. */
+        boolean shows(List<Chunk> read, long from, long to, boolean backward) {
+            return describe(masked(page(this, from, to, backward), at -> at < floor || erased.contains(at)))
+                    .equals(describe(masked(read, at -> at < floor)));
+        }
+
+        List<Chunk> live() {
+            return masked(chunks, at -> at < floor || erased.contains(at));
+        }
+
+        private static List<Chunk> masked(List<Chunk> chunks, LongPredicate positions) {
+            return chunks.stream().map(chunk -> chunk.erase(positions)).toList();
+        }
+    }
 
     private static final class Run {
         final Random random;
@@ -120,6 +164,16 @@ class StoreModelTest {
         boolean longStreams;
         boolean misreads;
         boolean compresses;
+        boolean erases;
+
+        final Marks marks = new Marks();
+        final Map<Integer, Long> stateMarks = new HashMap<>();
+        int wipes;
+        long journalled;
+
+        /** What the wipe under way must take out of the files, or null if there is none. */
+        @Nullable
+        Set<Long> wiping;
 
         Run(int seed) {
             random = new Random(new SplittableRandom(seed).nextLong());
@@ -159,6 +213,8 @@ class StoreModelTest {
             assertThat(found).isBetween(durable, models.size() - 1);
             models.subList(found + 1, models.size()).clear();
             applied = found;
+            journalled = 0;
+            wiping = null;
             storage.finishReplay();
 
             ShardStorage shard = storage.openShard(tasks.newLoop());
@@ -194,9 +250,69 @@ class StoreModelTest {
                     }
                     case 6 -> scan(shard);
                     case 7, 8, 9, 10, 11, 12 -> tasks.fireNextTimer();
+                    case 13 -> {
+                        if (erases && wiping == null && random.nextInt(10) == 0) {
+                            wipe(shard);
+                        }
+                        tasks.step();
+                    }
                     default -> tasks.step();
                 }
             }
+            for (int turns = erases ? random.nextInt(400) : 0;
+                    turns > 0 && wiping != null && failures.isEmpty();
+                    turns--) {
+                if (random.nextInt(4) == 0) {
+                    seal(shard);
+                }
+                tasks.runFor(random.nextInt(100));
+            }
+        }
+
+        void wipe(ShardStorage shard) {
+            Set<Long> gone = marks.all();
+            for (Replica replica : models.getLast().values()) {
+                gone.remove(stateMarks.get(replica.call()));
+                replica.live()
+                        .forEach(chunk -> gone.removeAll(Marks.in(chunk.events().bytes())));
+            }
+            wiping = gone;
+            shard.wipe(
+                    state -> models.get(callOf(state.state()))
+                            .getOrDefault(state.stream(), Replica.BLANK)
+                            .floor(),
+                    1,
+                    wiped -> {
+                        wiping = null;
+                        assertThat(wiped || misreads).isTrue();
+                        if (wiped) {
+                            wipes++;
+                            readWell();
+                            StoredBytes.forEach(
+                                    disk.folder().copy(),
+                                    (file, bytes) -> assertThat(
+                                                    Marks.in(bytes).stream().filter(gone::contains))
+                                            .as(file)
+                                            .isEmpty());
+                        }
+                    });
+        }
+
+        /** The same positions, with a mark in each event and now and then an erasure. */
+        Chunk withErasures(Chunk chunk) {
+            List<EventBlock> events = new ArrayList<>();
+            for (StoredEvent stored : chunk.events().toEvents(chunk.firstPosition())) {
+                Event event = stored.event();
+                events.add(
+                        stored.position() > 0 && random.nextInt(5) == 0
+                                ? EventBlock.erasing(Erasure.of(
+                                        event.id(),
+                                        random.longs(1 + random.nextInt(6), 0, stored.position())
+                                                .toArray()))
+                                : EventBlock.of(
+                                        List.of(new Event(event.id(), "t", marks.next(), event.data(), false))));
+            }
+            return new Chunk(chunk.firstPosition(), chunk.label(), EventBlock.concat(events));
         }
 
         /** Hits one stored chunk, or all the copies of it. */
@@ -237,8 +353,7 @@ class StoreModelTest {
                         false,
                         chunks -> assertThat(replicas)
                                 .as("%s at %d gave %s", stream, from, describe(chunks))
-                                .anyMatch(replica -> describe(page(replica, from, from + 1, false))
-                                        .equals(describe(chunks))));
+                                .anyMatch(replica -> replica.shows(chunks, from, from + 1, false)));
             }
         }
 
@@ -247,8 +362,16 @@ class StoreModelTest {
                 return;
             }
             int call = models.size();
-            byte[] state =
-                    ByteBuffer.allocate(4 + random.nextInt(90)).putInt(call).array();
+            byte[] mark = erases ? marks.next() : new byte[0];
+            byte[] state = ByteBuffer.allocate(4 + mark.length + random.nextInt(90))
+                    .putInt(call)
+                    .put(mark)
+                    .array();
+            if (erases) {
+                stateMarks.put(call, Marks.in(mark).iterator().next());
+                shard.journal(marks.next(), _ -> {});
+                journalled++;
+            }
             Map<StreamName, Replica> model = new HashMap<>(models.getLast());
             List<Seal> seals = new ArrayList<>();
             for (int i = random.nextInt(5); i >= 0; i--) {
@@ -276,10 +399,15 @@ class StoreModelTest {
                     if (compresses && random.nextInt(5) > 0) {
                         added.add(Samples.compressible(added.removeLast()));
                     }
+                    if (erases) {
+                        added.add(withErasures(added.removeLast()));
+                    }
                     end = added.getLast().endPosition();
                 }
                 long floor = random.nextInt(12) == 0 ? random.nextLong(end + 1) : 0;
-                int mendFrom = misreads && !kept.isEmpty() && random.nextInt(3) == 0 ? random.nextInt(kept.size()) : -1;
+                int mendFrom = (misreads || erases) && !kept.isEmpty() && random.nextInt(3) == 0
+                        ? random.nextInt(kept.size())
+                        : -1;
                 List<Chunk> mends = mendFrom < 0
                         ? List.of()
                         : List.copyOf(kept.subList(mendFrom, Math.min(kept.size(), mendFrom + 4)));
@@ -287,10 +415,20 @@ class StoreModelTest {
                 added.addAll(0, mends);
                 kept.removeIf(chunk -> chunk.endPosition() <= floor);
                 seals.add(new Seal(stream, state, discardAbove, floor, added, random.nextInt(4) == 0));
-                model.put(stream, new Replica(call, seals.getLast().unsettled(), end, kept));
+                Replica last = before == null ? Replica.BLANK : before;
+                Set<Long> erased = new HashSet<>(last.erased());
+                erased.removeIf(position -> position >= discardAbove);
+                for (Chunk chunk : added) {
+                    chunk.events().toEvents(chunk.firstPosition()).forEach(event -> erased.addAll(event.erases()));
+                    if (wiping != null) {
+                        wiping.removeAll(Marks.in(chunk.events().bytes()));
+                    }
+                }
+                long firstKept = erases ? Math.max(floor, Math.min(last.floor(), discardAbove)) : 0;
+                model.put(stream, new Replica(call, seals.getLast().unsettled(), end, kept, firstKept, erased));
             }
             models.add(model);
-            shard.seal(seals, 0, () -> applied = call);
+            shard.seal(seals, journalled, () -> applied = call);
         }
 
         void read(ShardStorage shard, StreamName stream) {
@@ -322,8 +460,7 @@ class StoreModelTest {
                     false,
                     chunks -> assertThat(possible(since, stream))
                             .as("%s from %d to %d gave %s", stream, from, to, describe(chunks))
-                            .anyMatch(replica ->
-                                    describe(page(replica, from, to, backward)).equals(describe(chunks))));
+                            .anyMatch(replica -> replica.shows(chunks, from, to, backward)));
             shard.readIds(
                     stream,
                     0,
@@ -372,7 +509,7 @@ class StoreModelTest {
 
         List<Replica> possible(int since, StreamName stream) {
             return models.subList(since, models.size()).stream()
-                    .map(model -> model.getOrDefault(stream, new Replica(0, false, 0, List.of())))
+                    .map(model -> model.getOrDefault(stream, Replica.BLANK))
                     .toList();
         }
     }

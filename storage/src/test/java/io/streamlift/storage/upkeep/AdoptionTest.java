@@ -115,7 +115,8 @@ class AdoptionTest {
                 null,
                 Samples.NOW_MILLIS,
                 findings,
-                new LeftOut(Stream::empty));
+                new LeftOut(Stream::empty),
+                null);
     }
 
     private static void finish(Compaction merge, Runnable afterEachStep) {

@@ -439,7 +439,8 @@ class UpkeepTest {
         seal(Samples.adding(STREAM, chunks(400, 600)));
         List<SortedRun> inputs = store.runs(Tree.HISTORY).subList(0, 4);
         var findings = new Findings(store, new Lane(tasks, tasks), A_SCRUB_MILLIS);
-        var merge = new Compaction(store, Tree.HISTORY, inputs, null, nowMillis, findings, new LeftOut(Stream::empty));
+        var merge = new Compaction(
+                store, Tree.HISTORY, inputs, null, nowMillis, findings, new LeftOut(Stream::empty), null);
 
         for (boolean finished = false; !finished; ) {
             finished = merge.step(0);
@@ -482,7 +483,7 @@ class UpkeepTest {
         Entry first = Stored.entries(inputs).getFirst();
         folder.misread(first.table().toString(), first.offset(), 3);
         var findings = new Findings(store, new Lane(tasks, tasks), A_SCRUB_MILLIS);
-        return new Compaction(store, Tree.HISTORY, inputs, null, nowMillis, findings, leftOut);
+        return new Compaction(store, Tree.HISTORY, inputs, null, nowMillis, findings, leftOut, null);
     }
 
     /** No table holds that stream alone, so none can be freed before the merge has been through all of it. */

@@ -2,6 +2,7 @@ package io.streamlift.sim.check;
 
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.EventBlock;
 import java.util.List;
 
 /** One batch that a writer wants stored, over all the calls that it makes with the same event ids. */
@@ -10,6 +11,10 @@ public final class Append {
 
     final List<Event> events;
     final long expected;
+
+    /** The positions that it erases, if it is an erasure. */
+    long[] erases = {};
+
     /** What the stream was known to hold before the first call, less any loss since. */
     long endBefore;
 
@@ -43,6 +48,14 @@ public final class Append {
 
     public List<Event> events() {
         return events;
+    }
+
+    public boolean isErasure() {
+        return erases.length > 0;
+    }
+
+    public EventBlock encode() {
+        return isErasure() ? EventBlock.erasing(events.getFirst()) : EventBlock.of(events);
     }
 
     public long expected() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.FormatMethod;
 import com.google.errorprone.annotations.FormatString;
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.stream.Erasure;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
@@ -53,6 +54,7 @@ public final class StreamHistory {
     private final List<Duplicate> lateDuplicates = new ArrayList<>();
     private final Timing timing;
     private final Keeping keeping;
+    private final Erasing erasing;
     private final WholeAppends whole;
     private long knownEnd;
 
@@ -69,11 +71,16 @@ public final class StreamHistory {
         this.name = name;
         this.timing = timing;
         this.keeping = new Keeping(world, this, timing);
+        this.erasing = new Erasing(world, this);
         this.whole = new WholeAppends(name);
     }
 
     public Keeping keeping() {
         return keeping;
+    }
+
+    public Erasing erasing() {
+        return erasing;
     }
 
     /** The stream certainly holds this many committed events. Pass it back as {@code endBefore} with the answer. */
@@ -87,6 +94,14 @@ public final class StreamHistory {
             written.put(events.get(index).id(), new Origin(append, index));
         }
         return append;
+    }
+
+    public Append prepareErasure(UUID id, long... positions) {
+        Event event = Erasure.of(id, positions);
+        Append erasure = prepare(List.of(event), Request.ANY_POSITION);
+        erasure.erases = Erasure.positionsIn(event);
+        erasing.asked(erasure);
+        return erasure;
     }
 
     /** A call begins. If it ends unknown, there is nothing more to report. */
@@ -214,11 +229,13 @@ public final class StreamHistory {
     /** Stops checking positions from {@code end} on, where answers from before and after a permitted loss will clash. */
     public void forgiveLossFrom(long end) {
         checkedBelow = Math.min(checkedBelow, end);
+        erasing.lostFrom(end);
     }
 
     /** A recovered copy may differ from what clients saw from here on, even among events that are gone. */
     public void divergesFrom(long position) {
         whole.lostFrom(position);
+        erasing.lostFrom(position);
         sequence.keySet().removeIf(each -> each >= position);
         times.keySet().removeIf(each -> each >= position);
     }
@@ -294,6 +311,10 @@ public final class StreamHistory {
         }
     }
 
+    boolean hasLateCalls() {
+        return written.values().stream().anyMatch(origin -> origin.append.calledLate);
+    }
+
     StreamName name() {
         return name;
     }
@@ -321,7 +342,7 @@ public final class StreamHistory {
                     stored.position(),
                     position);
             Origin origin = written.get(stored.event().id());
-            if (origin == null || !isSame(origin.event(), stored.event())) {
+            if (origin == null || !isAsWritten(origin, stored)) {
                 throw violation(promise, "nobody wrote the event shown at %d", position);
             }
             place(origin.append, position - origin.index);
@@ -342,7 +363,7 @@ public final class StreamHistory {
         }
         require(append.callsThatMayStore > 0, "P4", "%s is stored at %d, but was refused", append, first);
         require(
-                append.expected == Request.STREAM_EXISTS
+                (append.expected == Request.STREAM_EXISTS || append.isErasure())
                         ? first > append.truncatedBefore && !keeping.wasEmptiedAt(first)
                         : append.expected == Request.ANY_POSITION || append.expected == first,
                 "P3",
@@ -357,6 +378,7 @@ public final class StreamHistory {
                 first,
                 append.endBefore);
         append.placedNanos = world.nowNanos();
+        erasing.stored(append, first);
         if (isChecked(first + append.events.size() - 1)) {
             whole.placed(append, first);
         }
@@ -408,6 +430,15 @@ public final class StreamHistory {
 
     void saw(long end) {
         knownEnd = Math.max(knownEnd, end);
+    }
+
+    /** Whether an erased event may be so is for {@link Erasing} to say. */
+    private static boolean isAsWritten(Origin origin, StoredEvent stored) {
+        Event event = origin.event();
+        return (stored.kind() == StoredEvent.Kind.ERASURE) == origin.append.isErasure()
+                && isSame(
+                        stored.erased() ? new Event(event.id(), event.type(), new byte[0], new byte[0], false) : event,
+                        stored.event());
     }
 
     private static boolean isSame(Event one, Event other) {

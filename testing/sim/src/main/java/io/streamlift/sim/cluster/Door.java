@@ -77,7 +77,7 @@ public final class Door {
         CompletableFuture<Response> answer = new CompletableFuture<>();
         StreamHistory history = stream.history();
         Keeping.Outset outset = history.keeping().outset();
-        EventBlock events = EventBlock.of(append.events());
+        EventBlock events = append.encode();
         history.called(append);
         history.reachedANode(append.events().getFirst().id());
         ask(new Request.Append(ID, stream.name(), 0, insist, append.expected(), events), response -> {

@@ -53,12 +53,13 @@ final class Life implements Node.Listener {
         }
         String address = machine.address;
         NodeSettings settings = new NodeSettings(
-                machine.nodeName,
-                machine.hardware.zone(),
-                address,
-                "http://" + address,
-                machine.hardware.memoryBytes(),
-                machine.replacesLostDisk);
+                        machine.nodeName,
+                        machine.hardware.zone(),
+                        address,
+                        "http://" + address,
+                        machine.hardware.memoryBytes(),
+                        machine.replacesLostDisk)
+                .withWipeWithin(machine.wipeWithinMillis);
         storage = machine.disk().open(process, machine.clock, this::escaped);
         this.node = new Node(
                 machine.cluster.cachesAreFull() ? settings.withCacheBytes(0) : settings,

@@ -88,7 +88,7 @@ public final class SimClient {
     public void append(SimStream stream, Append append, Consumer<Outcome> done) {
         StreamHistory history = stream.history();
         Keeping.Outset outset = history.keeping().outset();
-        EventBlock events = EventBlock.of(append.events());
+        EventBlock events = append.encode();
         history.called(append);
         call(
                 stream,
@@ -105,6 +105,14 @@ public final class SimClient {
                             history.keeping().requireAlive(outset);
                             history.conflicted(append, outset.end(), conflict.nextPosition());
                             done.accept(Outcome.CONFLICT);
+                        }
+                        case Response.Failure failure
+                        when append.isErasure()
+                                && (failure.code() == ErrorCode.INVALID
+                                        || failure.code() == ErrorCode.NO_SUCH_STREAM) -> {
+                            history.erasing().refused(append, outset.end());
+                            history.refused(append);
+                            done.accept(Outcome.REFUSED);
                         }
                         default -> {
                             ErrorCode code = requireExcusable(stream, response);

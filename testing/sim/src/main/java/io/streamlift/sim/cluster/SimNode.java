@@ -2,6 +2,7 @@ package io.streamlift.sim.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.node.host.NodeSettings;
 import io.streamlift.node.peer.Connectivity;
 import io.streamlift.node.peer.PeerFrame;
 import io.streamlift.node.peer.PeerMessage;
@@ -48,6 +49,8 @@ public final class SimNode implements CopyHolder {
 
     /** As in a local cluster, unless a scenario has given the machine a volume to mount. */
     boolean replacesLostDisk = true;
+
+    long wipeWithinMillis = NodeSettings.DEFAULT_WIPE_WITHIN_MILLIS;
 
     /** The token of the data directory that last asked the registry to start. */
     @Nullable
@@ -387,6 +390,11 @@ public final class SimNode implements CopyHolder {
             disk.sealJournal();
             disk.files().replace("witnessed", witnessed);
         };
+    }
+
+    /** Its later starts have that {@code --wipe-within}. */
+    public void wipeWithin(Duration time) {
+        wipeWithinMillis = time.toMillis();
     }
 
     /** Its later starts are without {@code --replace-lost-disk}. */

@@ -302,6 +302,11 @@ public final class SimStream {
         return history.prepare(events, expected);
     }
 
+    /** Starts an erasure, and does not wait. */
+    public CompletableFuture<SimClient.Outcome> erase(long... positions) {
+        return send(history.prepareErasure(dice.uuid(), positions));
+    }
+
     /** Starts an append, and does not wait. */
     public CompletableFuture<SimClient.Outcome> append(String... texts) {
         return send(prepare(Request.ANY_POSITION, texts));

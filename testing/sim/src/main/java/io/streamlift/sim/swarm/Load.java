@@ -3,6 +3,7 @@ package io.streamlift.sim.swarm;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.sim.check.Append;
+import io.streamlift.sim.check.Erasing;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimTail;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 
 /**
  * The applications: writers that race and retry, readers and subscribers. Operations begin whether or not earlier ones
@@ -30,6 +32,7 @@ final class Load {
     private final List<SimStream> busy = new ArrayList<>();
     private final List<SimTail> tails = new ArrayList<>();
     private boolean storming;
+    private boolean marksPayloads;
     private int burstsLeft;
 
     Load(SimulatedCluster cluster, Mix mix) {
@@ -69,6 +72,11 @@ final class Load {
             }
         }
         world.runFor(Duration.ofMillis(100));
+    }
+
+    /** Gives every event data by which it can be found on a disk. */
+    void markPayloads() {
+        marksPayloads = true;
     }
 
     void beginStorm() {
@@ -135,7 +143,9 @@ final class Load {
         for (int i = 0; i < count; i++) {
             byte[] data = new byte[(int) dice.spread(1, maxBytes) - 1];
             Arrays.fill(data, (byte) dice.anyLong());
-            events.add(new Event(dice.uuid(), dice.chance(0.5) ? "" : "t", new byte[dice.between(0, 2)], data, false));
+            UUID id = dice.uuid();
+            data = marksPayloads ? Erasing.marked(id, data) : data;
+            events.add(new Event(id, dice.chance(0.5) ? "" : "t", new byte[dice.between(0, 2)], data, false));
         }
         Append append = stream.history().prepare(events, expected);
         if (storming && dice.chance(mix.doorShare())) {

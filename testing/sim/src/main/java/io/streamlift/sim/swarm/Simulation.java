@@ -80,6 +80,7 @@ public final class Simulation {
         Load load = new Load(cluster, mix);
         Nemesis nemesis = new Nemesis(cluster, mix, load);
         Deleter deleter = new Deleter(cluster, mix, load, seed);
+        Eraser eraser = new Eraser(cluster, mix, load, seed);
         Maintenance maintenance = new Maintenance(cluster, mix, load, operator.spare());
         Vouches vouches = new Vouches(cluster, mix, load, seed);
         load.preload();
@@ -88,6 +89,7 @@ public final class Simulation {
             operator.beginStorm();
             load.beginStorm();
             deleter.beginStorm();
+            eraser.beginStorm();
             nemesis.beginStorm();
             vouches.beginStorm();
             cluster.runFor(mix.storm());
@@ -95,6 +97,7 @@ public final class Simulation {
             nemesis.endStorm();
             load.endStorm();
             deleter.endStorm();
+            eraser.endStorm();
             maintenance.sometimes();
             operator.endStorm();
             cluster.healAndVerify();
@@ -106,6 +109,7 @@ public final class Simulation {
             cluster.world().note("seed", "storm " + storm);
             rageAndHeal.run();
             deleter.restSometimes();
+            eraser.wipeSometimes();
             // A recovery is left for the next storm to disturb, if there is one.
             if (operator.recoverSome() && storm == mix.storms()) {
                 cluster.healAndVerify();

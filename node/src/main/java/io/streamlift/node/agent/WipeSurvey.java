@@ -1,0 +1,153 @@
+package io.streamlift.node.agent;
+
+import io.streamlift.node.background.Trimmer;
+import io.streamlift.node.log.ReplicaState;
+import io.streamlift.node.loop.Countdown;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.shard.Shards;
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.storage.NodeStorage;
+import io.streamlift.storage.SealedState;
+import io.streamlift.storage.WitnessStatement;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Goes through a node's replicas once before a wipe. It trims those that are due, and waits for those that may hold what storage does not know
+ * to be gone, and for the events that the node holds as a witness.
+ */
+final class WipeSurvey {
+    private static final int PAGE = 512;
+    private static final long PAGE_PAUSE_MILLIS = 20;
+    private static final long LOOK_AGAIN_MILLIS = 1_000;
+    private static final int MAX_WAITING = 10_000;
+
+    interface Timer {
+        void after(long delayMillis, Runnable task);
+    }
+
+    interface Outcome {
+        /**
+         * The survey has ended.
+         *
+         * @param coveredMillis by the monotonic clock. An event that was deleted after this may have been kept for the sake of its id
+         * @param waiting what it has given up waiting for, if anything
+         */
+        void surveyed(long coveredMillis, @Nullable String waiting);
+    }
+
+    private final Shards shards;
+    private final ShardContext home;
+    private final NodeStorage storage;
+    private final Timer timer;
+    private final long beganMillis;
+    private final List<WitnessStatement> held;
+
+    /** Each with the reason. Only the first loop uses it. */
+    private final Map<StreamName, String> waiting = new LinkedHashMap<>();
+
+    private @Nullable String overflow;
+    private boolean keepsYoungEvents;
+
+    /** All replicas must just have been sealed. */
+    WipeSurvey(Shards shards, NodeStorage storage, Timer timer) {
+        this.shards = shards;
+        this.home = shards.home();
+        this.storage = storage;
+        this.timer = timer;
+        beganMillis = home.nowMillis();
+        held = storage.heldEvents();
+    }
+
+    void run(Outcome outcome) {
+        page(null, () -> await(home.nowMillis() + Wiper.PATIENCE_MILLIS, outcome));
+    }
+
+    private void page(@Nullable StreamName after, Runnable done) {
+        home.storage.scanStates(after, PAGE, states -> {
+            List<StreamName> open = states.stream()
+                    .map(each -> ReplicaState.of(each.stream(), each.state()))
+                    .filter(state -> Trimmer.storesGoneEvents(state)
+                            || Trimmer.isDue(state, home.clock)
+                            || awaited(state, 0) != null)
+                    .map(ReplicaState::stream)
+                    .toList();
+            StreamName resumeAfter = SealedState.resumeAfter(states, PAGE);
+            look(
+                    open,
+                    () -> timer.after(PAGE_PAUSE_MILLIS, resumeAfter == null ? done : () -> page(resumeAfter, done)));
+        });
+    }
+
+    private void await(long untilMillis, Outcome outcome) {
+        String reason =
+                waiting.isEmpty() ? stillHeld() : waiting.values().iterator().next();
+        if (reason != null && home.nowMillis() < untilMillis) {
+            List<StreamName> streams = List.copyOf(waiting.keySet());
+            waiting.clear();
+            timer.after(LOOK_AGAIN_MILLIS, () -> look(streams, () -> await(untilMillis, outcome)));
+        } else {
+            long keptMillis = keepsYoungEvents ? Limits.ID_MEMORY_MILLIS : 0;
+            outcome.surveyed(beganMillis - keptMillis, reason == null ? overflow : reason);
+        }
+    }
+
+    private void look(List<StreamName> streams, Runnable done) {
+        long agoMillis = home.nowMillis() - beganMillis;
+        shards.share(
+                streams,
+                stream -> stream,
+                (shard, share, shared) -> shard.trimmer().trim(share, () -> {
+                    Runnable one = Countdown.of(share.size(), shared);
+                    share.forEach(stream -> shard.context().cache.with(stream, replica -> {
+                        String reason = awaited(replica.state(), agoMillis);
+                        boolean young = Trimmer.storesGoneEvents(replica.state());
+                        home.host.execute(() -> note(stream, reason, young));
+                        one.run();
+                    }));
+                }),
+                done);
+    }
+
+    private void note(StreamName stream, @Nullable String reason, boolean young) {
+        if (reason == null) {
+            keepsYoungEvents |= young;
+        } else if (waiting.size() < MAX_WAITING) {
+            waiting.put(stream, reason);
+        } else {
+            overflow = reason;
+        }
+    }
+
+    /** Why the replica may hold events that were erased or deleted before the survey began, that long ago; or null. Any loop may ask. */
+    private @Nullable String awaited(ReplicaState state, long agoMillis) {
+        if (state.copyBytes() > 0
+                && (state.hasLeft() || !state.record().quorum().contains(home.self()))) {
+            return "its copy of " + state.stream() + " is on its way in or out";
+        }
+        if (state.log().hasUncommittedErasure()) {
+            return "it has yet to learn whether an erasure in " + state.stream() + " was committed";
+        }
+        return Trimmer.wasDue(state, home.clock, agoMillis)
+                ? "it has yet to free the deleted events of " + state.stream()
+                : null;
+    }
+
+    /** A loop's next statement takes the place of its last. */
+    private @Nullable String stillHeld() {
+        return storage.heldEvents().stream()
+                .filter(now -> held.stream()
+                        .anyMatch(then -> then.disk().node() == now.disk().node()
+                                && then.disk().boot() == now.disk().boot()
+                                && then.shard() == now.shard()
+                                && then.serial() == now.serial()))
+                .findFirst()
+                .map(now -> "as a witness it holds the last events of "
+                        + home.membership.names(NodeList.of(now.disk().node())))
+                .orElse(null);
+    }
+}

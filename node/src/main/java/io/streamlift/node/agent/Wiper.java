@@ -1,0 +1,178 @@
+package io.streamlift.node.agent;
+
+import io.streamlift.node.log.ReplicaState;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.shard.Shards;
+import io.streamlift.node.stats.Stat;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.Readiness;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.storage.NodeStorage;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * P11: takes what has been erased, truncated or deleted out of this node's files, in rounds. A round that is complete covers all that was
+ * answered before it began.
+ *
+ * <pre>
+ * begun -> the registry says that the node has caught up -> every replica has let go ({@link WipeSurvey}) -> sealed -> storage wiped
+ * </pre>
+ *
+ * A round that waits too long at either of the first two steps goes on without them, so one stuck stream keeps no other's bytes on the disk.
+ * It is then not complete. Rounds begin after a third of the time that is allowed, which leaves two thirds for a round and its repeats.
+ */
+final class Wiper {
+    private static final Logger LOG = LoggerFactory.getLogger(Wiper.class);
+
+    /** By then a leader has sealed a stream that this node lags in, found it in a sweep, and told the registry. */
+    private static final long LAG_SHOWS_MILLIS = 16_000;
+
+    private static final long ASK_AGAIN_MILLIS = 2_000;
+    static final long PATIENCE_MILLIS = 120_000;
+
+    /** The longest rest after a start, and the shortest between two rounds that an operator asks for. */
+    private static final long START_REST_MILLIS = 600_000;
+
+    private static final long LEAST_REST_MILLIS = 10_000;
+
+    private static final long NEVER = Long.MIN_VALUE;
+
+    private final Shards shards;
+    private final ShardContext home;
+    private final NodeStorage storage;
+    private final long withinMillis;
+    private final BooleanSupplier stopped;
+
+    // These go by the monotonic clock.
+    private final long startedMillis;
+    private long coveredMillis;
+    private long restUntilMillis;
+    private long beganMillis = NEVER;
+    private long endedMillis = NEVER;
+
+    private String progress = "";
+
+    /** Why the round under way, or else the last, is not complete. */
+    private @Nullable String obstacle;
+
+    Wiper(Shards shards, NodeStorage storage, long withinMillis, BooleanSupplier stopped) {
+        this.shards = shards;
+        this.home = shards.home();
+        this.storage = storage;
+        this.withinMillis = withinMillis;
+        this.stopped = stopped;
+        startedMillis = home.nowMillis();
+        restUntilMillis = startedMillis + Math.min(START_REST_MILLIS, withinMillis / 12);
+        long savedMillis = storage.wipedBeforeMillis();
+        long ageMillis = home.host.wallMillis() - savedMillis;
+        // A directory holds nothing before its first boot. A time that is yet to come shows only that a clock was
+        // wrong.
+        coveredMillis = home.membership.boot() == 1
+                ? startedMillis
+                : savedMillis > 0 && ageMillis >= 0 ? startedMillis - ageMillis : NEVER;
+    }
+
+    void tick() {
+        long known = coveredMillis == NEVER ? home.nowMillis() - startedMillis : ageMillis();
+        home.stats.set(Stat.WIPE_OVERDUE_SECONDS, Math.max(0, known - withinMillis) / 1000);
+        if (beganMillis == NEVER && ageMillis() >= withinMillis / 3 && home.nowMillis() >= restUntilMillis) {
+            begin();
+        }
+    }
+
+    Response.Wiped answer(Request.AskWiped question) {
+        if (beganMillis == NEVER
+                && ageMillis() > question.maxAgeMillis()
+                && home.nowMillis() >= endedMillis + LEAST_REST_MILLIS) {
+            begin();
+        }
+        return new Response.Wiped(question.id(), ageMillis(), withinMillis, obstacle == null ? progress : obstacle);
+    }
+
+    private long ageMillis() {
+        return coveredMillis == NEVER ? Response.Wiped.NEVER : home.nowMillis() - coveredMillis;
+    }
+
+    private void begin() {
+        beganMillis = home.nowMillis();
+        obstacle = null;
+        progress = "checking that it has caught up";
+        later(LAG_SHOWS_MILLIS, this::askRegistry);
+    }
+
+    /** A copy that it has yet to drop may not even know that it has left, and hears of no erasure. */
+    private void askRegistry() {
+        home.host.ask(new AdminRequest.Status(), reply -> {
+            ClusterStatus.NodeStatus own = reply instanceof RegistryReply.Cluster(var status)
+                    ? status.nodes().stream()
+                            .filter(node -> node.info().id() == home.self())
+                            .findFirst()
+                            .orElse(null)
+                    : null;
+            String lacking = own == null ? "the registry does not answer" : lacking(own);
+            if (lacking != null && home.nowMillis() - beganMillis < PATIENCE_MILLIS) {
+                progress = lacking;
+                later(ASK_AGAIN_MILLIS, this::askRegistry);
+            } else {
+                obstacle = lacking;
+                progress = "checking its replicas";
+                later(
+                        0,
+                        () -> shards.ask((shard, done) -> shard.context().sealer.sealAll(done), this::survey));
+            }
+        });
+    }
+
+    private static @Nullable String lacking(ClusterStatus.NodeStatus own) {
+        if (own.info().state() != NodeInfo.State.UP
+                || (own.readiness() != Readiness.READY && own.readiness() != Readiness.BACKLOGGED)) {
+            return "it may have missed changes, since it is not ready; see `streamlift cluster status`";
+        }
+        return own.toDrop() == 0 ? null : "it has yet to drop " + own.toDrop() + " copies of streams that have moved";
+    }
+
+    private void survey() {
+        new WipeSurvey(shards, storage, this::later).run((covered, waiting) -> {
+            obstacle = obstacle == null ? waiting : obstacle;
+            progress = "rewriting its files";
+            shards.ask(
+                    (shard, done) -> shard.context().sealer.sealAll(done), () -> wipe(Math.min(beganMillis, covered)));
+        });
+    }
+
+    private void wipe(long covered) {
+        boolean isNews = obstacle == null && covered > coveredMillis;
+        long wallMillis = isNews ? home.host.wallMillis() - (home.nowMillis() - covered) : 0;
+        home.storage.wipe(
+                each -> ReplicaState.of(each.stream(), each.state()).log().floor(), wallMillis, wiped -> {
+                    obstacle = wiped ? obstacle : "a damaged file cannot be rewritten until a peer has mended it";
+                    progress = covered < beganMillis
+                            ? "deleted events stay until they are four minutes old, so that retries are recognised"
+                            : "";
+                    if (obstacle == null) {
+                        coveredMillis = Math.max(coveredMillis, covered);
+                        home.stats.count(Stat.WIPES);
+                    } else {
+                        LOG.warn("Erased or deleted events may still be in this node's files: {}", obstacle);
+                    }
+                    beganMillis = NEVER;
+                    endedMillis = home.nowMillis();
+                    restUntilMillis = endedMillis + withinMillis / 12;
+                });
+    }
+
+    private void later(long delayMillis, Runnable step) {
+        home.host.schedule(delayMillis, () -> {
+            if (!stopped.getAsBoolean()) {
+                step.run();
+            }
+        });
+    }
+}
