@@ -43,7 +43,8 @@ public final class States {
 
     /** The newest state that would survive a crash. It is no older than any run of history that the caller has seen. */
     public byte @Nullable [] loadDurable(StreamName stream) {
-        return store.<byte @Nullable []>read(_ -> load(new Layers(List.of(), store.runs(Tree.STATES), List.of()), stream, Integer.MAX_VALUE));
+        return store.<byte @Nullable []>read(
+                _ -> load(new Layers(List.of(), store.runs(Tree.STATES), List.of()), stream, Integer.MAX_VALUE));
     }
 
     /** For a salvage, when the newest state is damaged: the newest in any run that is not. A node must never act on it. */

@@ -70,7 +70,7 @@ final class Remnants {
             name = entry.name();
             erasing = Erasures.runsOf(runs, name);
             // A crash would take a later floor back, and could not take back what was blanked below it.
-byte[] state = new States(store).loadDurable(entry.stream());
+            byte[] state = new States(store).loadDurable(entry.stream());
             floor = state == null ? 0 : floorOf.applyAsLong(new SealedState(entry.stream(), state));
             cuts.clear();
         }
