@@ -1,6 +1,5 @@
 package io.streamlift.sim.scenario;
 
-import io.streamlift.protocol.registry.AdminRequest;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ClusterVersion;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.sim.check.Append;
@@ -171,7 +171,8 @@ class ErasureTest {
 
     @Test
     void aMemberThatMissedAnErasureClaimsNoWipeUntilItHasCaughtUp() {
-cluster.registry().administer(new AdminRequest.SetGracePeriod(ofMinutes(60).toMillis()));
+        cluster.registry()
+                .administer(new AdminRequest.SetGracePeriod(ofMinutes(60).toMillis()));
         stream.moveAndAwaitSettled("a", "b", "c");
         appendMarked(2);
         cluster.runFor(TIME_TO_SEAL);
@@ -202,7 +203,7 @@ cluster.registry().administer(new AdminRequest.SetGracePeriod(ofMinutes(60).toMi
         cluster.runFor(TIME_TO_SEAL);
         erase(stream.history().knownEnd() - 1);
 
-cluster.runFor(ofMinutes(60));
+        cluster.runFor(ofMinutes(60));
 
         assertThat(Wiping.marksOn(a)).hasSize(1);
     }
