@@ -125,6 +125,36 @@ paths:
         "200": { $ref: "#/components/responses/Kept" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/streams/{name}/erase:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: erase
+      tags: [streams]
+      summary: Erase the data and metadata of single events, which keep their positions, ids, types and times.
+      description: >-
+        Needs the erase right. It appends an event of the type $erased, which lists the positions. If one of them is not
+        committed, the answer is 400 and nothing is erased. After any other error it may be sent again.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [positions]
+              properties:
+                positions: { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/Count" } }
+      responses:
+        "200":
+          description: No read or tail that begins from now on shows their content.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [position]
+                properties:
+                  position: { $ref: "#/components/schemas/Count", description: That of the event which records the erasure. }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/streams/{name}/truncate:
     parameters: [$ref: "#/components/parameters/Name"]
     post:
@@ -640,6 +670,8 @@ components:
         id: { $ref: "#/components/schemas/Id" }
         type: { type: string }
         time: { $ref: "#/components/schemas/Time", description: By the leader's clock. }
+        erased: { const: true, description: "If it has been erased. It then has no metadata, and data_base64 is empty." }
+        erasure: { const: true, description: "If it has erased the events whose positions its data lists. An append cannot set this." }
         data: { description: If it is JSON. }
         data_base64: { type: string, contentEncoding: base64, description: "If it is not, or if data differs from the bytes that were stored, as by a space." }
         metadata: { description: If there is any and it is JSON. }

@@ -127,9 +127,10 @@ public final class Import {
                                     ? "; renumber that stream's events from here on, so that they leave no gap"
                                     : "; each stream's events must come once, and oldest first"));
         }
-        EventBlock encoded = EventBlock.timed(event.event(), event.timeMillis());
+        EventBlock encoded = EventBlock.timed(event);
         if (!hasId) {
-            encoded = EventBlock.timed(withId(event.event(), idOf(pending, encoded)), event.timeMillis());
+            encoded = EventBlock.timed(new StoredEvent(
+                    event.position(), event.timeMillis(), withId(event.event(), idOf(pending, encoded)), event.kind()));
         }
         if (pending.events.isEmpty()) {
             batch.add(pending);

@@ -8,6 +8,7 @@ import io.streamlift.backup.format.SavedStream;
 import io.streamlift.backup.format.SegmentWriter;
 import io.streamlift.backup.run.Progress;
 import io.streamlift.client.StreamliftException;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ForcedRecovery;
@@ -16,9 +17,14 @@ import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.GoneIds;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,11 +83,10 @@ final class StreamBackup {
         if (listed.record().retention().deleted()) {
             return;
         }
-        if (full && !copyExtentsInto(segment)) {
-            dropExtents();
-        }
         try {
-            for (int attempt = 1; !tryToUpdate(stream, segment, progress); attempt++) {
+            for (int attempt = 1;
+                    !tryToUpdate(stream, segment, progress) || (full && !tryToOwnExtents(segment));
+                    attempt++) {
                 if (attempt == MAX_ATTEMPTS) {
                     throw new BackupException("it kept changing while it was read");
                 }
@@ -110,6 +115,15 @@ final class StreamBackup {
             // An extent that is damaged stays where it is, and a check names it.
             var _ = copyExtentsInto(segment);
         }
+    }
+
+    /** It comes after the update, which takes erased events out of the extents. */
+    private boolean tryToOwnExtents(SegmentWriter segment) {
+        boolean sound = copyExtentsInto(segment);
+        if (!sound) {
+            dropExtents();
+        }
+        return sound;
     }
 
     private boolean tryToUpdate(StreamSource stream, SegmentWriter segment, Progress progress) {
@@ -173,7 +187,16 @@ final class StreamBackup {
         if (cursor.isAtEnd()) {
             return true;
         }
+        Set<Extent> stale = new HashSet<>(before.extents());
         for (var page = cursor.next(); page.isPresent(); page = cursor.next()) {
+            if (cursor.position() > state.nextPosition()) {
+                // An erasure beyond the survey may be later than any reading so far.
+                stale.addAll(saved().extents());
+            }
+            // First, since a run that is killed must not leave the erasure to the next as one that it has dealt with.
+            if (!readErasedAfresh(page.get(), stale, stream, segment)) {
+                return false;
+            }
             add(segment.write(page.get().firstPosition(), page.get().events()));
             progress.copied(page.get().events());
         }
@@ -189,13 +212,53 @@ final class StreamBackup {
                 && (!cursor.hasSkipped() || after.epoch() == state.record().epoch());
     }
 
+    /**
+     * P11: replaces each stale extent that the page's erasures touch, and then no longer counts it as stale. Returns false if the stream has
+     * lost its beginning meanwhile.
+     */
+    private boolean readErasedAfresh(
+            Response.Page page, Set<Extent> stale, StreamSource stream, SegmentWriter segment) {
+        if (stale.isEmpty() || !page.events().hasMarks()) {
+            return true;
+        }
+        NavigableSet<Long> erased = page.events().toEvents(page.firstPosition()).stream()
+                .flatMap(event -> event.erases().stream())
+                .collect(Collectors.toCollection(TreeSet::new));
+        SavedStream before = saved();
+        for (Extent extent : before.extents()) {
+            if (!erased.subSet(extent.firstPosition(), extent.endPosition()).isEmpty() && stale.remove(extent)) {
+                List<Extent> fresh = new ArrayList<>();
+                for (long at = Math.max(extent.firstPosition(), before.firstPosition());
+                        at < extent.endPosition();
+                        at = fresh.getLast().endPosition()) {
+                    Response.Page part = stream.read(
+                            at, (int) (extent.endPosition() - at), Math.min(extent.eventBytes(), Limits.PAGE_BYTES));
+                    if (part.events().count() == 0 || part.firstPosition() != at) {
+dropExtents();
+return false;
+                    }
+                    fresh.add(segment.write(at, part.events()));
+                }
+                replace(extent, fresh);
+            }
+        }
+        return true;
+    }
+
+    private synchronized void replace(Extent old, List<Extent> fresh) {
+        int index = extents.indexOf(old);
+        extents.remove(index);
+        extents.addAll(index, fresh);
+    }
+
     /** Returns false if an extent is damaged. */
     private boolean copyExtentsInto(SegmentWriter segment) {
         SavedStream before = saved();
         boolean sound = true;
         for (int i = 0; i < before.extents().size(); i++) {
             try {
-                Extent copy = segment.copy(before.extents().get(i), before.firstPosition());
+                Extent extent = before.extents().get(i);
+                Extent copy = segment.holds(extent) ? extent : segment.copy(extent, before.firstPosition());
                 synchronized (this) {
                     extents.set(i, copy);
                 }

@@ -129,11 +129,14 @@ final class TargetStream {
     }
 
     private void requireSame(long position, EventBlock own, EventBlock theirs) {
-        for (int index = 0, offset = 0; index < theirs.count(); index++, offset = theirs.after(offset)) {
-            if (own.idHigh(offset) != theirs.idHigh(offset)
-                    || own.idLow(offset) != theirs.idLow(offset)
-                    || own.timeMillis(offset) != theirs.timeMillis(offset)
-                    || !own.hasSameContent(offset, theirs, offset)) {
+        // An erased event that has been through an export is shorter than it was.
+        for (int index = 0, at = 0, offset = 0;
+                index < theirs.count();
+                index++, at = own.after(at), offset = theirs.after(offset)) {
+            if (own.idHigh(at) != theirs.idHigh(offset)
+                    || own.idLow(at) != theirs.idLow(offset)
+                    || own.timeMillis(at) != theirs.timeMillis(offset)
+                    || !own.hasSameContent(at, theirs, offset)) {
                 throw otherEventsFrom(position + index);
             }
         }

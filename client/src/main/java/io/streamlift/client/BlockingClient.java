@@ -8,6 +8,7 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +44,11 @@ public final class BlockingClient {
     public AppendResult append(String stream, long expected, List<Event> events) {
         requireThreadThatMayWait();
         return await(client.append(stream, expected, events));
+    }
+
+    public long erase(String stream, Collection<Long> positions) {
+        requireThreadThatMayWait();
+        return await(client.erase(stream, positions));
     }
 
     public List<StoredEvent> read(String stream, long from, int limit) {

@@ -12,16 +12,19 @@ import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.stream.Erasure;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -207,6 +210,32 @@ public final class StreamliftClient implements AutoCloseable {
         return subscription;
     }
 
+    /**
+     * Erases the data and metadata of up to 10,000 events, which keep their positions, ids, types and times. It needs the right to erase. If
+     * one of the positions is not committed, it fails as invalid and erases nothing. After any other failure it may be repeated.
+     *
+     * @return the position of the event that it adds to the stream, which tells subscribers. See {@link StoredEvent#erases}
+     */
+    public CompletableFuture<Long> erase(String stream, Collection<Long> positions) {
+        EventBlock erasure;
+        try {
+            erasure = EventBlock.erasing(Erasure.of(
+                    UUID.randomUUID(),
+                    positions.stream().mapToLong(Long::longValue).toArray()));
+        } catch (IllegalArgumentException e) {
+            return CompletableFuture.failedFuture(
+                    new StreamliftException(ErrorCode.INVALID, String.valueOf(e.getMessage())));
+        }
+        return withName(
+                stream,
+                name -> call(
+                        name,
+                        erasure.sizeBytes(),
+                        (core, timeout, to) -> core.append(name, ANY_POSITION, erasure, timeout, to),
+                        answer ->
+                                Answers.expect(Response.Appended.class, answer).firstPosition()));
+    }
+
     /** Deleting the stream or its older events, and limits on their age and number. */
     public Keeper retention(String stream) {
         return new Keeper(this, stream);
@@ -335,6 +364,14 @@ public final class StreamliftClient implements AutoCloseable {
                 .thenCompose(view -> call(
                         (core, timeout, to) -> core.readHeldEvents(witness, owner, timeout, to),
                         answer -> Answers.expect(Response.HeldEvents.class, answer)));
+    }
+
+    /** Asks the node of that id how far it has wiped its files. See {@link Request.AskWiped}. */
+    public CompletableFuture<Response.Wiped> askWiped(int node, long maxAgeMillis) {
+        return viewThat(view -> view.node(node) != null)
+                .thenCompose(view -> call(
+                        (core, timeout, to) -> core.askWiped(node, maxAgeMillis, timeout, to),
+                        answer -> Answers.expect(Response.Wiped.class, answer)));
     }
 
     /** Gives the node of that id part of a lost stream, for an operator's recovery. See {@link Request.Restore}. */

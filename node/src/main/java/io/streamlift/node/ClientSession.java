@@ -7,6 +7,7 @@ import io.streamlift.node.shard.Shard;
 import io.streamlift.node.shard.Shards;
 import io.streamlift.node.stats.Timing;
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
@@ -133,6 +134,15 @@ public final class ClientSession {
                 caller.send(Objects.requireNonNull(node.get()).agent().answer(ask));
             case Request.Deadline _ -> caller.send(new Response.Clock(clockMillis));
             case Request.FetchView fetch -> caller.send(answer(fetch, context.membership.views()));
+            // The registry's members of the third release could not read it in their log.
+            case Request.Administer(long id, AdminRequest.CreateToken token)
+            when !context.membership.hasFourthVersion()
+                    && token.grants().stream().anyMatch(grant -> grant.right() == Right.ERASE) ->
+                caller.send(
+                        new Response.Administered(
+                                id,
+                                new RegistryReply.Rejected(
+                                        "the right to erase needs cluster version 4. Upgrade every server, and run `streamlift cluster finalize`")));
             case Request.Administer administer -> shard.forward(administer, reply -> passOn(caller, administer, reply));
         }
     }

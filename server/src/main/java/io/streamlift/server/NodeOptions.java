@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param registry addresses of the registry's members
  * @param cacheBytes what storage may take of the heap
  * @param replacesLostDisk see {@link io.streamlift.node.host.NodeSettings}
+ * @param wipeWithinMillis likewise
  * @param tls its certificate, or null to speak in the clear and let anyone do anything
  * @param faultFile null, except in tests
  */
@@ -28,5 +29,6 @@ public record NodeOptions(
         int loops,
         long cacheBytes,
         boolean replacesLostDisk,
+        long wipeWithinMillis,
         @Nullable Tls tls,
         @Nullable Path faultFile) {}

@@ -146,12 +146,13 @@ public final class NodeServer {
             hosts.add(faults.map(switched -> switched.wrap(host)).orElse(host));
         }
         NodeSettings settings = new NodeSettings(
-                options.name(),
-                options.zone(),
-                options.advertised(),
-                options.advertisedHttp(),
-                heap.coreBytes(),
-                options.replacesLostDisk());
+                        options.name(),
+                        options.zone(),
+                        options.advertised(),
+                        options.advertisedHttp(),
+                        heap.coreBytes(),
+                        options.replacesLostDisk())
+                .withWipeWithin(options.wipeWithinMillis());
         LocalWatermark localWatermark = SharedMemoryWatermark.open(Path.of("/dev/shm"), options.dataDir());
         node = new Node(settings, storage.storage(), localWatermark, hosts, UUID::randomUUID, new Outcome());
 

@@ -70,6 +70,11 @@ public final class SegmentWriter {
                 CheckedFile.checksum(frame, frame.length));
     }
 
+    /** Whether the extent lies in this generation. */
+    public boolean holds(Extent extent) {
+        return extent.generation() == generation.number();
+    }
+
     /** Copies an earlier generation's extent into this one, without the events below a position. Throws {@link BackupException} if it is damaged. */
     public Extent copy(Extent extent, long firstKept) {
         int gone = (int) Math.max(0, firstKept - extent.firstPosition());

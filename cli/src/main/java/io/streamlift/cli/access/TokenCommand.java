@@ -36,15 +36,22 @@ public final class TokenCommand {
         List<String> append = new ArrayList<>();
 
         @Option(
+                names = "--erase",
+                paramLabel = "PREFIX",
+                description = "Erase single events, but neither read nor append.")
+        List<String> erase = new ArrayList<>();
+
+        @Option(
                 names = "--admin",
                 paramLabel = "PREFIX",
-                description = "Both, and waves and deleting. With '', all that an operator can do.")
+                description = "All three, and waves and deleting. With '', all that an operator can do.")
         List<String> admin = new ArrayList<>();
 
         List<Grant> all() {
             List<Grant> all = new ArrayList<>();
             read.forEach(prefix -> all.add(new Grant(Right.READ, prefix)));
             append.forEach(prefix -> all.add(new Grant(Right.APPEND, prefix)));
+            erase.forEach(prefix -> all.add(new Grant(Right.ERASE, prefix)));
             admin.forEach(prefix -> all.add(new Grant(Right.ADMIN, prefix)));
             return all;
         }
@@ -65,7 +72,7 @@ public final class TokenCommand {
 
     @Command(
             header = "Make a token, and print it. It cannot be shown again.",
-            description = "Each of --read, --append and --admin may be repeated.")
+            description = "Each of --read, --append, --erase and --admin may be repeated.")
     void create(
             @Parameters(paramLabel = "NAME", description = "Who or what it is for.") String name,
             @Mixin Grants grants,

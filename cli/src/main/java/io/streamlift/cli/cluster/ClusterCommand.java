@@ -24,8 +24,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "cluster",
-        header = "Run a whole cluster on this machine, or vouch for and upgrade any cluster.",
-        subcommands = {VouchCommand.class, VersionsCommand.class, FinalizeCommand.class},
+        header = "Run a whole cluster on this machine, or vouch for, upgrade and check any cluster.",
+        subcommands = {VouchCommand.class, VersionsCommand.class, FinalizeCommand.class, WipedCommand.class},
         description = "Every node and registry member is a process of its own on loopback, with its data and log under"
                 + " DIR/NAME. They keep running until 'cluster down'. STREAMLIFT_SERVER_JAVA_OPTS adds JVM flags.")
 public final class ClusterCommand {

@@ -1,6 +1,7 @@
 package io.streamlift.cli.serve;
 
 import io.streamlift.cli.log.MutedLog;
+import io.streamlift.cli.session.Durations;
 import io.streamlift.cli.stream.ReturnedDisk;
 import io.streamlift.protocol.budget.HeapPlan;
 import io.streamlift.protocol.tls.Role;
@@ -9,6 +10,7 @@ import io.streamlift.server.NodeOptions;
 import io.streamlift.server.NodeServer;
 import io.streamlift.sim.rehearsal.Rehearsal;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -74,6 +76,13 @@ public final class RunNodeCommand implements Callable<Integer> {
             description = "How much of the heap storage may take. Default: an eighth, and at most 384.")
     long cacheMib = HeapPlan.ofThisProcess().storageBytes() >> 20;
 
+    @Option(
+            names = "--wipe-within",
+            paramLabel = "TIME",
+            description =
+                    "How soon erased, truncated and deleted events must have left its files: 1h or more. Default: ${DEFAULT-VALUE}.")
+    String wipeWithin = "30d";
+
     // Lets a node whose disk is gone rejoin with no operator. Off, because a volume that failed to mount looks the
     // same, and its streams at factor 1 or 2 would be given up. Turn it on where disks are disposable, as in a local
     // cluster. The gain was not measured. See journal/bugs/unmounted-volume-retires-its-node.md.
@@ -112,6 +121,11 @@ public final class RunNodeCommand implements Callable<Integer> {
             // As from a variable that was never set. Every replica of a stream could then be in one zone, unnoticed.
             throw new IllegalArgumentException("--zone is empty; name the zone, or leave the option out");
         }
+        long wipeWithinMillis = Durations.millis("--wipe-within", wipeWithin);
+        if (wipeWithinMillis < Duration.ofHours(1).toMillis()) {
+            throw new IllegalArgumentException(
+                    "--wipe-within must be 1h or more; `streamlift cluster wiped --now` wipes at once");
+        }
         options.takeOverProcess();
         String advertised = options.advertised(listen);
         HttpAddress httpAddress = HttpAddress.of(listen, advertised, http, advertiseHttp);
@@ -130,6 +144,7 @@ public final class RunNodeCommand implements Callable<Integer> {
                 HeapPlan.ofThisProcess().limitLoops(loops),
                 cacheMib << 20,
                 replacesLostDisk,
+                wipeWithinMillis,
                 tls,
                 faultFile));
         if (!noWarmUp) {

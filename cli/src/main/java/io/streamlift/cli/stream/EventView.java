@@ -30,6 +30,8 @@ record EventView(
         UUID id,
         String type,
         String time,
+        @Nullable Boolean erased,
+        @Nullable Boolean erasure,
         @JsonRawValue @Nullable String metadata,
         @Nullable String metadataBase64,
         @JsonRawValue @Nullable String data,
@@ -52,6 +54,8 @@ record EventView(
                 event.id(),
                 event.type(),
                 Instant.ofEpochMilli(stored.timeMillis()).toString(),
+                stored.erased() ? true : null,
+                stored.kind() == StoredEvent.Kind.ERASURE ? true : null,
                 metadata,
                 event.metadata().length == 0 ? null : base64Unless(metadata, event.metadata()),
                 json,
@@ -64,7 +68,7 @@ record EventView(
         String text = json == null ? new String(event.data(), StandardCharsets.UTF_8) : json;
         String type = event.type().isEmpty() ? "" : event.type() + "  ";
         return stored.position() + "  " + Instant.ofEpochMilli(stored.timeMillis()) + "  "
-                + withoutControls(type + text);
+                + withoutControls(type + (stored.erased() ? "(erased)" : text));
     }
 
     /** What others wrote must not be able to command the operator's terminal. */

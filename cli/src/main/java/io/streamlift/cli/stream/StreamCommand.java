@@ -22,6 +22,7 @@ import picocli.CommandLine.Parameters;
             DefaultsCommand.class,
             RetentionCommands.Truncate.class,
             RetentionCommands.Delete.class,
+            EraseCommand.class,
             RecoverCommand.class,
             ConfirmResetCommand.class
         })

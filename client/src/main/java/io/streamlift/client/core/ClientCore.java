@@ -155,6 +155,12 @@ public final class ClientCore {
                 new NodeCall(node, id -> new Request.ReadCopy(id, stream, from, true), deadline(timeoutMillis), to));
     }
 
+    /** Answers that node's {@code Wiped}, or {@code Failure}. */
+    public void askWiped(int node, long maxAgeMillis, long timeoutMillis, Consumer<Response> to) {
+        dispatcher.dispatch(
+                new NodeCall(node, id -> new Request.AskWiped(id, maxAgeMillis), deadline(timeoutMillis), to));
+    }
+
     /** Answers that witness's {@code HeldEvents}, or {@code Failure}. */
     public void readHeldEvents(int witness, int owner, long timeoutMillis, Consumer<Response> to) {
         dispatcher.dispatch(

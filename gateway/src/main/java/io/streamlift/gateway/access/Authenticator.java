@@ -273,7 +273,8 @@ public final class Authenticator {
     /** Null if any token will do. A kind of request that is not listed needs the most, so a new one is never open. */
     private static @Nullable Right rightFor(Request request) {
         return switch (request) {
-            case Request.Append append -> append.isImport() ? Right.ADMIN : Right.APPEND;
+            case Request.Append append ->
+                append.isImport() ? Right.ADMIN : append.isErasure() ? Right.ERASE : Right.APPEND;
             case Request.Read _, Request.Subscribe _, Request.Credit _, Request.Unsubscribe _, Request.Inspect _ ->
                 Right.READ;
             case Request.Retain retain when retain.ifEpoch() == Request.Retain.ONLY_ASK -> Right.READ;

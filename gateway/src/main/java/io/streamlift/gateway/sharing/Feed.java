@@ -177,7 +177,7 @@ final class Feed implements SubscriptionListener {
         SharedTail any = tails.get(0);
         Place next = new Place(any.stream, position, recoveryEpoch, any.create, any.reader.terms);
         Feed other = all.feeds.get(next);
-        if (other != null && other.tails.size() >= tails.size()) {
+        if (other != null && other.outlasts(this, position)) {
             other.absorb(this);
             return;
         }
@@ -186,6 +186,16 @@ final class Feed implements SubscriptionListener {
         }
         place = next;
         all.feeds.put(next, this);
+    }
+
+    /**
+     * Whether this feed goes on, and not the other. P11: the one that opened first may have events on their way that were erased before the
+     * other opened. It knew of an earlier end then, since an erasure is an event.
+     */
+    private boolean outlasts(Feed other, long position) {
+        return (endAtOpening != other.endAtOpening && position < Math.max(endAtOpening, other.endAtOpening))
+                ? endAtOpening > other.endAtOpening
+                : tails.size() >= other.tails.size();
     }
 
     private void absorb(Feed other) {

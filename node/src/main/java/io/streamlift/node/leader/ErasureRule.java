@@ -11,7 +11,7 @@ import io.streamlift.protocol.cluster.Retention;
  */
 final class ErasureRule {
     static final String TOO_EARLY =
-            "events can be erased only once the cluster's upgrade is complete; see `streamlift cluster finalize`";
+            "erasing needs cluster version 4. Upgrade every server, and run `streamlift cluster finalize`";
 
     private ErasureRule() {}
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.Change;
 import io.streamlift.node.log.LogSlice;
+import io.streamlift.node.log.LoggedErasures;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.log.Run;
@@ -199,11 +200,15 @@ public final class Salvage {
     }
 
     private Run read(StreamName stream, Remnant remnant, long from, int partBytes) {
+        // P11: a commit is not journalled, so any of them may have been answered.
+        LoggedErasures erasures = remnant.log.erasures();
         long sealedEnd = remnant.log.memoryStart();
         if (from >= sealedEnd) {
-            return remnant.log.wholeAppends(from, partBytes);
+            return erasures.mask(remnant.log.wholeAppends(from, partBytes));
         }
-        return remnant.hasHistory ? readHistory(stream, from, sealedEnd, partBytes) : Run.mark(Ballot.NONE, sealedEnd);
+        return remnant.hasHistory
+                ? erasures.mask(readHistory(stream, from, sealedEnd, partBytes))
+                : Run.mark(Ballot.NONE, sealedEnd);
     }
 
     private Run readHistory(StreamName stream, long from, long toExclusive, int partBytes) {

@@ -6,6 +6,8 @@ public enum Right {
     READ,
     /** Appending, which does not let it read. */
     APPEND,
-    /** Both, and waves, deleting and retention. On the empty prefix, everything that an operator can do. */
-    ADMIN
+    /** All the others, and waves, deleting and retention. On the empty prefix, everything that an operator can do. */
+    ADMIN,
+    /** Erasing single events, which lets it neither read nor append. It needs the fourth cluster version. */
+    ERASE
 }

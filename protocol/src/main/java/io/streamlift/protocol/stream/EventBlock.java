@@ -88,7 +88,7 @@ public final class EventBlock {
         return block;
     }
 
-    /** The same, for one that may have been erased or be an erasure. */
+    /** The same, for one that may be an erasure, or have been erased and so have no content. */
     public static EventBlock timed(StoredEvent stored) {
         EventBlock block = timed(stored.event(), stored.timeMillis());
         if (stored.kind() == StoredEvent.Kind.ERASURE) {

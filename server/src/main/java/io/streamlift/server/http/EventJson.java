@@ -53,6 +53,9 @@ final class EventJson {
         out.writeStringProperty("id", event.id().toString());
         out.writeStringProperty("type", event.type());
         Json.time(out, "time", stored.timeMillis());
+        if (stored.kind() != StoredEvent.Kind.ORDINARY) {
+            out.writeBooleanProperty(stored.erased() ? "erased" : "erasure", true);
+        }
         if (event.metadata().length > 0) {
             // Nothing records whether metadata was meant as JSON, so it is shown as that only if no byte is lost.
             byte[] json = asJson(event.metadata());

@@ -3,6 +3,7 @@ package io.streamlift.server.http;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.registry.NewStream;
+import io.streamlift.protocol.stream.Erasure;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
@@ -23,6 +24,8 @@ public final class EventLine {
     private long storedMillis;
     private UUID id = new UUID(0, 0);
     private boolean hasId;
+    private boolean erased;
+    private boolean erasure;
     private String type = "";
     private byte[] metadata = {};
     private byte @Nullable [] exactMetadata;
@@ -88,7 +91,20 @@ public final class EventLine {
             throw ApiException.malformed("data is always JSON; give data_base64 for other bytes");
         }
         Event event = new Event(id, type, exactMetadata != null ? exactMetadata : metadata, data, isJson);
-        return new Parsed(stream, new StoredEvent(position, timeMillis, event), hasId, storedMillis);
+        return new Parsed(stream, new StoredEvent(position, timeMillis, event, kindOf(event)), hasId, storedMillis);
+    }
+
+    /** An erasure names positions, so it would erase other events if its line were given one by counting. */
+    private StoredEvent.Kind kindOf(Event event) {
+        if (erased && event.data().length + event.metadata().length > 0) {
+            throw ApiException.malformed("an erased event has no data or metadata");
+        }
+        long[] targets = erasure ? Erasure.positionsIn(event) : new long[0];
+        if (erasure && (targets.length == 0 || targets[targets.length - 1] >= position)) {
+            throw ApiException.malformed(
+                    "an erasure must be as it was exported, with a position after those that it lists");
+        }
+        return erased ? StoredEvent.Kind.ERASED : erasure ? StoredEvent.Kind.ERASURE : StoredEvent.Kind.ORDINARY;
     }
 
     private void readField(String field, JsonInput in) {
@@ -107,6 +123,8 @@ public final class EventLine {
             case "data" -> json = in.anyValue();
             case "data_base64" -> exactData = in.base64();
             case "json" -> markedAsJson = in.bool();
+            case "erased" -> erased = in.bool();
+            case "erasure" -> erasure = in.bool();
             default -> throw in.unknownField();
         }
     }

@@ -76,8 +76,13 @@ record JsonInput(JsonParser parser) {
     }
 
     long number(long least, long most) {
+        return number(parser.currentName(), least, most);
+    }
+
+    /** For an item of an array, which has no name of its own. */
+    long number(String name, long least, long most) {
         require(JsonToken.VALUE_NUMBER_INT, "a whole number");
-        return ApiRequest.number(parser.currentName(), parser.getString(), least, most);
+        return ApiRequest.number(name, parser.getString(), least, most);
     }
 
     boolean bool() {

@@ -44,6 +44,7 @@ final class Routes {
             post("/v1/streams/{name}/events", streams(StreamRoutes::append)).withBody(),
             get("/v1/streams/{name}/events", streams(StreamRoutes::read))
                     .withParameters("from", "from_time", "limit", "direction"),
+            post("/v1/streams/{name}/erase", streams(StreamRoutes::erase)).withBody(),
             get("/v1/streams/{name}", streams(StreamRoutes::describe)),
             delete("/v1/streams/{name}", retention(RetentionRoutes::delete))
                     .withParameters(RetentionRoutes.EXPECTED, RetentionRoutes.FOR_GOOD),

@@ -6,7 +6,9 @@ import io.streamlift.client.AppendResult;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.gateway.access.Caller;
 import io.streamlift.gateway.sharing.TailStart;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.access.Right;
+import io.streamlift.protocol.stream.Erasure;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.time.Duration;
 import java.time.Instant;
@@ -20,6 +22,7 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
     private static final Duration DEADLINE = Duration.ofMillis(1_800);
 
     private static final String FROM_TIME = "from_time";
+    private static final String POSITIONS = "positions";
     private static final int DEFAULT_LIMIT = 1_000;
 
     CompletableFuture<Reply> append(String stream) {
@@ -44,6 +47,27 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
                     case AppendResult.Invalid(String reason, boolean tooLarge) ->
                         throw tooLarge ? ApiException.tooLarge(reason) : ApiException.malformed(reason);
                 });
+    }
+
+    CompletableFuture<Reply> erase(String stream) {
+        caller.require(Right.ERASE, stream);
+        List<Long> positions = Json.parse(request.body(), StreamRoutes::positionsIn);
+        return request.requester()
+                .forAppend(client, DEADLINE)
+                .erase(stream, positions)
+                .thenApply(position -> Reply.json(out -> out.writeNumberProperty("position", position)));
+    }
+
+    private static List<Long> positionsIn(JsonInput in) {
+        List<Long> positions = List.of();
+        in.beginObject("the body");
+        for (String field = in.nextField(); field != null; field = in.nextField()) {
+            if (!field.equals(POSITIONS)) {
+                throw in.unknownField();
+            }
+            positions = in.list(Erasure.MAX_POSITIONS, item -> item.number(POSITIONS, 0, Limits.MAX_POSITION));
+        }
+        return positions;
     }
 
     CompletableFuture<Reply> read(String stream) {
