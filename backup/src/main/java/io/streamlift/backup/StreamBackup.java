@@ -234,8 +234,8 @@ final class StreamBackup {
                     Response.Page part = stream.read(
                             at, (int) (extent.endPosition() - at), Math.min(extent.eventBytes(), Limits.PAGE_BYTES));
                     if (part.events().count() == 0 || part.firstPosition() != at) {
-dropExtents();
-return false;
+                        dropExtents();
+                        return false;
                     }
                     fresh.add(segment.write(at, part.events()));
                 }

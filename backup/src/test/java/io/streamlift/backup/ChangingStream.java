@@ -5,6 +5,7 @@ import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.Erasure;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.GoneIds;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** A stream in memory, with pages of four events, that changes just before chosen reads. */
@@ -23,7 +25,7 @@ final class ChangingStream implements StreamSource {
     StreamRecord record = new StreamRecord(1, NodeList.of(1), NodeList.EMPTY);
     Supplier<Described> metadata = () -> new Described(null, 0);
     int first;
-    private int reads;
+    int reads;
 
     void append(int... counts) {
         for (int count : counts) {
@@ -32,6 +34,14 @@ final class ChangingStream implements StreamSource {
             append.stamp(1_000, 0);
             IntStream.range(0, count).forEach(index -> events.add(append.slice(index, index + 1)));
         }
+    }
+
+    void erase(long... positions) {
+        EventBlock erasure = EventBlock.erasing(Erasure.of(UUID.randomUUID(), positions));
+        erasure.stamp(1_000, 0);
+        events.add(erasure);
+        LongStream.of(positions)
+                .forEach(at -> events.set((int) at, events.get((int) at).erase(at, _ -> true)));
     }
 
     void recoverWith(int count) {

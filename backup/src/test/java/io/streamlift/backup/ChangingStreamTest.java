@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.backup.format.BackupDirectory;
 import io.streamlift.backup.format.BackupException;
+import io.streamlift.backup.format.Extent;
 import io.streamlift.backup.format.Generation;
 import io.streamlift.backup.format.GenerationWriter;
 import io.streamlift.backup.format.Part;
@@ -14,6 +15,7 @@ import io.streamlift.client.Events;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.StreamEntry;
+import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
 import java.io.IOException;
@@ -21,8 +23,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -149,6 +155,69 @@ class ChangingStreamTest {
         assertThat(Verification.run(full, progress)).isEqualTo(2);
     }
 
+    /** The stream is appended to, erased from and truncated, also between two pages of a run, and runs are interrupted. */
+    @Test
+    void noGenerationHasTheContentOfAnEventThatItSavesAnErasureOf() throws IOException {
+        Random random = new Random(11);
+        stream.append(3);
+        Runnable change = () -> {
+            int end = stream.events.size();
+            switch (random.nextInt(8)) {
+                case 0 -> stream.first = random.nextInt(stream.first, (stream.first + end + 1) / 2);
+                case 1, 2, 3 ->
+                    stream.erase(random.longs(1 + random.nextInt(3), 0, end).toArray());
+                default -> stream.append(1 + random.nextInt(6));
+            }
+        };
+        for (int run = 1; run <= 150; run++) {
+            IntStream.range(0, random.nextInt(5)).forEach(_ -> change.run());
+            IntStream.range(0, random.nextInt(3))
+                    .forEach(_ -> stream.beforeRead.put(stream.reads + 1 + random.nextInt(5), change));
+            int before = stream.events.size();
+
+            Generation generation = backUp(random.nextInt(4) == 0);
+
+            List<StoredEvent> saved = eventsIn(generation);
+            Set<Long> erased =
+                    saved.stream().flatMap(event -> event.erases().stream()).collect(Collectors.toSet());
+            assertThat(saved.getLast().position()).isGreaterThanOrEqualTo(before - 1);
+            assertThat(saved).as("run %d", run).allSatisfy(event -> {
+                assertThat(event.event().id())
+                        .isEqualTo(ChangingStream.idsOf(stream.events.get((int) event.position()))
+                                .getFirst());
+                assertThat(erased.contains(event.position()) && event.kind() == StoredEvent.Kind.ORDINARY)
+                        .isFalse();
+            });
+            if (random.nextInt(4) == 0) {
+                Files.delete(dir.resolve("part-1-of-1/%06d/manifest".formatted(generation.number())));
+            }
+        }
+        assertThat(failures).isEmpty();
+    }
+
+    @Test
+    void anErasureCostsOnlyItsExtentAndLeavesNothingInAFullGeneration() throws IOException {
+        stream.append(4, 4, 4);
+        var _ = backUp(true);
+        Files.delete(dir.resolve("part-1-of-1/000001/manifest"));
+        stream.erase(5);
+        int reads = stream.reads;
+
+        Generation full = backUp(true);
+
+        assertThat(stream.reads - reads)
+                .as("the last saved event, the erasure and the extent")
+                .isEqualTo(3);
+        assertThat(eventsIn(full))
+                .hasSize(13)
+                .filteredOn(StoredEvent::erased)
+                .extracting(StoredEvent::position)
+                .containsExactly(5L);
+        List<Extent> extents = full.segments(failures::add).next().getFirst().extents();
+        assertThat(dir.resolve("part-1-of-1/000002/000000.data"))
+                .hasSize(extents.stream().mapToLong(Extent::storedBytes).sum());
+    }
+
     @Test
     void aDataFileThatCannotBeReadCostsOnlyItsStreams() throws IOException {
         stream.append(3);
@@ -203,6 +272,15 @@ class ChangingStreamTest {
                 segment -> new SavedEvents(generation)
                         .read(segment.getFirst(), (_, piece) -> ids.addAll(ChangingStream.idsOf(piece))));
         return ids;
+    }
+
+    private List<StoredEvent> eventsIn(Generation generation) {
+        List<StoredEvent> events = new ArrayList<>();
+        generation.forEachSegment(
+                failures::add,
+                segment -> new SavedEvents(generation)
+                        .read(segment.getFirst(), (position, piece) -> events.addAll(piece.toEvents(position))));
+        return events;
     }
 
     private List<UUID> export() {

@@ -77,8 +77,9 @@ final class WipedCommand implements Callable<Integer> {
         try (Session session = target.connect()) {
             StreamliftClient client = session.client().withDeadline(PATIENCE);
             long begunNanos = System.nanoTime();
-// So that a wipe which the first question begins is younger than this command, though later questions take longer to arrive.
-Thread.sleep(now ? PAUSE : Duration.ZERO);
+            // So that a wipe which the first question begins is younger than this command, though later questions take
+            // longer to arrive.
+            Thread.sleep(now ? PAUSE : Duration.ZERO);
             List<Answer> answers = askAll(client, begunNanos);
             for (String told = ""; now && isAnyLate(answers) && millisSince(begunNanos) < waitMillis; ) {
                 String waiting = answers.stream()

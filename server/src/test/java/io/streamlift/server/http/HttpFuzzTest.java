@@ -36,6 +36,7 @@ class HttpFuzzTest {
     private static final List<String> WITH_BODIES = List.of(
             "POST /v1/streams/a/events",
             "POST /v1/streams/a/truncate",
+            "POST /v1/streams/a/erase",
             "PUT /v1/streams/a/retention",
             "POST /v1/waves");
     private static final List<String> BODIES = List.of("""
