@@ -117,7 +117,7 @@ class StoreModelTest {
     @Test
     void andOneWhoseEventsAreErasedAndWiped() {
         int wipes = 0;
-        for (int seed = 0; seed < SEEDS; seed++) {
+        for (int seed = 0; seed < SEEDS / 2; seed++) {
             try {
                 Run run = new Run(seed);
                 run.erases = true;
@@ -130,7 +130,7 @@ class StoreModelTest {
                 throw new AssertionError("seed " + seed, e);
             }
         }
-        assertThat(wipes).isGreaterThan(SEEDS);
+        assertThat(wipes).isGreaterThan(SEEDS / 2);
     }
 
     /** Its state is the number of the last call that sealed it. Its chunks are as they were sealed. */

@@ -170,8 +170,9 @@ class ErasureApiTest {
                 .isEqualTo(2);
         Path file = dir.resolve("events.jsonl");
 
-        String lines = cluster.cli("export - --prefix export/").succeeded().out();
-        cluster.cli("import " + Files.writeString(file, lines)).succeeded();
+        cluster.cli("export " + file + " --prefix export/").succeeded();
+        String lines = Files.readString(file);
+        cluster.cli("import " + file).succeeded();
         cluster.cli("import " + Files.writeString(file, lines.replace("export/", "import/")))
                 .succeeded();
 
