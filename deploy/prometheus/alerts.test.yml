@@ -53,6 +53,8 @@ tests:
       - { series: 'streamlift_store_index_cache_misses_total{instance="b"}', values: 0+6000x90 }
       - { series: 'streamlift_store_scrub_age_seconds{instance="a"}', values: 1300000x90 }
       - { series: 'streamlift_store_scrub_age_seconds{instance="b"}', values: 1100000x90 }
+      - { series: 'streamlift_wipe_overdue_seconds{instance="a"}', values: 60x90 }
+      - { series: 'streamlift_wipe_overdue_seconds{instance="b"}', values: 0x90 }
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 90m
@@ -60,3 +62,4 @@ tests:
           - { labels: '{alertname="StreamliftMergesBehind", instance="a"}', value: 1 }
           - { labels: '{alertname="StreamliftIndexCacheMisses", instance="a"}', value: 1 }
           - { labels: '{alertname="StreamliftScrubOverdue", instance="a"}', value: 1 }
+          - { labels: '{alertname="StreamliftWipeOverdue", instance="a"}', value: 1 }

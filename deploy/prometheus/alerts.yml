@@ -127,6 +127,13 @@ groups:
           summary: "The scrub on {{ $labels.instance }} has not ended a pass for {{ $value | humanizeDuration }}, so damage may lie unseen"
           action: "Check that its disk has bandwidth to spare, and that the node stays up for more than ten minutes at a time."
 
+      - alert: StreamliftWipeOverdue
+        expr: streamlift_wipe_overdue_seconds > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "Erased or deleted events may have stayed in the files of {{ $labels.instance }} for {{ $value | humanizeDuration }} longer than --wipe-within"
+          action: "Run `streamlift cluster wiped`, which says what the node is waiting for."
+
       - alert: StreamliftCertificateExpiring
         expr: streamlift_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: { severity: ticket }
