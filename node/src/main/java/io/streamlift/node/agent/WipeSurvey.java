@@ -2,10 +2,11 @@ package io.streamlift.node.agent;
 
 import io.streamlift.node.background.Trimmer;
 import io.streamlift.node.log.ReplicaState;
+import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.loop.Countdown;
 import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.replica.TimeSearch;
 import io.streamlift.node.shard.Shards;
-import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.NodeStorage;
@@ -34,17 +35,17 @@ final class WipeSurvey {
         /**
          * The survey has ended.
          *
-         * @param coveredMillis by the monotonic clock. An event that was deleted after this may have been kept for the sake of its id
+         * @param keepsYoungEvents whether deleted events are still stored for the sake of their ids, having been born after its horizon
          * @param waiting what it has given up waiting for, if anything
          */
-        void surveyed(long coveredMillis, @Nullable String waiting);
+        void surveyed(boolean keepsYoungEvents, @Nullable String waiting);
     }
 
     private final Shards shards;
     private final ShardContext home;
     private final NodeStorage storage;
     private final Timer timer;
-    private final long beganMillis;
+    private final long horizon;
     private final List<WitnessStatement> held;
 
     /** Each with the reason. Only the first loop uses it. */
@@ -53,13 +54,13 @@ final class WipeSurvey {
     private @Nullable String overflow;
     private boolean keepsYoungEvents;
 
-    /** All replicas must just have been sealed. */
-    WipeSurvey(Shards shards, NodeStorage storage, Timer timer) {
+    /** All replicas must just have been sealed. It waits for the deleted events that were born before the horizon, by the age clock. */
+    WipeSurvey(Shards shards, NodeStorage storage, Timer timer, long horizon) {
         this.shards = shards;
         this.home = shards.home();
         this.storage = storage;
         this.timer = timer;
-        beganMillis = home.nowMillis();
+        this.horizon = horizon;
         held = storage.heldEvents();
     }
 
@@ -71,9 +72,9 @@ final class WipeSurvey {
         home.storage.scanStates(after, PAGE, states -> {
             List<StreamName> open = states.stream()
                     .map(each -> ReplicaState.of(each.stream(), each.state()))
-                    .filter(state -> Trimmer.storesGoneEvents(state)
+                    .filter(state -> Trimmer.storesDeletedEvents(state)
                             || Trimmer.isDue(state, home.clock)
-                            || awaited(state, 0) != null)
+                            || awaited(state) != null)
                     .map(ReplicaState::stream)
                     .toList();
             StreamName resumeAfter = SealedState.resumeAfter(states, PAGE);
@@ -91,21 +92,20 @@ final class WipeSurvey {
             waiting.clear();
             timer.after(LOOK_AGAIN_MILLIS, () -> look(streams, () -> await(untilMillis, outcome)));
         } else {
-            long keptMillis = keepsYoungEvents ? Limits.ID_MEMORY_MILLIS : 0;
-            outcome.surveyed(beganMillis - keptMillis, reason == null ? overflow : reason);
+            outcome.surveyed(keepsYoungEvents, reason == null ? overflow : reason);
         }
     }
 
     private void look(List<StreamName> streams, Runnable done) {
-        long agoMillis = home.nowMillis() - beganMillis;
+
         shards.share(
                 streams,
                 stream -> stream,
                 (shard, share, shared) -> shard.trimmer().trim(share, () -> {
                     Runnable one = Countdown.of(share.size(), shared);
                     share.forEach(stream -> shard.context().cache.with(stream, replica -> {
-                        String reason = awaited(replica.state(), agoMillis);
-                        boolean young = Trimmer.storesGoneEvents(replica.state());
+                        String reason = awaited(replica.state());
+                        boolean young = Trimmer.storesDeletedEvents(replica.state());
                         home.host.execute(() -> note(stream, reason, young));
                         one.run();
                     }));
@@ -123,8 +123,8 @@ final class WipeSurvey {
         }
     }
 
-    /** Why the replica may hold events that were erased or deleted before the survey began, that long ago; or null. Any loop may ask. */
-    private @Nullable String awaited(ReplicaState state, long agoMillis) {
+    /** Why the replica may hold events that were erased or deleted before the survey began, or null. Any loop may ask. */
+    private @Nullable String awaited(ReplicaState state) {
         if (state.copyBytes() > 0
                 && (state.hasLeft() || !state.record().quorum().contains(home.self()))) {
             return "its copy of " + state.stream() + " is on its way in or out";
@@ -132,9 +132,11 @@ final class WipeSurvey {
         if (state.log().hasUncommittedErasure()) {
             return "it has yet to learn whether an erasure in " + state.stream() + " was committed";
         }
-        return Trimmer.wasDue(state, home.clock, agoMillis)
-                ? "it has yet to free the deleted events of " + state.stream()
-                : null;
+        StreamLog log = state.log();
+        boolean overdue = Trimmer.storesDeletedEvents(state)
+                && (state.record().retention().deleted()
+                        || TimeSearch.mayFindMore(state, home.clock, log.floor(), log.floorMillis(), horizon));
+        return overdue ? "it has yet to free the deleted events of " + state.stream() : null;
     }
 
     /** A loop's next statement takes the place of its last. */

@@ -4,6 +4,7 @@ import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.shard.Shards;
 import io.streamlift.node.stats.Stat;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeInfo;
@@ -12,7 +13,10 @@ import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.Readiness;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.storage.NodeStorage;
+import io.streamlift.storage.SealedState;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +46,9 @@ final class Wiper {
 
     private static final long LEAST_REST_MILLIS = 10_000;
 
+    /** A running replica has freed a deleted event by then. It waits four minutes at most for the id, and then for the next scan of its streams. */
+    private static final long UNFREED_MILLIS = 900_000;
+
     private static final long NEVER = Long.MIN_VALUE;
 
     private final Shards shards;
@@ -53,10 +60,12 @@ final class Wiper {
     // These go by the monotonic clock.
     private final long startedMillis;
     private long coveredMillis;
+    private long coveringMillis = NEVER;
     private long restUntilMillis;
     private long beganMillis = NEVER;
     private long endedMillis = NEVER;
 
+    private long deletedCopies;
     private String progress = "";
 
     /** Why the round under way, or else the last, is not complete. */
@@ -80,6 +89,7 @@ final class Wiper {
     }
 
     void tick() {
+        noteDeletedCopies();
         long known = coveredMillis == NEVER ? home.nowMillis() - startedMillis : ageMillis();
         home.stats.set(Stat.WIPE_OVERDUE_SECONDS, Math.max(0, known - withinMillis) / 1000);
         if (beganMillis == NEVER && ageMillis() >= withinMillis / 3 && home.nowMillis() >= restUntilMillis) {
@@ -88,6 +98,7 @@ final class Wiper {
     }
 
     Response.Wiped answer(Request.AskWiped question) {
+        noteDeletedCopies();
         if (beganMillis == NEVER
                 && ageMillis() > question.maxAgeMillis()
                 && home.nowMillis() >= endedMillis + LEAST_REST_MILLIS) {
@@ -123,9 +134,7 @@ final class Wiper {
             } else {
                 obstacle = lacking;
                 progress = "checking its replicas";
-                later(
-                        0,
-                        () -> shards.ask((shard, done) -> shard.context().sealer.sealAll(done), this::survey));
+                later(0, this::survey);
             }
         });
     }
@@ -138,34 +147,78 @@ final class Wiper {
         return own.toDrop() == 0 ? null : "it has yet to drop " + own.toDrop() + " copies of streams that have moved";
     }
 
+    /** Deleted events stay while their ids are needed. If it finds any, it looks again once all that exist now are that old. */
     private void survey() {
-        new WipeSurvey(shards, storage, this::later).run((covered, waiting) -> {
-            obstacle = obstacle == null ? waiting : obstacle;
-            progress = "rewriting its files";
-            shards.ask(
-                    (shard, done) -> shard.context().sealer.sealAll(done), () -> wipe(Math.min(beganMillis, covered)));
+        long now = home.clock.now();
+        survey(home.clock.judged() - Limits.ID_MEMORY_MILLIS, keepsYoungEvents -> {
+            if (keepsYoungEvents && obstacle == null) {
+                progress = "deleted events stay until they are four minutes old, so that retries are recognised";
+                awaitAge(now, home.nowMillis() + Limits.ID_MEMORY_MILLIS + PATIENCE_MILLIS);
+            } else {
+                wipe();
+            }
         });
     }
 
-    private void wipe(long covered) {
-        boolean isNews = obstacle == null && covered > coveredMillis;
-        long wallMillis = isNews ? home.host.wallMillis() - (home.nowMillis() - covered) : 0;
-        home.storage.wipe(
-                each -> ReplicaState.of(each.stream(), each.state()).log().floor(), wallMillis, wiped -> {
-                    obstacle = wiped ? obstacle : "a damaged file cannot be rewritten until a peer has mended it";
-                    progress = covered < beganMillis
-                            ? "deleted events stay until they are four minutes old, so that retries are recognised"
-                            : "";
-                    if (obstacle == null) {
-                        coveredMillis = Math.max(coveredMillis, covered);
-                        home.stats.count(Stat.WIPES);
-                    } else {
-                        LOG.warn("Erased or deleted events may still be in this node's files: {}", obstacle);
-                    }
-                    beganMillis = NEVER;
-                    endedMillis = home.nowMillis();
-                    restUntilMillis = endedMillis + withinMillis / 12;
-                });
+    private void awaitAge(long horizon, long untilMillis) {
+        if (home.clock.judged() - Limits.ID_MEMORY_MILLIS > horizon) {
+            survey(horizon, _ -> wipe());
+        } else if (home.nowMillis() < untilMillis) {
+            later(ASK_AGAIN_MILLIS, () -> awaitAge(horizon, untilMillis));
+        } else {
+            obstacle = "it cannot tell how old deleted events are";
+            wipe();
+        }
+    }
+
+    private void survey(long horizon, Consumer<Boolean> done) {
+        noteDeletedCopies();
+        coveringMillis = beganMillis;
+        sealAll(() -> new WipeSurvey(shards, storage, this::later, horizon).run((keepsYoungEvents, waiting) -> {
+            obstacle = obstacle == null ? waiting : obstacle;
+            done.accept(keepsYoungEvents);
+        }));
+    }
+
+    private void wipe() {
+        progress = "rewriting its files";
+        // A restart forgets which copies have come in since.
+        long savedMillis = home.host.wallMillis() - (home.nowMillis() - beganMillis) - UNFREED_MILLIS;
+        sealAll(() -> home.storage.wipe(Wiper::floorOf, obstacle == null ? savedMillis : 0, this::end));
+    }
+
+    private void end(boolean wiped) {
+        obstacle = wiped ? obstacle : "a damaged file cannot be rewritten until a peer has mended it";
+        progress = "";
+        if (obstacle == null) {
+            coveredMillis = Math.max(coveredMillis, coveringMillis);
+            home.stats.count(Stat.WIPES);
+        } else {
+            LOG.warn("Erased or deleted events may still be in this node's files: {}", obstacle);
+        }
+        beganMillis = NEVER;
+        endedMillis = home.nowMillis();
+        restUntilMillis = endedMillis + withinMillis / 12;
+    }
+
+    /** A copy brings the deleted events that its source has yet to free, and they may have been deleted before the last round began. */
+    private void noteDeletedCopies() {
+        long copies = IntStream.range(0, shards.count())
+                .mapToLong(index -> shards.get(index).context().stats.get(Stat.DELETED_PIECES_COPIED))
+                .sum();
+        if (copies != deletedCopies) {
+            deletedCopies = copies;
+            coveredMillis = Math.min(coveredMillis, home.nowMillis() - UNFREED_MILLIS);
+            coveringMillis = Math.min(coveringMillis, home.nowMillis() - UNFREED_MILLIS);
+        }
+    }
+
+    private static long floorOf(SealedState replica) {
+        return ReplicaState.of(replica.stream(), replica.state()).log().floor();
+    }
+
+    private void sealAll(Runnable done) {
+        shards.ask((shard, one) -> shard.context().sealer.sealAll(one), done);
     }
 
     private void later(long delayMillis, Runnable step) {

@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
@@ -82,7 +83,7 @@ class WipeTest {
             crashed.start();
             assertThat(Instant.parse(
                             cluster.json("cluster wiped").get("wiped_before").asString()))
-                    .isAfter(asked);
+                    .isBetween(asked.minus(Duration.ofMinutes(15)), Instant.now());
             assertThat(cluster.readAll("moved/long").stream()
                             .filter(StoredEvent::erased)
                             .map(StoredEvent::position))

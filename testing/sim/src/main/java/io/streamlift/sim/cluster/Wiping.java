@@ -41,7 +41,7 @@ public final class Wiping {
     /** Asks the node for a wipe until it has made one or its process ends, and does not wait. */
     public static void begin(SimNode node) {
         if (node.isServing()) {
-            new Wiping(node).ask();
+            new Wiping(node).askSoon();
         }
     }
 
@@ -51,7 +51,7 @@ public final class Wiping {
                 .filter(SimNode::isServing)
                 .map(Wiping::new)
                 .toList();
-        all.forEach(Wiping::ask);
+        all.forEach(Wiping::askSoon);
         boolean owed = cluster.streams().stream()
                 .noneMatch(stream -> stream.needsRecovery() || cluster.excuses().mayBeUnreadable(stream));
         long deadline = cluster.world().nowNanos() + (owed ? LIMIT : Duration.ofSeconds(40)).toNanos();
@@ -75,6 +75,11 @@ public final class Wiping {
 
     private boolean isOver() {
         return done || !life.equals(node.life());
+    }
+
+    /** Not at once, since an age in whole milliseconds could not show that a wipe began after that very moment. */
+    private void askSoon() {
+        cluster.world().after(Duration.ofMillis(20), this::ask);
     }
 
     private void ask() {

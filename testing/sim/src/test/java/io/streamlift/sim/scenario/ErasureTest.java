@@ -195,6 +195,22 @@ class ErasureTest {
     }
 
     @Test
+    void aNodeThatIsSentDeletedEventsTakesBackItsWord() {
+        appendMarked(3);
+        stream.retainAndAwait(new RetentionChange(2, null, false));
+        SimNode b = cluster.node("b");
+        Wiping.begin(b);
+        cluster.runFor(ofMinutes(1));
+        assertThat(wipedAgeOf(b)).isLessThan(ofSeconds(61));
+
+        stream.moveAndAwaitSettled("b");
+
+        assertThat(Wiping.marksOn(b)).hasSize(3);
+        assertThat(wipedAgeOf(b)).isGreaterThan(ofMinutes(4));
+        Wiping.require(cluster);
+    }
+
+    @Test
     void nobodyHasToAskForAWipe() {
         a.wipeWithin(ofMinutes(60));
         a.kill();
@@ -217,6 +233,12 @@ class ErasureTest {
         }
         assertThat(cluster.await(stream.send(stream.history().prepare(events, Request.ANY_POSITION))))
                 .isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    private Duration wipedAgeOf(SimNode node) {
+        Response answer =
+                cluster.client().callUnchecked((core, to) -> core.askWiped(node.id(), Response.Wiped.NEVER, 5_000, to));
+        return Duration.ofMillis(((Response.Wiped) answer).ageMillis());
     }
 
     private void erase(long... positions) {

@@ -83,6 +83,14 @@ class FullAndBehindTest {
     }
 
     @Test
+    void anErasureThatMayHaveBeenAcknowledgedHoldsEveryRead() {
+        assertThat(cluster.await(stream.erase(0))).isEqualTo(SimClient.Outcome.STORED);
+        loseTheLeadersCommitPoint();
+
+        assertThat(read(0, 2, false)).isEmpty();
+    }
+
+    @Test
     void noAppendIsStoredUntilThereIsRoom() {
         a.crash();
         cluster.runFor(ofSeconds(10));
@@ -108,6 +116,10 @@ class FullAndBehindTest {
     /** A commit point reaches the disk only with the next seal. */
     private void loseTheCommitPoint() {
         stream.appendAndAwaitAck("acknowledged, and not yet sealed");
+        loseTheLeadersCommitPoint();
+    }
+
+    private void loseTheLeadersCommitPoint() {
         b.crash();
         a.killProcess();
         a.start();
