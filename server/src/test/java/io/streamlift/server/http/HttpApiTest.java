@@ -272,6 +272,7 @@ class HttpApiTest {
         Map<String, String> bodies = Map.of(
                 "/v1/streams/1/events", "\"events\": [{\"data\": 1}, {\"data\": 2}]",
                 "/v1/streams/1/truncate", "\"before\": 1",
+"/v1/streams/1/erase", "\"positions\": [1]",
                 "/v1/streams/1/retention", "\"max_count\": 1",
                 "/v1/retention-defaults", "\"prefix\": \"a\"",
                 "/v1/heads", "\"streams\": []",

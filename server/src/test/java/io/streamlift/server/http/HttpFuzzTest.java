@@ -44,6 +44,7 @@ class HttpFuzzTest {
             {"expected_position":0,"events":[{"id":"00000000-0000-0000-0000-000000000001","type":"t",\
             "metadata":{"a":[1.5e3,"\\u00e9"]},"data":null},{"metadata_base64":"AA==","data_base64":"AAE="}]}""", """
             {"before":3,"expected_position":4}""", """
+            {"positions":[3,0]}""", """
             {"max_age_seconds":60,"max_count":9}""", """
             {"prefix":"a","factor":3,"onto":["n1"],"cap_bytes_per_second":9}""");
 
