@@ -270,15 +270,24 @@ class HttpApiTest {
     @Test
     void noRouteIgnoresAnyInput() throws Exception {
         Map<String, String> bodies = Map.of(
-                "/v1/streams/1/events", "\"events\": [{\"data\": 1}, {\"data\": 2}]",
-                "/v1/streams/1/truncate", "\"before\": 1",
-"/v1/streams/1/erase", "\"positions\": [1]",
-                "/v1/streams/1/retention", "\"max_count\": 1",
-                "/v1/retention-defaults", "\"prefix\": \"a\"",
-                "/v1/heads", "\"streams\": []",
-                "/v1/tails", "\"add\": []",
-                "/v1/tails/1", "\"drop\": []",
-                "/v1/waves", "\"prefix\": \"\", \"factor\": 1");
+                "/v1/streams/1/events",
+                "\"events\": [{\"data\": 1}, {\"data\": 2}]",
+                "/v1/streams/1/truncate",
+                "\"before\": 1",
+                "/v1/streams/1/erase",
+                "\"positions\": [1]",
+                "/v1/streams/1/retention",
+                "\"max_count\": 1",
+                "/v1/retention-defaults",
+                "\"prefix\": \"a\"",
+                "/v1/heads",
+                "\"streams\": []",
+                "/v1/tails",
+                "\"add\": []",
+                "/v1/tails/1",
+                "\"drop\": []",
+                "/v1/waves",
+                "\"prefix\": \"\", \"factor\": 1");
         for (Route route :
                 new Routes(new Gateway(Authenticator.open(), () -> client, () -> true), NodeMetrics::none).table) {
             String method = route.method();
