@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.LogSlice;
+import io.streamlift.node.log.LoggedErasures;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.log.Run;
 import io.streamlift.node.log.Runs;
@@ -47,7 +48,7 @@ public final class LogReader {
 
     private static final long BYTES_PER_SHORTCUT = 16 << 20;
 
-    private record Copied(StreamLog log, long from, long toExclusive, EventBlock events) {}
+    private record Copied(StreamLog log, long committed, long from, long toExclusive, EventBlock events) {}
 
     private record Fetcher(StreamName stream, int peer) {}
 
@@ -74,7 +75,7 @@ public final class LogReader {
     /** Those whose fetch is being read. They repeat it while they wait. */
     private final Set<Fetcher> fetchers = new HashSet<>();
 
-    /** A stream's tails all ask for the same events, one after another. */
+    /** A stream's tails all ask for the same events, one after another. A commit in between may have erased some. */
     private @Nullable Copied lastCopied;
 
     private long mends;
@@ -204,13 +205,16 @@ public final class LogReader {
         Copied last = lastCopied;
         if (last != null
                 && last.log() == log
+                && last.committed() == log.committed().position()
                 && last.from() == from
                 && last.toExclusive() == toExclusive
                 && last.events().sizeBytes() <= maxBytes) {
             return last.events();
         }
         EventBlock events = log.events(from, toExclusive, backward, maxBytes);
-        lastCopied = events.count() == toExclusive - from ? new Copied(log, from, toExclusive, events) : null;
+        lastCopied = events.count() == toExclusive - from
+                ? new Copied(log, log.committed().position(), from, toExclusive, events)
+                : null;
         return events;
     }
 
@@ -391,13 +395,18 @@ public final class LogReader {
                     return;
                 }
                 replica.pins++;
+                LoggedErasures erasures = log.committedErasures();
                 storage.readHistory(replica.stream(), position, position + 1, false, 1, true, chunks -> {
                     replica.pins--;
                     settle.accept(
                             chunks.isEmpty() ? 0 : chunks.getFirst().events().sizeBytes());
                     send.accept(
                             log == replica.log()
-                                    ? chunks.stream().limit(1).map(Run::of).toList()
+                                    ? chunks.stream()
+                                            .limit(1)
+                                            .map(Run::of)
+                                            .map(erasures::mask)
+                                            .toList()
                                     : List.of());
                 });
             });
@@ -434,7 +443,8 @@ public final class LogReader {
                 .filter(run -> run.events().count() > 0 && run.firstPosition() < log.memoryStart())
                 .filter(run -> !run.end().isAfter(certain) && run.endPosition() > log.floor())
                 .filter(run -> run.endPosition() <= replica.state().endSharedWith(slice.committed()))
-                .map(Run::toChunk)
+                // P11: the peer may have yet to wipe what lies below the floor.
+                .map(run -> run.toChunk().erase(position -> position < log.floor()))
                 .toList();
         if (!chunks.isEmpty()
                 && mendRequests.close(
@@ -459,6 +469,7 @@ public final class LogReader {
         StreamLog log = replica.log();
         replica.pins++;
         long read = background ? 0 : openReads.begin();
+        LoggedErasures erasures = log.committedErasures();
         storage.readHistory(replica.stream(), from, toExclusive, backward, maxBytes, background, chunks -> {
             openReads.end(read);
             replica.pins--;
@@ -467,7 +478,7 @@ public final class LogReader {
                 long next = from;
                 for (Chunk chunk : chunks) {
                     if (chunk.endPosition() > next) {
-                        runs.add(Run.of(chunk).from(next));
+                        runs.add(erasures.mask(Run.of(chunk).from(next)));
                         next = chunk.endPosition();
                     }
                 }

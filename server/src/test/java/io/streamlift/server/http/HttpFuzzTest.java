@@ -37,12 +37,14 @@ class HttpFuzzTest {
     private static final List<String> WITH_BODIES = List.of(
             "POST /v1/streams/a/events",
             "POST /v1/streams/a/truncate",
+            "POST /v1/streams/a/erase",
             "PUT /v1/streams/a/retention",
             "POST /v1/waves");
     private static final List<String> BODIES = List.of("""
             {"expected_position":0,"events":[{"id":"00000000-0000-0000-0000-000000000001","type":"t",\
             "metadata":{"a":[1.5e3,"\\u00e9"]},"data":null},{"metadata_base64":"AA==","data_base64":"AAE="}]}""", """
             {"before":3,"expected_position":4}""", """
+            {"positions":[3,0]}""", """
             {"max_age_seconds":60,"max_count":9}""", """
             {"prefix":"a","factor":3,"onto":["n1"],"cap_bytes_per_second":9}""");
 

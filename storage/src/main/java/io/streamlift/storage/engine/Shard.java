@@ -23,6 +23,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's access. Its fields belong to the shard's loop. */
@@ -217,6 +218,12 @@ final class Shard implements ShardStorage {
     @Override
     public void scrub(Consumer<DamagedRange> found) {
         upkeep.scrub(range -> loop.execute(() -> found.accept(range)));
+    }
+
+    @Override
+    public void wipe(ToLongFunction<SealedState> floorOf, long coversMillis, Consumer<Boolean> done) {
+        afterSealsDurable(
+                () -> running.wipe.run(floorOf, coversMillis, wiped -> loop.execute(() -> done.accept(wiped))));
     }
 
     @Override

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,8 @@ final class Compactor {
         final long roomBytes;
         final LeftOut leftOut;
         final long cutsAtStart = store.spillsWithCuts();
+        final long number = ++jobsBegun;
+        boolean takesAllRuns;
         private double sealedAtStart = store.bytesSealed(tree);
 
         Job(Compaction merge, long roomBytes, LeftOut leftOut) {
@@ -131,6 +134,14 @@ final class Compactor {
     private final Obstacles obstacles;
     private final List<Job> jobs = new ArrayList<>();
     private final Set<Table> toRewrite = new LinkedHashSet<>();
+    private long jobsBegun;
+
+    /** The number of the last job that has merged all the runs there were. */
+    private long lastOfAllRuns;
+
+    /** Null unless the tree is being wiped. */
+    private @Nullable Supplier<Remnants> remnants;
+
     private boolean wantsOneRun;
     private boolean wantsFewRuns;
     private boolean running;
@@ -239,6 +250,39 @@ final class Compactor {
         consider();
     }
 
+    /** Stands for this moment, in {@link #mergeAllUnlessDoneSince}. */
+    long mark() {
+        return jobsBegun;
+    }
+
+    /** Says whether nothing that had been replaced at the mark is left in the runs. If something may be, it sees to a merge of them all. */
+    boolean mergeAllUnlessDoneSince(long mark) {
+        boolean done = lastOfAllRuns > mark || store.runs(tree).size() <= 1;
+        if (!done && jobs.stream().noneMatch(job -> job.takesAllRuns && job.number > mark)) {
+            mergeAll();
+        }
+        return done;
+    }
+
+    /** From now on, all that is written is without its remnants. The merges under way have copied some, so they begin again. */
+    void beginWiping(Supplier<Remnants> finder) {
+        remnants = finder;
+        List<Job> abandoned = List.copyOf(jobs);
+        jobs.clear();
+        abandoned.forEach(job -> job.merge.abandon());
+        consider();
+        abandoned.forEach(job -> listener.merged(job.cutsAtStart));
+    }
+
+    void endWiping() {
+        remnants = null;
+    }
+
+    /** Whether the table has a chunk that cannot be read, and so cannot be rewritten. */
+    boolean isObstacle(Table table) {
+        return obstacles.includes(table);
+    }
+
     /** Merges, this once, runs whose result is only three times the largest. A cold page costs a read for each run that has part of it. */
     void mergeClosely() {
         wantsFewRuns = true;
@@ -277,6 +321,7 @@ final class Compactor {
             boolean finished = job.merge.step(job.urgency());
             writtenBytes.addAndGet(job.merge.writtenBytes() - before);
             if (finished) {
+                lastOfAllRuns = job.takesAllRuns ? job.number : lastOfAllRuns;
                 plan();
                 listener.merged(store.spillsWithCuts() == job.cutsAtStart ? Listener.NONE : job.cutsAtStart);
             } else if (job.merge.obstacle() != null) {
@@ -425,6 +470,18 @@ final class Compactor {
         long roomBytes = onlyTable == null ? Compaction.roomFor(inputs, store.sizes()) : 0;
         var leftOut = new LeftOut(() -> jobs.stream().map(job -> job.leftOut));
         jobs.add(new Job(
-                new Compaction(store, tree, inputs, onlyTable, clock.millis(), findings, leftOut), roomBytes, leftOut));
+                new Compaction(
+                        store,
+                        tree,
+                        inputs,
+                        onlyTable,
+                        clock.millis(),
+                        findings,
+                        leftOut,
+                        remnants == null ? null : remnants.get()),
+                roomBytes,
+                leftOut));
+        jobs.getLast().takesAllRuns =
+                onlyTable == null && inputs.size() == store.runs(tree).size();
     }
 }
