@@ -109,6 +109,14 @@ failed_last() {
   done <"$reports/failed" | sort -u
 }
 
+# Names each class on its input, given as "MODULE CLASS", of which no test was reported. Fails if there is one.
+require_reports() {
+  awk "$attribute"'
+    NR == FNR { if (NF) { sub(/#.*/, "", $2); missing[$2] }; next }
+    /^<testcase / { class = attribute("classname"); sub(/\$.*/, "", class); delete missing[class] }
+    END { for (class in missing) { print "No test of " class " ran"; status = 1 }; exit status }' - <(all_reports)
+}
+
 print_skipped() {
   all_reports | awk "$attribute"'
     /^<testcase / { test = attribute("classname") "." attribute("name"); sub(/^[a-z.]*/, "", test) }

@@ -7,9 +7,11 @@ slow_seconds=10
 hung_after=40m
 # It runs the README's "npm install". Every other job has only a loopback network of its own, where that is permitted.
 needs_the_internet=io.streamlift.system.ReadmeTest
-# These count as more than their measured load. The first must keep up with a load that they offer at a fixed rate, and the last
-# five start servers that outlive their parents, whose processor time is not measured.
+# These count as more than their measured load, since they must keep up with a load that they offer at a fixed rate,
 needs_spare_cores='Storm Kurrent SmallHeap ManyTails Trial Workload FaultRun ExtendedFaultRun BackupFaultRun'
+# or limit how long an append takes,
+needs_spare_cores+=' PartialPartition CutOffNode RollingRestart RollingUpgrade PowerCut'
+# or start servers that outlive their parents, whose processor time is not measured.
 needs_spare_cores+=' CommandLine Readme Installation Kubernetes ManyMachines'
 spare_cores=3.3
 
@@ -41,8 +43,8 @@ jobs_for() {
     split($2, part, "#") == 2 { print seconds[$2] + 0, $2, $1, cores_of($2), "--fail-if-no-tests --select-class=" part[1], "--include-methodname=.*#" part[2]; next }
     $3 == "quick" { shared[$1] = shared[$1] " --select-class=" $2; classes[$1]++; next }
     {
-      # One that was never measured may be the longest.
-      rest = $2 in seconds || $2 in listed ? seconds[$2] : 999; left_out = ""; source = source_of($1, $2); count = split(listed[$2], methods, " ")
+      # A class or a method that was never measured may be the longest.
+      rest = $2 in seconds ? seconds[$2] : 999; left_out = ""; source = source_of($1, $2); count = split(listed[$2], methods, " ")
       for (i = 1; i <= count; i++) {
         test = $2 "#" methods[i]
         if (source ~ /@(BeforeAll|TestMethodOrder|Nested)/ || !index(source, "void " methods[i] "(")) { rest += seconds[test]; continue }
@@ -94,9 +96,10 @@ has_room() {
 }
 
 # least_loaded COUNT reads lines "LOAD CORE,CORE...", and prints that many cores in the same form.
+# Loads are squared, so that the light jobs share cores and leave the heavy ones alone.
 least_loaded() {
   { cat; allowed_cores | sed 's/^/0 /'; } |
-    awk '{ count = split($2, list, ","); for (i = 1; i <= count; i++) load[list[i]] += $1 / count } END { for (core in load) print load[core], core }' |
+    awk '{ count = split($2, list, ","); for (i = 1; i <= count; i++) load[list[i]] += $1 * $1 / count } END { for (core in load) print load[core], core }' |
     sort -k1,1n -k2,2n | awk -v count="$1" 'NR <= count { printf "%s%s", (NR > 1 ? "," : ""), $2 }'
 }
 
