@@ -33,6 +33,9 @@ inline learn(n, e) {
      leftOut = e - has(next(e), n);
      if
      :: !has(quorum[e], n) && leftOut > disk[n].promise / 16 && !(has(next(e), n) && broken(SYNC_NODE_KEEPS_COPY)) ->
+#if ABSENT
+        if :: forked && mustBeSaved(disk[n].log) && last(disk[n].log) > last(rescued) -> copyLog(rescued, disk[n].log) :: else fi;
+#endif
         resign(n); cut(disk[n].log, 0); disk[n].commit = 0; disk[n].waitsFor = 0; boot[n].prover = 0; boot[n].due = 0;
         disk[n].expired = false; boot[n].dueExpiry = false;
         if :: broken(NO_TOMBSTONE) -> disk[n].promise = 0; disk[n].epoch = 0 :: else -> disk[n].promise = rankOf(leftOut, 0, 0) fi
@@ -63,6 +66,13 @@ inline copyPiece(n, from) {
 }
 
 /* P1, P3: whatever any leader commits agrees with all that was committed before. */
+inline continueWith(history, b) {
+  for (i : 0 .. ballot[b].commit - 1) {
+    if :: i < history.length -> assert(history.at[i] == ballot[b].log.at[i]) :: else -> add(history, ballot[b].log.at[i]) fi
+  };
+  skip
+}
+
 inline advanceCommit(b) {
   for (i : 0 .. N - 1) { needed[i] = ballot[b].needs[i] };
   for (k : ballot[b].commit + 1 .. ballot[b].log.length) {
@@ -79,10 +89,11 @@ inline advanceCommit(b) {
   for (i : 0 .. N - 1) {          /* answers that can no longer matter are forgotten, to save states */
     if :: ballot[b].match[i] <= ballot[b].commit -> ballot[b].match[i] = 0; ballot[b].needs[i] = 0 :: else fi
   };
-  for (i : 0 .. ballot[b].commit - 1) {
-    if :: i < committed.length -> assert(committed.at[i] == ballot[b].log.at[i]) :: else -> add(committed, ballot[b].log.at[i]) fi
-  };
-  skip
+#if ABSENT
+  if :: forked && epochOf(b) <= CLOSING_EPOCH -> continueWith(former, b) :: else -> continueWith(committed, b) fi
+#else
+  continueWith(committed, b)
+#endif
 }
 
 /* Acks may be reordered, so the leader is given the most favourable one, even from before a rollback. */

@@ -51,8 +51,17 @@
 #ifndef SAME_MACHINE      /* a crash may leave the machine's memory, which then proves the disk */
 #define SAME_MACHINE 0
 #endif
-#ifndef VOUCH             /* the operator may vouch for every running node, while no disk has been restored */
+#ifndef VOUCH             /* the operator may vouch for every running node, while no disk has been restored; without ABSENT, as before cluster version 4 */
 #define VOUCH 0
+#endif
+#ifndef ABSENT            /* the members that a vouch lets the registry exclude, after the move, if any; not with Q2 or CLOSING */
+#define ABSENT 0
+#endif
+#ifndef FALSE_VOUCH       /* with ABSENT, the operator may vouch for a restored disk too */
+#define FALSE_VOUCH 0
+#endif
+#ifndef REGROW            /* the target of a move after the exclusion; not with Q1 */
+#define REGROW 0
 #endif
 #ifndef SHUN              /* the peer that the ROLLBACK node may shun, and deal with again */
 #define SHUN 0
@@ -90,7 +99,7 @@
 #define BREAK NOTHING
 #endif
 
-#define ALL ((Q0) | (Q1) | (Q2))
+#define ALL ((Q0) | (Q1) | (Q2) | (REGROW))
 #if ALL >= E
 #define N 5
 #elif ALL >= D
@@ -104,6 +113,12 @@
 #define SECOND (((ALSO_OLD) >= B) + ((ALSO_OLD) >= C) + ((ALSO_OLD) >= D) + ((ALSO_OLD) >= E))
 #if Q2
 #define LAST_EPOCH 5
+#elif REGROW
+#define LAST_EPOCH 4
+#elif (ABSENT) && (Q1)
+#define LAST_EPOCH 4
+#elif ABSENT
+#define LAST_EPOCH 2
 #elif Q1
 #define LAST_EPOCH (3 + CLOSING)
 #else

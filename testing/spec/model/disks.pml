@@ -19,6 +19,9 @@ inline restart(n) {
   };
   if :: report.pending && report.to == n -> forgetReport() :: else fi;
   if :: isProposer(n) && !deletion.landed && !broken(DELETION_OUTLIVES_BOOT) -> forgetDeletion() :: else fi;
+#if ABSENT
+  if :: has(survey.answered, n) -> forgetSurvey() :: else fi;
+#endif
   if :: !broken(VOUCH_OUTLIVES_BOOT) -> vouched = vouched & ~bit(n) :: else fi;
   if :: broken(DOUBT_IN_MEMORY) -> disk[n].waitsFor = 0 :: else fi;
   boot[n].foundPlan = (isMoving(disk[n].epoch) && (quorum[disk[n].epoch] == bit(n) || (next(disk[n].epoch) == bit(n) && epoch > disk[n].epoch)) -> disk[n].epoch : 0);
@@ -42,7 +45,7 @@ inline crash(n) {
 }
 
 /* The operator's word is true when it is given. A node may hear of it much later, and another's disk may be restored meanwhile. */
-#define mayVouch (VOUCH && (backup != RESTORED || broken(VOUCHES_FOR_OLD_DISK)))
+#define mayVouch (VOUCH && (backup != RESTORED || FALSE_VOUCH || broken(VOUCHES_FOR_OLD_DISK)))
 inline vouch() { for (i : 0 .. N - 1) { vouched = vouched | (inDoubt(i) != 0) << i }; printf("> the operator vouches\n") }
 inline takeVouch(n) { printf("> %c hears of the vouch\n", name(n)); boot[n].toCompare = 0; prove(n) }
 

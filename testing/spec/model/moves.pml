@@ -2,7 +2,7 @@
 
 /* After the run's last move this is any change that keeps the quorum. */
 inline plan() {
-  quorum[epoch + 1] = quorum[epoch]; epoch++; forgetDeletion();
+  quorum[epoch + 1] = quorum[epoch]; epoch++; forgetDeletion(); forgetSurvey();
   printf("> the registry goes to epoch %d, next set %d\n", epoch, next(epoch))
 }
 

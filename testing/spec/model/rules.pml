@@ -11,7 +11,8 @@ mtype = {
   PROOF_BY_MAJORITY, PROOF_TO_COMMIT_POINT, NEEDS_ONE_DEEP, AGREES_WITH_UNSURE_PEER,
   COMPARES_POINTS_ONLY, COMPARES_PROMISES_ONLY, JOINT_COMPARES_EQUAL, REPORTS_FLUSHED_ONLY,
   DOUBT_IN_MEMORY, CLEAN_STOP_ENDS_COMPARISON, MACHINE_ENDS_COMPARISON, WHOLE_THOUGH_AWAITED, OWNER_UNATTESTED, HEIR_UNATTESTED, JOINT_UNATTESTED,
-  VOUCH_OUTLIVES_BOOT, VOUCHES_FOR_OLD_DISK,
+  VOUCH_OUTLIVES_BOOT, VOUCHES_FOR_OLD_DISK, VOUCH_PROVES_IN_PLACE, EXCLUDES_UNVOUCHED, MAJORITY_OPENS_THE_EPOCH,
+  SURVEY_LEAVES_EPOCH_OPEN, SURVEY_FORGETS_ABSENT, SURVEY_UNWITNESSED, EVERY_LEFT_COPY_IS_FREED, POSITION_DECIDES,
   SHUNS_UNWITNESSED, SHUNS_UNCOMPARED, SHUNS_AND_LISTENS, JOINS_SHUNNED_NEXT, RETIRES_UNWITNESSED,
   ANY_JOINT_UNOPPOSED, FIRST_TERM_OF_ANY_LEADER, FIRST_TERM_NOT_LOWEST, FIRST_TERM_AFTER_RESTART, FIRST_TERM_OF_ANY_EPOCH,
   DOUBT_ON_PROPOSER, SUCCESSOR_REOPENS, DELETES_BEFORE_MARK, DELETION_UNWITNESSED, DELETION_OUTLIVES_BOOT,
@@ -140,8 +141,8 @@ inline carries(b, trusting, skippingOld, skippingNew) {
 
 /* Closing. A joint ballot on a settled record takes no appends. No plain one of its epoch outranks it, so once its mark is
  * committed only a new epoch opens the stream. The registry witnesses the proposer's disk, and refuses a past boot: see `restart`. */
-#define CLOSING_EPOCH (LAST_EPOCH - 1)
-#define mayClose(e) (CLOSING && (e) == CLOSING_EPOCH && !broken(DOUBT_ON_PROPOSER))
+#define CLOSING_EPOCH (REGROW -> 1 : LAST_EPOCH - 1)
+#define mayClose(e) ((CLOSING || ABSENT) && (e) == CLOSING_EPOCH && !broken(DOUBT_ON_PROPOSER))
 #define isClosed(b) (isJoint(b) && !isMoving(epochOf(b)))
 #define isProposer(n) (deletion.asked && deletion.by == n)
 #define holdsAppends(n, b) \
@@ -154,6 +155,10 @@ inline carries(b, trusting, skippingOld, skippingNew) {
    && (isClosed(b) || broken(DOUBT_ON_PROPOSER)) && (ballot[b].commit == ballot[b].log.length || broken(DELETES_BEFORE_MARK)))
 #define mayDelete \
   (deletion.asked && epoch == CLOSING_EPOCH && (deletion.witnessed || backup == RESTORED || broken(DELETION_UNWITNESSED)))
+
+/* Freeing. A copy that has left is saved first if it outranks the log with which the stream went on after an exclusion. */
+#define mustBeSaved(log) \
+  (!broken(EVERY_LEFT_COPY_IS_FREED) && (broken(POSITION_DECIDES) -> positionOf(last(log)) > positionOf(adopted) : last(log) > adopted))
 
 /* Comparing. The leader of a joint ballot may have left the record, and so go unasked while it still counts answers.
  * To agree with a peer proves nothing while that peer has yet to hear from a third member: both may have forgotten

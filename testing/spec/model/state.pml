@@ -50,7 +50,11 @@ typedef Report { bool pending, unsure, expired; byte to, from, epoch, promise, p
 Report report;
 
 /* The registry, with its past records. Epochs 2 and 4 are the plans, if the run has them. */
+#if REGROW
+#define next(e) ((e) == 3 -> (REGROW) : 0)
+#else
 #define next(e) ((e) == 2 -> (Q1) : ((e) == 4 -> (Q2) : 0))
+#endif
 #define isMoving(e) (next(e) != 0)
 #define nodes(e) (quorum[e] | next(e))
 byte epoch, quorum[LAST_EPOCH + 1], retired;
@@ -60,6 +64,18 @@ byte vouched;                     /* the nodes whose present boot the operator h
 /* A conditional deletion on its way to the registry, with the position that it was checked at. */
 typedef Deletion { bool asked, witnessed, landed; byte by, position }
 Deletion deletion;
+
+#if ABSENT
+/* The answers that an exclusion rests on, and the best log among them, which the registry then keeps as `adopted`. */
+typedef Survey { byte answered, sound, best; bool isFalse }
+Survey survey;
+byte adopted;
+bool forked;                      /* the exclusion rested on a false vouch */
+Log former, rescued;              /* what was committed before that, and the best copy that was saved to a file */
+inline forgetSurvey() { survey.answered = 0; survey.sound = 0; survey.best = 0; survey.isFalse = false }
+#else
+#define forgetSurvey() skip
+#endif
 
 #define NOT_TAKEN 0
 #define TAKEN 1

@@ -14,6 +14,9 @@
 #endif
 #include "moves.pml"
 #include "disks.pml"
+#if ABSENT
+#include "exclusion.pml"
+#endif
 #include "promises.pml"
 
 #define me _pid
@@ -77,7 +80,12 @@ end:
      }
   :: d_step { report.pending && report.to == me -> compare(me) }
   :: d_step { disk[me].waitsFor && !needsOf(me) -> prove(me) }  /* all it waited for have left or been retired */
-  :: d_step { has(vouched, me) && inDoubt(me) -> takeVouch(me) }
+  :: d_step { has(vouched, me) && inDoubt(me) && (!(ABSENT) || broken(VOUCH_PROVES_IN_PLACE)) -> takeVouch(me) }
+#if ABSENT
+  :: d_step { maySurvey(me) -> answerSurvey(me) }
+  :: d_step { mayEndComparison(me) -> boot[me].toCompare = boot[me].toCompare & sharers(me) }
+  :: d_step { mayRestart(me) && has(vouched, me) && heartbeatsCommit(me) -> restarts++; stopVouched(me) }
+#endif
   :: d_step { mayRestart(me) -> restarts++; crash(me) }
   :: d_step { mayStopCleanly(me) -> restarts++; stopCleanly(me) }
   :: d_step { mayCrashWhole(me) -> restarts++; crashWhole(me) }
@@ -99,6 +107,10 @@ end:
   :: d_step { secondBackup == TAKEN -> restoreSecondBackup() }
 #endif
   :: d_step { mayVouch -> vouch() }
+#if ABSENT
+  :: d_step { mayExclude -> exclude() }
+  :: d_step { forked && committed.length -> falseVouchFreesNothing() }
+#endif
   :: d_step { mayShun -> shun() }
   :: d_step { shunned && !retired && heartbeatsCommit(OLD) -> shunned = 0 }
   :: d_step { mayRetire -> retire() }
