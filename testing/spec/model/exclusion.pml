@@ -1,22 +1,21 @@
 /* What a vouch allows: the registry excludes the ABSENT members in a new epoch. They may run on in the old one, and may lead. */
 
 #define remaining (quorum[CLOSING_EPOCH] & ~(ABSENT))
-#define closedRank rankOf(CLOSING_EPOCH, 1, 0)
+#define finalRank rankOf(CLOSING_EPOCH, 1, (broken(SURVEY_ONLY_CLOSES) -> 0 : 7))
 
-/* A member that stays closes the epoch, and from then on counts only beside the others that stay, and beside whomever it needed. */
-#define maySurvey(n) (epoch == CLOSING_EPOCH && has(remaining, n) && (heartbeatsCommit(n) || broken(SURVEY_UNWITNESSED)))
+/* A member that stays promises a ballot above all of the epoch. Until it is proven, it counts only beside all others that stay. */
+#define maySurvey(n) (epoch == CLOSING_EPOCH && has(remaining & ~survey.answered, n) && (heartbeatsCommit(n) || broken(SURVEY_UNWITNESSED)))
 inline answerSurvey(n) {
   learn(n, epoch);
   if
-  :: disk[n].promise < closedRank && !broken(SURVEY_LEAVES_EPOCH_OPEN) -> flush(n); resign(n); disk[n].promise = closedRank
+  :: disk[n].promise < finalRank && !broken(SURVEY_LEAVES_EPOCH_OPEN) -> flush(n); resign(n); disk[n].promise = finalRank
   :: else
   fi;
   survey.answered = survey.answered | bit(n);
   if :: !(needsOf(n) & (ABSENT)) || has(vouched, n) || broken(EXCLUDES_UNVOUCHED) -> survey.sound = survey.sound | bit(n) :: else fi;
   if :: has(vouched, n) && n == OLD && backup == RESTORED -> survey.isFalse = FALSE_VOUCH :: else fi;
   if :: last(disk[n].log) > survey.best -> survey.best = last(disk[n].log) :: else fi;
-  if :: !broken(SURVEY_FORGETS_ABSENT) -> disk[n].waitsFor = disk[n].waitsFor | needsOf(n) :: else fi;
-  if :: !broken(MAJORITY_OPENS_THE_EPOCH) -> disk[n].waitsFor = disk[n].waitsFor | remaining & ~bit(n) :: else fi;
+  if :: size(remaining) > 2 && !broken(MAJORITY_OPENS_THE_EPOCH) -> disk[n].waitsFor = disk[n].waitsFor | remaining & ~bit(n) :: else fi;
   printf("> %c answers the survey, needing set %d\n", name(n), needsOf(n))
 }
 
@@ -42,14 +41,14 @@ inline exclude() {
 /* A farewell shows that the disk has all that it had when it was vouched for. */
 inline stopVouched(n) { flush(n); crash(n); vouched = vouched | bit(n) }
 
-/* No acknowledged event is on no disk. And a copy that has left may mend others with the events that it has committed, if it
- * does not outrank the adopted log, and otherwise as far as that has the same ballot. */
-#define mayMendWith(m) (last(former) <= adopted || (former.at[m] <= adopted && last(former) / 8 == adopted / 8))
+/* No acknowledged event is on no disk. And the stream has those that are not saved: all of a copy that does not outrank the
+ * adopted log, which may therefore mend others, and of one that does, those that the adopted log has under the same ballot. */
+#define goesUnsaved(m) (last(former) <= adopted || (former.at[m] <= adopted && last(former) / 8 == adopted / 8))
 inline falseVouchFreesNothing() {
   if
   :: forked && epochOf(last(committed) / 8) > CLOSING_EPOCH ->
      agree(former, committed); top = shared;
-     for (m : 0 .. LOG - 1) { assert(m < top || m >= former.length || !isEvent(former, m) || !mayMendWith(m)) };
+     for (m : 0 .. LOG - 1) { assert(m < top || m >= former.length || !isEvent(former, m) || !goesUnsaved(m)) };
      agree(former, rescued); top = (shared > top -> shared : top);
      for (i : 0 .. N - 1) { agree(former, disk[i].log); top = (has(ABSENT, i) && shared > top -> shared : top) };
      for (m : 0 .. LOG - 1) { assert(m < top || m >= former.length || !isEvent(former, m)) }

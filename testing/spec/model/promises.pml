@@ -50,7 +50,7 @@ inline noReadIsStale() {
 inline localReadsAreCommitted() {
   for (i : 0 .. N - 1) {
     if
-    :: LOCAL_READS && !forgiven && has(quorum[disk[i].epoch], i) && !needsOf(i) ->
+    :: LOCAL_READS && !forgiven && !isOfFormerHistory(i) && has(quorum[disk[i].epoch], i) && !needsOf(i) ->
        agree(committed, disk[i].log);
        assert(shared >= (broken(READS_PAST_COMMIT) -> disk[i].log.length : disk[i].commit))
     :: else

@@ -73,7 +73,9 @@ byte adopted;
 bool forked;                      /* the exclusion rested on a false vouch */
 Log former, rescued;              /* what was committed before that, and the best copy that was saved to a file */
 inline forgetSurvey() { survey.answered = 0; survey.sound = 0; survey.best = 0; survey.isFalse = false }
+#define isOfFormerHistory(n) (forked && has(ABSENT, n) && disk[n].epoch <= CLOSING_EPOCH)
 #else
+#define isOfFormerHistory(n) false
 #define forgetSurvey() skip
 #endif
 

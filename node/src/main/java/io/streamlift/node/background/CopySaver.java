@@ -1,0 +1,153 @@
+package io.streamlift.node.background;
+
+import io.streamlift.node.host.SavedCopies;
+import io.streamlift.node.log.Point;
+import io.streamlift.node.log.StreamLog;
+import io.streamlift.node.recovery.CopyReader;
+import io.streamlift.node.replica.Replica;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.stats.Stat;
+import io.streamlift.protocol.registry.Exclusion;
+import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes to a file what a copy that has left holds beyond the log with which its stream went on. It takes one copy at a time. */
+final class CopySaver {
+    private static final Logger LOG = LoggerFactory.getLogger(CopySaver.class);
+
+    /** The registry orders the others again. */
+    private static final int MAX_WAITING = 4_096;
+
+    private final ShardContext shard;
+    private final CopyReader reader;
+
+    /** The first is being saved. */
+    private final LinkedHashMap<StreamName, Consumer<Exclusion>> waiting = new LinkedHashMap<>();
+
+    CopySaver(ShardContext shard) {
+        this.shard = shard;
+        reader = new CopyReader(shard);
+    }
+
+    /** {@code saved} runs once the copy has nothing more to lose beyond that exclusion, or never if there is none or the saving fails. */
+    void save(StreamName stream, Consumer<Exclusion> saved) {
+        if (waiting.size() < MAX_WAITING && waiting.putIfAbsent(stream, saved) == null && waiting.size() == 1) {
+            beginFirst();
+        }
+    }
+
+    private void beginFirst() {
+        Map.Entry<StreamName, Consumer<Exclusion>> first = waiting.firstEntry();
+        shard.host.ask(new NodeRequest.GetExclusion(shard.self(), first.getKey()), reply -> {
+            if (reply instanceof RegistryReply.Excluded(var exclusion)) {
+                shard.cache.with(first.getKey(), replica -> new Saving(replica, exclusion, first.getValue()).begin());
+            } else {
+                endFirst();
+            }
+        });
+    }
+
+    private void endFirst() {
+        waiting.pollFirstEntry();
+        if (!waiting.isEmpty()) {
+            beginFirst();
+        }
+    }
+
+    private final class Saving {
+        private final Replica replica;
+        private final StreamLog log;
+        private final Exclusion exclusion;
+        private final Consumer<Exclusion> saved;
+        private final SavedCopies.Name name;
+        private final Point adopted;
+        private final long from;
+        private long events;
+
+        Saving(Replica replica, Exclusion exclusion, Consumer<Exclusion> saved) {
+            this.replica = replica;
+            this.exclusion = exclusion;
+            this.saved = saved;
+            log = replica.log();
+            name = new SavedCopies.Name(replica.stream(), exclusion.epoch());
+            adopted = Point.ofRank(exclusion.last().bytes());
+            // Under two ballots, the logs may differ wherever the adopted one was not known to be committed.
+            Point shared = adopted.ballot().equals(log.last().ballot())
+                    ? adopted
+                    : Point.ofRank(exclusion.committed().bytes());
+            from = Math.max(shared.position(), log.floor());
+        }
+
+        void begin() {
+            replica.pins++;
+            if (from >= log.last().position() || replica.record().retention().deleted()) {
+                end(true);
+            } else {
+                writeFrom(from);
+            }
+        }
+
+        /** Damaged events are passed over, since nobody else has them either. */
+        private void writeFrom(long position) {
+            reader.read(replica, position, run -> {
+                if (!log.equals(replica.log())) {
+                    end(false);
+                    return;
+                }
+                boolean isLast = run.endPosition() >= log.last().position();
+                events += run.events().count();
+                var part = new SavedCopies.Part(name, run.firstPosition(), run.events(), position == from, isLast);
+                shard.host
+                        .savedCopies()
+                        .write(part, written -> shard.host.execute(() -> wrote(written, isLast, run.endPosition())));
+            });
+        }
+
+        private void wrote(boolean written, boolean isLast, long end) {
+            if (written && !isLast) {
+                writeFrom(end);
+                return;
+            }
+            if (written) {
+                shard.stats.count(Stat.COPIES_SAVED);
+                tellOperator();
+            }
+            end(written);
+        }
+
+        private void tellOperator() {
+            String file = shard.host.savedCopies().describe(name);
+            long damaged = log.last().position() - from - events;
+            String rest = damaged == 0 ? "" : ", but for " + damaged + " that are damaged";
+            if (log.committed().isAfter(adopted) && log.committed().position() > from) {
+                LOG.warn(
+                        "A vouch was false: stream '{}' has gone on without acknowledged events. This node's copy is saved from position {} on in {}{}",
+                        replica.stream(),
+                        from,
+                        file,
+                        rest);
+            } else {
+                LOG.info(
+                        "After a vouch, stream '{}' has gone on without the end of this node's copy, which was never acknowledged if the vouch was true. It is saved from position {} on in {}{}",
+                        replica.stream(),
+                        from,
+                        file,
+                        rest);
+            }
+        }
+
+        private void end(boolean isSaved) {
+            replica.pins--;
+            if (isSaved) {
+                saved.accept(exclusion);
+            }
+            endFirst();
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package io.streamlift.node.host;
+
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.function.Consumer;
+
+/** Where a node keeps, for its operator, the events that a stream has gone on without. Only the operator deletes them. Any thread may call. */
+public interface SavedCopies {
+    /** Names the file of one copy. The epoch is the first in which the stream did without it. */
+    record Name(StreamName stream, int epoch) {}
+
+    /** Some of a copy's events. The first part begins the file afresh, and the last makes it durable and gives it its name. */
+    record Part(Name name, long firstPosition, EventBlock events, boolean isFirst, boolean isLast) {}
+
+    /** Says, later and on any thread, whether the part was written. */
+    void write(Part part, Consumer<Boolean> done);
+
+    /** The file as the operator finds it. */
+    String describe(Name name);
+
+    /** How many files there are, as of some seconds ago. */
+    int count();
+}
