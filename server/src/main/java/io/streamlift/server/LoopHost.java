@@ -1,5 +1,6 @@
 package io.streamlift.server;
 
+import io.streamlift.node.host.SavedCopies;
 import io.streamlift.node.host.Host;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -14,7 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** One shard's world, for real. */
-record LoopHost(Loop loop, PeerLinks peers, HistoryLinks history, RegistryLink registry, Authenticator gate)
+record LoopHost(Loop loop, PeerLinks peers, HistoryLinks history, RegistryLink registry, Authenticator gate, SavedCopies savedCopies)
         implements Host {
     @Override
     public void execute(Runnable task) {

@@ -136,10 +136,11 @@ public final class NodeServer {
         registry.relayThrough(this::peersThatAreUp, peerTls.orElse(null));
         port.readHistoryOn(historyLoop);
         HistoryLinks history = new HistoryLinks(historyLoop, serving, peerTls, heap.historyLinkBytes());
+        var savedCopies = new SavedCopyFiles(options.dataDir().resolve(DiskStorage.SAVED_COPIES));
         List<Host> hosts = new ArrayList<>();
         for (Loop loop : loops) {
             PeerLinks peers = new PeerLinks(loop, hosts.size(), serving, peerTls, heap.peerLinkBytes() / loops.size());
-            Host host = new LoopHost(loop, peers, history, registry, gate);
+            Host host = new LoopHost(loop, peers, history, registry, gate, savedCopies);
             hosts.add(faults.map(switched -> switched.wrap(host)).orElse(host));
         }
         NodeSettings settings = new NodeSettings(

@@ -1,5 +1,6 @@
 package io.streamlift.cli.cluster;
 
+import io.streamlift.protocol.cluster.ClusterVersion;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.streamlift.cli.serve.RunNodeCommand;
 import io.streamlift.cli.session.Output;
@@ -71,9 +72,10 @@ public final class NodeCommand {
             long replicas,
             long leads,
             long toDrop,
+            int savedCopies,
             long usedBytes,
             long freeBytes) {
-        static Entry of(ClusterStatus.NodeStatus node) {
+        static Entry of(ClusterStatus.NodeStatus node, List<Integer> savedCopies) {
             NodeInfo info = node.info();
             return new Entry(
                     info.id(),
@@ -88,6 +90,7 @@ public final class NodeCommand {
                     node.replicas(),
                     node.leads(),
                     node.toDrop(),
+                    info.id() <= savedCopies.size() ? savedCopies.get(info.id() - 1) : 0,
                     node.usedBytes(),
                     node.freeBytes());
         }
@@ -118,14 +121,18 @@ public final class NodeCommand {
     void list(@Mixin Target target, @Mixin Output output) {
         ClusterReport report;
         ClusterVersions versions;
+        List<Integer> savedCopies;
         try (Session session = target.connect()) {
             report = BlockingClient.await(session.client().admin().report());
             versions = BlockingClient.await(session.client().admin().versions());
+            savedCopies = versions.cluster() < ClusterVersion.FOURTH
+                    ? List.of()
+                    : session.ask(new AdminRequest.CountSavedCopies(), RegistryReply.SavedCopies.class).files();
         }
         ClusterStatus status = report.status();
         List<Entry> nodes = status.nodes().stream()
                 .filter(node -> node.info().state() != NodeInfo.State.RETIRED || node.replicas() > 0)
-                .map(Entry::of)
+                .map(node -> Entry.of(node, savedCopies))
                 .toList();
         if (!status.isHealthy()) {
             target.ask(new AdminRequest.ListCertificates(), RegistryReply.Certificates.class)
@@ -168,7 +175,19 @@ public final class NodeCommand {
                                 ? ""
                                 : String.format(
                                         Locale.ROOT, "; %,d unreachable, whose nodes are silent", report.unreachable()),
-                        advice == null ? "" : "\n\n" + advice));
+                        describeSavedCopies(nodes) + (advice == null ? "" : "\n\n" + advice)));
+    }
+
+    private static String describeSavedCopies(List<Entry> nodes) {
+        String counts = nodes.stream()
+                .filter(node -> node.savedCopies > 0)
+                .map(node -> String.format(Locale.ROOT, "%,d on %s", node.savedCopies, node.name))
+                .collect(Collectors.joining(", "));
+        return counts.isEmpty()
+                ? ""
+                : "\n\nSaved copies: " + counts + ". After a vouch, streams went on without these events, which were"
+                        + " acknowledged if the vouch was false. They are in saved-copies/ in each node's data directory;"
+                        + " see \"After a power cut\" in docs/operations/failures.md.";
     }
 
     @Command(

@@ -71,6 +71,7 @@ public final class MoveScheduler {
     private final ShardContext shard;
     private final Leaders leaders;
     private final ReplicaGc replicaGc;
+    private final Exclusions exclusions;
     private final CapLookup capLookup;
     private final Planner planner;
     private final Map<Route, ArrayDeque<Task>> queues = new LinkedHashMap<>();
@@ -80,10 +81,11 @@ public final class MoveScheduler {
     private final LinkedHashMap<StreamName, Open> open = new LinkedHashMap<>();
     private long taken;
 
-    public MoveScheduler(ShardContext shard, Leaders leaders, ReplicaGc replicaGc) {
+    public MoveScheduler(ShardContext shard, Leaders leaders, ReplicaGc replicaGc, Exclusions exclusions) {
         this.shard = shard;
         this.leaders = leaders;
         this.replicaGc = replicaGc;
+        this.exclusions = exclusions;
         capLookup = new CapLookup(shard);
         planner = new Planner(shard);
     }
@@ -230,7 +232,13 @@ public final class MoveScheduler {
     private void start(Task task) {
         WorkItem item = task.item();
         boolean plans = !item.record().isMoving() && !item.target().isEmpty();
-        if ((plans && !mayPlan(item)) || open.putIfAbsent(item.stream(), new Open(task, shard.nowMillis())) != null) {
+        if (plans && task.urgent() && item.target().size() < item.record().factor()) {
+            shard.cache.with(item.stream(), replica -> {
+                shard.replicas.learn(replica, item.record());
+                exclusions.begin(replica);
+                task.done().run();
+            });
+        } else if ((plans && !mayPlan(item)) || open.putIfAbsent(item.stream(), new Open(task, shard.nowMillis())) != null) {
             task.done().run();
         } else if (item.target().isEmpty()) {
             drive(task, item.record());

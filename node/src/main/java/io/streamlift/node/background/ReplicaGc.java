@@ -1,5 +1,8 @@
 package io.streamlift.node.background;
 
+import java.util.function.Consumer;
+import io.streamlift.protocol.registry.Exclusion;
+import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.node.leader.Leaders;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.outbox.RegistryClient;
@@ -23,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * the present quorum has said that it holds a later epoch's log, durably, and has read its history back, and the
  * registry has said after that that the stream needs no recovery. It can be asked that from the third cluster version on.
  *
+ * <p>The registry also refuses a copy that outranks the log with which its stream went on after an {@linkplain Exclusions exclusion}. That
+ * copy mends no other, and is freed only once {@link CopySaver} has written its last events to a file.
+ *
  * <p>The quorum is asked when the registry orders it, which is after some slack and never for a lost stream, or when a
  * new plan needs this node to copy the stream afresh.
  */
@@ -45,6 +51,13 @@ public final class ReplicaGc {
 
         boolean askingRegistry;
 
+        /** Whether the registry has said that the copy outranks no exclusion. */
+        boolean continued;
+
+        /** What the copy holds beyond this rank is in a file. */
+        @Nullable
+        Rank savedBeyond;
+
         /** The leader that waits to send a new copy, if any. */
         int leader = NodeList.NOBODY;
 
@@ -63,11 +76,13 @@ public final class ReplicaGc {
 
     private final ShardContext shard;
     private final Leaders leaders;
+    private final CopySaver saver;
     private final LinkedHashMap<StreamName, Question> questions = new LinkedHashMap<>();
 
     public ReplicaGc(ShardContext shard, Leaders leaders) {
         this.shard = shard;
         this.leaders = leaders;
+        saver = new CopySaver(shard);
     }
 
     /** Takes an item of the registry's list of copies to drop. See {@link WorkItem#target}. */
@@ -135,7 +150,7 @@ public final class ReplicaGc {
         if (!shard.membership.hasThirdVersion()) {
             free(replica, question);
         } else if (!shard.registryClient.isOverloaded()) {
-            askRegistry(replica.stream(), question);
+            askRegistry(replica, question);
         }
     }
 
@@ -145,9 +160,10 @@ public final class ReplicaGc {
     }
 
     /** A node that has been retired by force runs on until it hears of that, and this node's view may be as old as its own. */
-    private void askRegistry(StreamName stream, Question question) {
+    private void askRegistry(Replica copy, Question question) {
+        StreamName stream = copy.stream();
         question.askingRegistry = true;
-        shard.registryClient.changeInBatch(new RecordChange.MayFree(stream), new RegistryClient.Outcome() {
+        shard.registryClient.changeInBatch(mayFree(copy, question.savedBeyond), new RegistryClient.Outcome() {
             @Override
             public void accept(@Nullable StreamRecord record) {
                 question.askingRegistry = false;
@@ -164,8 +180,49 @@ public final class ReplicaGc {
             @Override
             public void unmade(StreamRecord record) {
                 question.askingRegistry = false;
+                if (question.savedBeyond == null && shard.membership.hasFourthVersion()) {
+                    saver.save(stream, exclusion -> saved(stream, question, exclusion));
+                }
             }
         });
+    }
+
+    private void saved(StreamName stream, Question question, Exclusion exclusion) {
+        question.savedBeyond = exclusion.last();
+        shard.cache.with(stream, replica -> {
+            if (questions.get(stream) == question && !question.askingRegistry && isHeld(replica, question)) {
+                askRegistry(replica, question);
+            }
+        });
+    }
+
+    private RecordChange mayFree(Replica copy, @Nullable Rank savedBeyond) {
+        Rank last = savedBeyond != null ? savedBeyond : Rank.of(copy.log().last().rank());
+        return new RecordChange.MayFree(
+                copy.stream(), copy.state().copyEpoch(), shard.membership.hasFourthVersion() ? last : Rank.UNKNOWN);
+    }
+
+    /** Runs the task unless the replica is a copy that has left, and the stream may have gone on with other events after a false vouch. */
+    public void unlessForked(Replica replica, Consumer<Replica> task) {
+        Question question =
+                replica.state().hasLeft() && shard.membership.hasFourthVersion() ? questionAbout(replica) : null;
+        if (question == null || question.continued) {
+            task.accept(replica);
+        } else if (!shard.registryClient.isOverloaded()) {
+            StreamName stream = replica.stream();
+            shard.registryClient.change(mayFree(replica, null), new RegistryClient.Outcome() {
+                @Override
+                public void accept(@Nullable StreamRecord record) {
+                    if (record != null && questions.get(stream) == question) {
+                        question.continued = true;
+                        shard.cache.with(stream, task);
+                    }
+                }
+
+                @Override
+                public void unmade(StreamRecord record) {}
+            });
+        }
     }
 
     private boolean isHeld(Replica replica, Question question) {

@@ -49,6 +49,8 @@ public interface Host extends Executor {
     /** Whether the flush of the registry's mark, which follows every heartbeat, has been under way for seconds. An idle node makes no other. */
     boolean isDiskHanging();
 
+    SavedCopies savedCopies();
+
     /** Is told just before a copy's events are deleted. The simulator then checks that other disks can read them. */
     default void freeing(StreamName stream) {}
 }

@@ -52,6 +52,11 @@ final class Candidacy implements PreVote.Listener, Election.Listener {
     /** Starts an election, unless a move must first be witnessed or aborted; then the registry's answer leads back here. */
     void seekBallot(boolean wantsJoint) {
         Ballot highest = seen.max(replica.state().promised());
+        if (highest.equals(Ballot.finalOf(replica.record().epoch()))) {
+            // Only the next epoch can have a leader. Whoever has promised this sees to it that there is one.
+            node.promise(replica, highest);
+            return;
+        }
         boolean alreadyJoint =
                 highest.joint() && highest.epoch() == replica.record().epoch();
         boolean joint = wantsJoint || alreadyJoint;

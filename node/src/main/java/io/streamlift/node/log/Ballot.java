@@ -25,6 +25,11 @@ public record Ballot(int epoch, boolean joint, int term, int node, int boot) imp
         return new Ballot(epoch, false, 0, NodeList.NOBODY, 0);
     }
 
+    /** Above every ballot of the epoch that anyone can lead under. A majority that has promised it commits nothing more in that epoch. */
+    public static Ballot finalOf(int epoch) {
+        return new Ballot(epoch, true, Integer.MAX_VALUE, NodeList.NOBODY, 0);
+    }
+
     /** Reads what {@link #write} wrote with the same {@code previous}. */
     public static Ballot read(WireReader in, Ballot previous) {
         int form = in.u8();

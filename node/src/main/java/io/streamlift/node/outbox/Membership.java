@@ -101,6 +101,16 @@ public final class Membership {
         return disk;
     }
 
+    /** Whether the operator's vouch lets this node's streams exclude the members that they wait for. */
+    public boolean mayExclude() {
+        return disk.isVouchedFor() && hasFourthVersion();
+    }
+
+    /** Servers of the third release cannot exclude a member, so until the cluster is finalized a vouch ends every doubt. */
+    public boolean isProvenByVouch() {
+        return disk.isVouchedFor() && !hasFourthVersion();
+    }
+
     /**
      * P5: whether this disk is the stream's only copy, and may yet turn out to be old. The stream must then not even be led, since a
      * recovery would rank a short log with a new mark above the true one.
@@ -131,7 +141,7 @@ public final class Membership {
         }
         if ((toCompare.isEmpty() && state.waitsFor().isEmpty())
                 || state.provenBoot() == boot
-                || disk == DiskStanding.VOUCHED) {
+                || isProvenByVouch()) {
             return NodeList.EMPTY;
         }
         NodeList others = state.record().nodes().filter(node -> node != self && !view.isRetired(node));

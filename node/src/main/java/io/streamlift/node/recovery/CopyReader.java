@@ -64,7 +64,7 @@ public final class CopyReader {
     }
 
     /** Gives what {@link io.streamlift.node.recovery.RecoveryPlan.Source} does. */
-    private void read(Replica replica, long from, Consumer<Run> done) {
+    public void read(Replica replica, long from, Consumer<Run> done) {
         StreamLog log = replica.log();
         long sealedEnd = log.memoryStart();
         if (from < log.floor() || from >= log.last().position()) {

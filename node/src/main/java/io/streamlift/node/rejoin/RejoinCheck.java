@@ -45,7 +45,7 @@ public final class RejoinCheck {
 
     public void tick() {
         comparison.tick(
-                peer -> home.membership.view().isRetired(peer) || home.membership.disk() == DiskStanding.VOUCHED);
+                peer -> home.membership.view().isRetired(peer) || home.membership.disk() == DiskStanding.RELEASED || home.membership.isProvenByVouch());
         home.stats.set(Stat.PEERS_TO_COMPARE, comparison.peersLeft());
     }
 

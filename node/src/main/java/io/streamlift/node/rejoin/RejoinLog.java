@@ -23,7 +23,7 @@ public final class RejoinLog {
 
     public RejoinLog(ShardContext home) {
         this.home = home;
-        last = home.membership.disk() == DiskStanding.VOUCHED ? DiskStanding.ADMITTED : home.membership.disk();
+        last = home.membership.disk().isVouchedFor() ? DiskStanding.ADMITTED : home.membership.disk();
         if (last == DiskStanding.AWAITS_WITNESSES) {
             LOG.info("This node has restarted, and its streams at factor 1 wait for more of its witnesses");
             dueMillis = home.nowMillis() + HAND_BACK_MILLIS;
@@ -32,14 +32,14 @@ public final class RejoinLog {
 
     public void tick() {
         Membership membership = home.membership;
-        if (membership.disk() != last) {
+        if (membership.disk() != last && !last.isVouchedFor()) {
             last = membership.disk();
             LOG.info(
-                    last == DiskStanding.VOUCHED
-                            ? "The operator has vouched for this disk, so it waits for no peer or witness"
+                    last.isVouchedFor()
+                            ? "The operator has vouched for this disk, so its streams go on without the peers and witnesses that are absent"
                             : "The witnesses have confirmed this disk, so its streams at factor 1 serve");
         }
-        if (home.nowMillis() < dueMillis || last == DiskStanding.VOUCHED) {
+        if (home.nowMillis() < dueMillis || last.isVouchedFor()) {
             return;
         }
         NodeList absent = membership.uncompared().filter(peer -> {

@@ -418,9 +418,11 @@ public final class LogReader {
         }
     }
 
-    /** Committed events are the same on every replica, unless a forced recovery has come between, or a sole member's disk was old. */
+    /** Committed events are the same on every replica, unless a forced recovery has come between, or a disk was old. A member that has since been excluded may have another history. */
     public boolean takesMendsFrom(Replica replica, StreamRecord sentUnder) {
-        return sentUnder.recovery().equals(replica.record().recovery()) && isInUse(replica);
+        return sentUnder.recovery().equals(replica.record().recovery())
+                && isInUse(replica)
+                && (sentUnder.epoch() >= replica.record().epoch() || sentUnder.quorum().all(replica.record().quorum()::contains));
     }
 
     /** Stores what a peer sent in place of damaged history, if no other answer has come first. See {@link #takesMendsFrom}. */

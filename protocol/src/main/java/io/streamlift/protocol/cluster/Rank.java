@@ -38,6 +38,11 @@ public final class Rank {
         return bytes.length > 0;
     }
 
+    /** For ranks of one point each, whose bytes sort as the points do. */
+    public boolean isAbove(Rank other) {
+        return Arrays.compareUnsigned(bytes, other.bytes) > 0;
+    }
+
     int sizeBytes() {
         return bytes.length;
     }

@@ -58,6 +58,9 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Asks how many streams have a majority only with nodes that are silent. Answered {@code Unreachable}. */
     record CountUnreachable() implements AdminRequest {}
 
+    /** Answered {@code SavedCopies}. Needs the fourth cluster version. */
+    record CountSavedCopies() implements AdminRequest {}
+
     /** Answered {@code Recent}, for that long a time, or as much of it as the registry remembers. */
     record GetActivity(int seconds) implements AdminRequest {}
 

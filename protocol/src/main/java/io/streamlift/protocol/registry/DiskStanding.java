@@ -6,6 +6,15 @@ public enum DiskStanding {
     AWAITS_WITNESSES,
     /** Its streams at factor 1 may serve. After a crash, its other replicas must still be proven by their peers. */
     ADMITTED,
-    /** The operator has said that the disk is no old copy, so nothing is left to prove. */
-    VOUCHED
+    /**
+     * The operator has said that the disk is no old copy, so its streams may exclude the members that they wait for. Before the fourth
+     * cluster version, nothing is left to prove.
+     */
+    VOUCHED,
+    /** It has been vouched for, and no record lists it any more beside a peer that it has yet to compare with. Needs the fourth cluster version. */
+    RELEASED;
+
+    public boolean isVouchedFor() {
+        return compareTo(VOUCHED) >= 0;
+    }
 }

@@ -12,7 +12,7 @@ import io.streamlift.protocol.wire.WireWriter;
  * @param uncompared the peers that it has yet to compare its replicas with after a crash; all that it shares with them
  *     count as unproven
  * @param unprovenReplicas how many replicas a comparison has left unproven
- * @param witnesses the peers that those replicas need in order to vote
+ * @param witnesses the peers that those replicas need in order to vote; and the node itself, while an exclusion makes one need all members
  * @param lagging the peers that may lack entries of a stream that this node leads
  * @param unreachable the peers that it has lost touch with, or is shunning
  * @param fitness whether it should lead streams
@@ -22,6 +22,8 @@ import io.streamlift.protocol.wire.WireWriter;
  * @param reached the peers of that probe that have answered a ping sent after the node heard of it; and the node itself,
  *     once its disk has flushed since then
  * @param cut whether it is cut off from its peers
+ * @param relayed those of {@code unreachable} that it reaches through a third node. It is empty before the fourth cluster version
+ * @param savedCopies how many files it keeps of events that streams went on without after a vouch. It is 0 before that version
  */
 public record NodeHealth(
         boolean audited,
@@ -35,11 +37,14 @@ public record NodeHealth(
         boolean lacksTime,
         long probe,
         NodeList reached,
-        PeerCut cut) {
+        PeerCut cut,
+        NodeList relayed,
+        int savedCopies) {
     /** Bits of one byte, which in older logs and states is only ever {@code FULL} or 0. */
     private static final int FULL = 1;
 
     private static final int LACKS_TIME = 2;
+    private static final int HAS_FOURTH_VERSION_FIELDS = 4;
     private static final int PARTIAL_CUT = 32;
     private static final int ISOLATED = 64;
 
@@ -73,18 +78,28 @@ public record NodeHealth(
                 lacksTime,
                 probe,
                 reached,
-                PeerCut.NONE);
+                PeerCut.NONE,
+                NodeList.EMPTY,
+                0);
     }
 
     public NodeHealth withCut(PeerCut found) {
-        return with(lagging, found);
+        return with(lagging, found, relayed, savedCopies);
     }
 
     public NodeHealth withLagging(NodeList behind) {
-        return with(behind, cut);
+        return with(behind, cut, relayed, savedCopies);
     }
 
-    private NodeHealth with(NodeList behind, PeerCut found) {
+    public NodeHealth withRelayed(NodeList peers) {
+        return with(lagging, cut, peers, savedCopies);
+    }
+
+    public NodeHealth withSavedCopies(int files) {
+        return with(lagging, cut, relayed, files);
+    }
+
+    private NodeHealth with(NodeList behind, PeerCut found, NodeList throughRelays, int files) {
         return new NodeHealth(
                 audited,
                 uncompared,
@@ -97,7 +112,9 @@ public record NodeHealth(
                 lacksTime,
                 probe,
                 reached,
-                found);
+                found,
+                throughRelays,
+                files);
     }
 
     private static NodeHealth withoutTrouble(boolean audited) {
@@ -128,7 +145,10 @@ public record NodeHealth(
                 full || other.full,
                 lacksTime || other.lacksTime,
                 Math.min(probe, other.probe),
-                reached.filter(other.reached::contains));
+                reached.filter(other.reached::contains),
+                PeerCut.NONE,
+                relayed.union(other.relayed),
+                Math.max(savedCopies, other.savedCopies));
     }
 
     public static NodeHealth read(WireReader in) {
@@ -140,6 +160,7 @@ public record NodeHealth(
         NodeList unreachable = NodeList.read(in);
         Fitness fitness = in.oneOf(Fitness.values());
         int flags = in.u8();
+        boolean hasMore = (flags & HAS_FOURTH_VERSION_FIELDS) != 0;
         return new NodeHealth(
                 audited,
                 uncompared,
@@ -154,7 +175,9 @@ public record NodeHealth(
                 NodeList.read(in),
                 (flags & ISOLATED) != 0
                         ? PeerCut.ISOLATED
-                        : (flags & PARTIAL_CUT) != 0 ? PeerCut.PARTIAL : PeerCut.NONE);
+                        : (flags & PARTIAL_CUT) != 0 ? PeerCut.PARTIAL : PeerCut.NONE,
+                hasMore ? NodeList.read(in) : NodeList.EMPTY,
+                hasMore ? in.varint() : 0);
     }
 
     public void write(WireWriter out) {
@@ -165,11 +188,17 @@ public record NodeHealth(
         lagging.write(out);
         unreachable.write(out);
         out.u8(fitness.ordinal());
+        boolean hasMore = !relayed.isEmpty() || savedCopies != 0;
         out.u8((full ? FULL : 0)
+                | (hasMore ? HAS_FOURTH_VERSION_FIELDS : 0)
                 | (lacksTime ? LACKS_TIME : 0)
                 | (cut == PeerCut.PARTIAL ? PARTIAL_CUT : 0)
                 | (cut == PeerCut.ISOLATED ? ISOLATED : 0));
         out.varint(probe);
         reached.write(out);
+        if (hasMore) {
+            relayed.write(out);
+            out.varint(savedCopies);
+        }
     }
 }

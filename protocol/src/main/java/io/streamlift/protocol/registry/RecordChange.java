@@ -1,5 +1,6 @@
 package io.streamlift.protocol.registry;
 
+import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.stream.StreamMetadata;
@@ -79,8 +80,22 @@ public sealed interface RecordChange {
     /** Makes that change only if a {@link RetentionRollout} still owes the stream those very limits. */
     record ApplyDefault(Retain retain) implements OfRetention {}
 
-    /** Asks whether the sender may free a copy that has left. Refused if the stream needs a recovery. Changes nothing. */
-    record MayFree(StreamName stream) implements RecordChange {}
+    /**
+     * Leaves only these members in the quorum of a settled record, and witnesses their disks. Repair then owes the stream its factor.
+     * Refused if they are no majority, or if one has booted again. Needs the fourth cluster version.
+     *
+     * @param markEpoch that of the last entry of their best log
+     */
+    record Exclude(StreamName stream, List<DiskWatermark> staying, int markEpoch, Exclusion exclusion)
+            implements RecordChange {}
+
+    /**
+     * Asks whether the sender may free a copy that has left. Refused if the stream needs a recovery, or if the copy outranks an
+     * {@link Exclusion}. Changes nothing.
+     *
+     * @param last the rank of the last entry that the sender has not saved. It is unknown before the fourth cluster version
+     */
+    record MayFree(StreamName stream, int copyEpoch, Rank last) implements RecordChange {}
 
     /** Says that the sender has durably dropped its copy as of this epoch. Leaves the record as it is. */
     record Dropped(StreamName stream, int epoch) implements RecordChange {}

@@ -134,6 +134,8 @@ public final class RequestLimits {
             atMost(plan.next().size(), MAX_NODES_IN_CHANGE, "nodes in a plan");
         } else if (change instanceof RecordChange.Promote promote) {
             atMost(promote.reliedOn().size(), MAX_NODES_IN_CHANGE, "witnesses in a promotion");
+        } else if (change instanceof RecordChange.Exclude exclude) {
+            atMost(exclude.staying().size(), MAX_NODES_IN_CHANGE, "members that stay in an exclusion");
         } else if (change instanceof RecordChange.SetMetadata set) {
             atMost(
                     StreamMetadata.sizeOf(set.metadata().event()),

@@ -58,13 +58,13 @@ public final class Availability {
         });
     }
 
-    /** As {@link #of}, for a node that has not been ready since it started. */
+    /** As {@link #of}, for a node that has not been ready since it started. One that has been vouched for serves, and so need not be proven. */
     public Readiness ofStarting(int node) {
         return of(node, laggedBehindDownPeer);
     }
 
     public Readiness of(int node) {
-        return of(node, startedBehindDownPeer);
+        return nodes.get(node).health.isProven() ? of(node, startedBehindDownPeer) : Readiness.UNPROVEN;
     }
 
     /** How a starting node can become ready without the leaders that it lagged behind. Null if that would not be enough, or cannot be done. */
@@ -101,7 +101,7 @@ public final class Availability {
 
     private Readiness of(int node, BitSet behindDownPeer) {
         NodeHealth health = nodes.get(node).health;
-        if (!health.isProven() || nodes.get(node).awaitsTestimony()) {
+        if (!nodes.isProvenOrVouchedFor(node) || nodes.get(node).awaitsTestimony()) {
             return Readiness.UNPROVEN;
         }
         if (unreachable.get(node) || nodes.get(node).isUnanswered() || health.cut() == PeerCut.ISOLATED) {
@@ -204,7 +204,7 @@ public final class Availability {
 
     private NodeList needs(int member, Shape shape, boolean withUnprovenReplicas) {
         NodeHealth health = nodes.get(member).health;
-        if (health.isProven()) {
+        if (health.isProven() || nodes.mayExclude(member)) {
             return NodeList.EMPTY;
         }
         NodeList peers = shape.nodes().filter(peer -> !nodes.get(peer).isRetired());

@@ -86,6 +86,22 @@ final class DiskVerification {
         return node.disk.vouchedBoot == node.boot ? DiskStanding.VOUCHED : DiskStanding.ADMITTED;
     }
 
+    /**
+     * A comparison stays owed while some record lists both nodes, since the stream could otherwise elect a leader with the absent one
+     * still a member. After that, a start would not ask for it either.
+     */
+    DiskStanding standingAfter(Heartbeat beat) {
+        int id = beat.disk().node();
+        DiskStanding standing = standingOf(nodes.get(id));
+        NodeList owed = beat.health().uncompared();
+        return standing == DiskStanding.VOUCHED
+                        && tables.globals.hasFourthVersion()
+                        && !owed.isEmpty()
+                        && tables.census.sum(shape -> shape.lists(id) && owed.count(shape::lists) > 0) == 0
+                ? DiskStanding.RELEASED
+                : standing;
+    }
+
     /** What shows that the disk which asks to start is old, or null if nothing does. */
     @Nullable
     String whyOld(NodeEntry node, Boot boot) {
@@ -184,9 +200,10 @@ final class DiskVerification {
                 > 0;
     }
 
-    private static void noteVouch(DiskEvidence disk, long bootedMillis) {
+    private void noteVouch(DiskEvidence disk, long bootedMillis) {
         DiskWatermark found = disk.unproven;
         if (found != null
+ && !tables.globals.hasFourthVersion()
                 && disk.vouchedFor.stream().noneMatch(each -> each.found().equals(found))) {
             disk.vouchedFor = Stream.concat(
                             disk.vouchedFor.stream().skip(disk.vouchedFor.size() < MAX_VOUCHES ? 0 : 1),
@@ -303,7 +320,13 @@ final class DiskVerification {
         if (tables.globals.hasThirdVersion()) {
             disk.bootedProcess = boot.process();
         }
-        if (disk.askerVouched) {
+        // A farewell shows that this disk has all that the one had which was vouched for.
+        boolean keepsVouch = tables.globals.hasFourthVersion()
+                && whole
+                && node.farewell
+                && disk.vouchedBoot == node.boot
+                && !isProven(node);
+        if (disk.askerVouched || keepsVouch) {
             disk.askerVouched = false;
             disk.vouchedBoot = node.boot + 1;
         }

@@ -176,7 +176,7 @@ public final class SoleCopies {
             lost += streams;
         } else if (nodes.wouldBeLostWith(quorum, node.id())) {
             doomed += streams;
-            doomedReplicated += quorum.majority(id -> id != node.id()) ? streams : 0;
+            doomedReplicated += quorum.majority(id -> id != node.id()) || isReducedByExclusion(shape) ? streams : 0;
         } else if (nodes.needsRecoveryWithout(quorum, node.id())) {
             stranded += streams;
         } else if (quorum.contains(node.id())) {
@@ -200,6 +200,11 @@ public final class SoleCopies {
         }
     }
 
+    /** A recovery leaves a single member. */
+    private boolean isReducedByExclusion(Shape shape) {
+        return nodes.hasFourthVersion() && shape.quorum().size() > 1 && shape.owedFactor() >= 3;
+    }
+
     /** Nobody may have met the damage in a single copy, so that stands in for a left one only once it has been read back. */
     private boolean isHeldBy(NodeList quorum, Predicate<NodeEntry> holds) {
         return quorum.size() > 1 && quorum.majority(id -> holds.test(nodes.get(id)));
@@ -208,12 +213,12 @@ public final class SoleCopies {
     /** A peer that has yet to compare with this node cannot report in full while the node is away, so it is not waited for. */
     private boolean mayBeSound(NodeEntry peer) {
         boolean awaitsNode =
-                peer.health.probe() >= probe && peer.health.uncompared().contains(node.id());
-        return peer.isUp() && !awaitsNode && (!hasReported(peer) || peer.health.isProven());
+                peer.health.probe() >= probe && awaitsComparison(peer);
+        return peer.isUp() && !awaitsNode && (!hasReported(peer) || nodes.isProvenOrVouchedFor(peer.id()));
     }
 
     private boolean isShownSound(NodeEntry peer) {
-        return peer.isUp() && hasReported(peer) && peer.health.isProven();
+        return peer.isUp() && hasReported(peer) && nodes.isProvenOrVouchedFor(peer.id());
     }
 
     /** An owner that runs replaces a witness that is leaving, and its heartbeat shows when it has changed over. */
@@ -234,7 +239,7 @@ public final class SoleCopies {
 
     /** The last report of a peer that has just been vouched for may be from before that. */
     private static boolean isNeededBy(NodeTable nodes, int node, NodeEntry peer) {
-        boolean isVouchedFor = nodes.hasThirdVersion() && peer.isUp() && peer.disk.vouchedBoot == peer.boot;
+        boolean isVouchedFor = nodes.hasFourthVersion() ? nodes.mayExclude(peer.id()) : nodes.hasThirdVersion() && peer.isUp() && peer.disk.vouchedBoot == peer.boot;
         return !isVouchedFor && needsWordOf(node, peer);
     }
 
@@ -281,6 +286,10 @@ public final class SoleCopies {
         return !peer.isUp()
                 || ((peer.health.probe() >= probe || isPassedOver(peer))
                         && peer.health.audited()
-                        && !peer.health.uncompared().contains(node.id()));
+                        && !awaitsComparison(peer));
+    }
+
+    private boolean awaitsComparison(NodeEntry peer) {
+        return peer.health.uncompared().contains(node.id()) && !nodes.mayExclude(peer.id());
     }
 }

@@ -98,6 +98,13 @@ final class ClusterReports {
         return new Unreachable(new Availability(nodes, tables.census).countUnreachable(tables.census));
     }
 
+    /** A retired node's files are counted by the node that has its directory now, if any. */
+    RegistryReply countSavedCopies() {
+        return new RegistryReply.SavedCopies(nodes.all().stream()
+                .map(node -> node.isRetired() ? 0 : node.health.savedCopies())
+                .toList());
+    }
+
     RegistryReply requireReady(int node) {
         Rejection.require(nodes.exists(node) && nodes.isUp(node), "the node is not up");
         Availability availability = new Availability(nodes, tables.census);

@@ -1,5 +1,7 @@
 package io.streamlift.registry.table;
 
+import java.util.Collections;
+import io.streamlift.protocol.registry.Exclusion;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.StreamName;
@@ -30,14 +32,15 @@ public final class DropTable {
      * @param epoch the first that left the node out
      * @param sinceMillis when that was, by {@link Globals#nowMillis}
      * @param learnt whether the node has said that it knows
+     * @param exclusion the first that the stream has had since the copy was in use, if any
      */
-    public record Note(int epoch, long sinceMillis, boolean learnt) {
-        private static final Note NONE = new Note(0, 0, false);
+    public record Note(int epoch, long sinceMillis, boolean learnt, @Nullable Exclusion exclusion) {
+        private static final Note NONE = new Note(0, 0, false, null);
 
         private static Note decode(byte[] value) {
             WireReader in = new WireReader(Arrays.copyOfRange(value, Integer.BYTES, value.length));
             int epoch = Bytes.getInt(value, 0);
-            return new Note(epoch, in.varlong(), in.bool());
+            return new Note(epoch, in.varlong(), in.bool(), in.hasMore() ? Exclusion.read(in) : null);
         }
 
         private byte[] encode() {
@@ -45,6 +48,9 @@ public final class DropTable {
             out.fixed32(0);
             out.varint(sinceMillis);
             out.bool(learnt);
+            if (exclusion != null) {
+                exclusion.write(out);
+            }
             byte[] value = out.toByteArray();
             Bytes.putInt(value, 0, epoch);
             return value;
@@ -81,10 +87,12 @@ public final class DropTable {
     public NodeList recordChanged(StreamName stream, Row before, StreamRecord record, long nowMillis) {
         StreamRecord old = before.record();
         NodeList leftOn = NodeList.EMPTY;
+        Map<Integer, @Nullable Exclusion> exclusions = before.leftOn().isEmpty() ? Collections.emptyMap() : new HashMap<>();
         for (int i = 0; i < before.leftOn().size(); i++) {
             int node = before.leftOn().get(i);
             // A sync node that is left out again gets a new note below.
             if (record.quorum().contains(node) || (old.lists(node) && !record.lists(node))) {
+                exclusions.put(node, exclusionOf(node, stream));
                 remove(node, stream, record.epoch(), old);
             } else if (!noteOf(new Copy(node, stream), record.epoch()).equals(Note.NONE)) {
                 tally(node, old, -1);
@@ -96,7 +104,7 @@ public final class DropTable {
         for (int i = 0; i < listed.size(); i++) {
             int node = listed.get(i);
             if (!record.lists(node) && !nodes.get(node).isRetired()) {
-                put(new Copy(node, stream), new Note(record.epoch(), nowMillis, false));
+                put(new Copy(node, stream), new Note(record.epoch(), nowMillis, false, exclusions.get(node)));
                 nodes.edit(node).toDrop++;
                 tally(node, record, 1);
                 leftOn = leftOn.union(NodeList.of(node));
@@ -110,8 +118,22 @@ public final class DropTable {
         Copy copy = new Copy(node, stream);
         Note note = noteOf(copy, asOfEpoch);
         if (!note.equals(Note.NONE) && !note.learnt()) {
-            put(copy, new Note(note.epoch(), note.sinceMillis(), true));
+            put(copy, new Note(note.epoch(), note.sinceMillis(), true, note.exclusion()));
         }
+    }
+
+    /** Adds the exclusion to the note of each of those nodes that has none. A copy that left earlier may outrank the stream's log too. */
+    public void markExcluded(NodeList leftOn, StreamName stream, Exclusion exclusion) {
+        leftOn.stream().mapToObj(node -> new Copy(node, stream)).forEach(copy -> {
+            Note note = noteOf(copy, exclusion.epoch());
+            if (!note.equals(Note.NONE) && note.exclusion() == null) {
+                put(copy, new Note(note.epoch(), note.sinceMillis(), note.learnt(), exclusion));
+            }
+        });
+    }
+
+    public @Nullable Exclusion exclusionOf(int node, StreamName stream) {
+        return noteOf(new Copy(node, stream), Integer.MAX_VALUE).exclusion();
     }
 
     /** Removes the note unless it is from after this epoch: the node may have been given a new copy meanwhile. */

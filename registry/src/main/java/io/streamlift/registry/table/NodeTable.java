@@ -113,6 +113,26 @@ public final class NodeTable {
         return globals.hasThirdVersion();
     }
 
+    public boolean hasFourthVersion() {
+        return globals.hasFourthVersion();
+    }
+
+    /**
+     * Whether the operator's vouch lets the node's streams go on without the peers that it has yet to hear from. It does not while an
+     * exclusion makes a stream need all members that have stayed, since one of those may be the only one with an event.
+     */
+    public boolean mayExclude(int id) {
+        NodeEntry node = get(id);
+        return globals.hasFourthVersion()
+                && node.isUp()
+                && node.disk.vouchedBoot == node.boot
+                && !node.health.witnesses().contains(id);
+    }
+
+    public boolean isProvenOrVouchedFor(int id) {
+        return get(id).health.isProven() || (mayExclude(id) && get(id).health.audited());
+    }
+
     /** Whether its disk has room for appends, for every rule that gives it a stream or a duty. None asked before the third version. */
     public boolean takesAppends(int id) {
         return !globals.hasThirdVersion() || get(id).health.takesAppends();

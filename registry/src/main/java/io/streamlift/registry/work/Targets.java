@@ -74,7 +74,7 @@ final class Targets {
     }
 
     boolean canRepair(Shape shape) {
-        if (shape.owedFactor() != 0 && canRegrow(shape)) {
+        if (needsExclusion(shape.quorum()) || (shape.owedFactor() != 0 && canRegrow(shape))) {
             return true;
         }
         return hasOverdue(shape.quorum())
@@ -84,6 +84,9 @@ final class Targets {
 
     /** Empty if there is none for now. */
     NodeList forRepair(StreamName stream, Shape shape) {
+        if (needsExclusion(shape.quorum())) {
+            return shape.quorum().filter(nodes::isUp);
+        }
         if (shape.owedFactor() != 0 && canRegrow(shape)) {
             return regrow(stream, shape);
         }
@@ -102,6 +105,14 @@ final class Targets {
                 id -> quorum.first(member -> nodes.get(member).seat == nodes.get(id).seat) != NodeList.NOBODY);
         return poolFor(quorum)
                 .extendWidely(settled, quorum.size(), nodes.slot(stream.slot()), stream.slot(), stream.hashCode());
+    }
+
+    /** Whether a member that has been vouched for has yet to compare with one that has been down for the grace period. */
+    private boolean needsExclusion(NodeList quorum) {
+        IntPredicate gone = id -> !nodes.isUp(id) && !nodes.get(id).isRetired() && nodes.isOverdueIn(quorum, id);
+        return quorum.count(id -> nodes.mayExclude(id)
+                        && quorum.filter(nodes.get(id).health.uncompared()::contains).count(gone) > 0)
+                > 0;
     }
 
     private boolean hasOverdue(NodeList quorum) {

@@ -143,6 +143,7 @@ public final class Caller {
         switch (request.unwrapped()) {
             case AdminRequest.Status _,
                     AdminRequest.CountUnreachable _,
+                    AdminRequest.CountSavedCopies _,
                     AdminRequest.ListCertificates _,
                     AdminRequest.GetVersions _
             when !revoked -> {}

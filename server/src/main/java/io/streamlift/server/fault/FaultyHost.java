@@ -1,5 +1,6 @@
 package io.streamlift.server.fault;
 
+import io.streamlift.node.host.SavedCopies;
 import io.streamlift.node.host.Host;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -75,6 +76,11 @@ record FaultyHost(Host host, FaultSwitch faults) implements Host {
     @Override
     public boolean isDiskHanging() {
         return host.isDiskHanging();
+    }
+
+    @Override
+    public SavedCopies savedCopies() {
+        return host.savedCopies();
     }
 
     private boolean reaches(NodeInfo peer) {

@@ -32,6 +32,9 @@ public final class DiskStorage implements AutoCloseable {
     /** The name of a file in the data directory that is the server's, and that storage leaves alone. */
     public static final String REGISTRY_MEMBERS = "registry-members";
 
+    /** The folder of the events that streams went on without after a vouch. Storage leaves it alone. */
+    public static final String SAVED_COPIES = "saved-copies";
+
     private static final long MEASURE_EVERY_MILLIS = 2_000;
 
     /** Each flush costs 4 KiB and about 0.1 ms of processor, whatever it carries. See journal/waves-under-load.md. */

@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * reserve        room for a start on a full disk
  * join-token     only while a new node/ waits to be admitted
  * node/          identity, and the files of the journal and the store
+ * saved-copies/  events that streams went on without after a vouch
  * set-aside-1/   what node/ once was
  * </pre>
  */
@@ -157,6 +158,7 @@ final class DiskVolume implements Volume, AutoCloseable {
                     || name.startsWith(SET_ASIDE)
                     || name.startsWith(JoinToken.NAME)
                     || name.startsWith(DiskStorage.REGISTRY_MEMBERS)
+                    || name.equals(DiskStorage.SAVED_COPIES)
                     || name.startsWith(".")
                     || name.equals("lost+found"))) {
                 throw new IOException(root + " holds '" + name + "', so it is not a node's data directory. Is it a"

@@ -2,6 +2,7 @@ package io.streamlift.sim.cluster;
 
 import static io.streamlift.protocol.Invariants.check;
 
+import io.streamlift.node.host.SavedCopies;
 import io.streamlift.node.host.Host;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeInfo;
@@ -116,6 +117,11 @@ final class SimHost implements Host {
     @Override
     public boolean isDiskHanging() {
         return machine.disk().hasHung();
+    }
+
+    @Override
+    public SavedCopies savedCopies() {
+        return machine.savedCopies();
     }
 
     @Override

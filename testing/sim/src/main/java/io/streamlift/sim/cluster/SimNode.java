@@ -66,6 +66,7 @@ public final class SimNode implements CopyHolder {
     private final String name;
     private final Network.Endpoint endpoint;
     private final SimDisk disk;
+    private final SimSavedCopies savedCopies;
     private @Nullable Life life;
     private boolean powered = true;
     private boolean wanted;
@@ -82,6 +83,7 @@ public final class SimNode implements CopyHolder {
         this.clock = new Clock(world, dice);
         this.endpoint = cluster.network().add(name);
         this.disk = new SimDisk(world, hardware);
+        this.savedCopies = new SimSavedCopies(this);
     }
 
     public String name() {
@@ -99,6 +101,10 @@ public final class SimNode implements CopyHolder {
 
     public SimDisk disk() {
         return disk;
+    }
+
+    public SimSavedCopies savedCopies() {
+        return savedCopies;
     }
 
     public Door door() {

@@ -95,7 +95,7 @@ public final class Vouching {
             cluster.excuses()
                     .admitted(
                             node,
-                            vouchedFalsely.remove(node) && disk == DiskStanding.VOUCHED,
+                            vouchedFalsely.remove(node) && disk.isVouchedFor(),
                             panels.getOrDefault(node, List.of()).stream()
                                     .anyMatch(each -> each.members().count(harmed) >= each.needed()));
         }
