@@ -505,3 +505,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [The Java client's first set of metadata lifted a limit](first-java-set-lifts-a-limit.md)
 - [An address was taken for a directory](address-taken-for-a-directory.md)
 - [An export lost the measured ages](export-loses-measured-ages.md)
+- [Half of a restored copy outranked a longer one](half-a-restored-copy-outranks-a-longer-one.md)

@@ -2,10 +2,8 @@ package io.streamlift.node.background;
 
 import io.streamlift.node.host.SavedCopies;
 import io.streamlift.node.log.Point;
-import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.recovery.CopyReader;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.registry.Exclusion;
 import io.streamlift.protocol.registry.NodeRequest;
@@ -24,15 +22,15 @@ final class CopySaver {
     /** The registry orders the others again. */
     private static final int MAX_WAITING = 4_096;
 
-    private final ShardContext shard;
+    private final BackgroundContext shard;
     private final CopyReader reader;
 
     /** The first is being saved. */
     private final LinkedHashMap<StreamName, Consumer<Exclusion>> waiting = new LinkedHashMap<>();
 
-    CopySaver(ShardContext shard) {
+    CopySaver(BackgroundContext shard, CopyReader reader) {
         this.shard = shard;
-        reader = new CopyReader(shard);
+        this.reader = reader;
     }
 
     /** {@code saved} runs once the copy has nothing more to lose beyond that exclusion, or never if there is none or the saving fails. */
@@ -46,7 +44,7 @@ final class CopySaver {
         Map.Entry<StreamName, Consumer<Exclusion>> first = waiting.firstEntry();
         shard.host.ask(new NodeRequest.GetExclusion(shard.self(), first.getKey()), reply -> {
             if (reply instanceof RegistryReply.Excluded(var exclusion)) {
-                shard.cache.with(first.getKey(), replica -> new Saving(replica, exclusion, first.getValue()).begin());
+                shard.cache.with(first.getKey(), replica -> new Saving(replica, exclusion, first.getValue()).begin(replica));
             } else {
                 endFirst();
             }
@@ -61,8 +59,8 @@ final class CopySaver {
     }
 
     private final class Saving {
-        private final Replica replica;
-        private final StreamLog log;
+        private final Point last;
+        private final Point committed;
         private final Exclusion exclusion;
         private final Consumer<Exclusion> saved;
         private final SavedCopies.Name name;
@@ -71,22 +69,21 @@ final class CopySaver {
         private long events;
 
         Saving(Replica replica, Exclusion exclusion, Consumer<Exclusion> saved) {
-            this.replica = replica;
             this.exclusion = exclusion;
             this.saved = saved;
-            log = replica.log();
+            last = replica.log().last();
+            committed = replica.log().committed();
             name = new SavedCopies.Name(replica.stream(), exclusion.epoch());
             adopted = Point.ofRank(exclusion.last().bytes());
             // Under two ballots, the logs may differ wherever the adopted one was not known to be committed.
-            Point shared = adopted.ballot().equals(log.last().ballot())
+            Point shared = adopted.ballot().equals(last.ballot())
                     ? adopted
                     : Point.ofRank(exclusion.committed().bytes());
-            from = Math.max(shared.position(), log.floor());
+            from = Math.max(shared.position(), replica.log().floor());
         }
 
-        void begin() {
-            replica.pins++;
-            if (from >= log.last().position() || replica.record().retention().deleted()) {
+        void begin(Replica replica) {
+            if (from >= last.position() || replica.record().retention().deleted()) {
                 end(true);
             } else {
                 writeFrom(from);
@@ -95,18 +92,18 @@ final class CopySaver {
 
         /** Damaged events are passed over, since nobody else has them either. */
         private void writeFrom(long position) {
-            reader.read(replica, position, run -> {
-                if (!log.equals(replica.log())) {
+            shard.cache.with(name.stream(), replica -> reader.read(replica, position, run -> {
+                if (!replica.log().last().equals(last)) {
                     end(false);
                     return;
                 }
-                boolean isLast = run.endPosition() >= log.last().position();
+                boolean isLast = run.endPosition() >= last.position();
                 events += run.events().count();
                 var part = new SavedCopies.Part(name, run.firstPosition(), run.events(), position == from, isLast);
                 shard.host
                         .savedCopies()
                         .write(part, written -> shard.host.execute(() -> wrote(written, isLast, run.endPosition())));
-            });
+            }));
         }
 
         private void wrote(boolean written, boolean isLast, long end) {
@@ -123,19 +120,19 @@ final class CopySaver {
 
         private void tellOperator() {
             String file = shard.host.savedCopies().describe(name);
-            long damaged = log.last().position() - from - events;
+            long damaged = last.position() - from - events;
             String rest = damaged == 0 ? "" : ", but for " + damaged + " that are damaged";
-            if (log.committed().isAfter(adopted) && log.committed().position() > from) {
+            if (committed.isAfter(adopted) && committed.position() > from) {
                 LOG.warn(
                         "A vouch was false: stream '{}' has gone on without acknowledged events. This node's copy is saved from position {} on in {}{}",
-                        replica.stream(),
+                        name.stream(),
                         from,
                         file,
                         rest);
             } else {
                 LOG.info(
                         "After a vouch, stream '{}' has gone on without the end of this node's copy, which was never acknowledged if the vouch was true. It is saved from position {} on in {}{}",
-                        replica.stream(),
+                        name.stream(),
                         from,
                         file,
                         rest);
@@ -143,7 +140,6 @@ final class CopySaver {
         }
 
         private void end(boolean isSaved) {
-            replica.pins--;
             if (isSaved) {
                 saved.accept(exclusion);
             }

@@ -8,7 +8,6 @@ import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.peer.StreamMessage.ExclusionRequest;
 import io.streamlift.node.peer.StreamMessage.ExclusionVote;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Rank;
@@ -57,11 +56,11 @@ public final class Exclusions {
         }
     }
 
-    private final ShardContext shard;
+    private final BackgroundContext shard;
     private final Leaders leaders;
     private final Map<StreamName, Attempt> attempts = new HashMap<>();
 
-    public Exclusions(ShardContext shard, Leaders leaders) {
+    public Exclusions(BackgroundContext shard, Leaders leaders) {
         this.shard = shard;
         this.leaders = leaders;
     }

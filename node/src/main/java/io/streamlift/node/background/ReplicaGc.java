@@ -1,5 +1,6 @@
 package io.streamlift.node.background;
 
+import io.streamlift.node.recovery.CopyReader;
 import java.util.function.Consumer;
 import io.streamlift.protocol.registry.Exclusion;
 import io.streamlift.protocol.cluster.Rank;
@@ -9,7 +10,6 @@ import io.streamlift.node.outbox.RegistryClient;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
-import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.RecordChange;
@@ -74,15 +74,15 @@ public final class ReplicaGc {
         }
     }
 
-    private final ShardContext shard;
+    private final BackgroundContext shard;
     private final Leaders leaders;
     private final CopySaver saver;
     private final LinkedHashMap<StreamName, Question> questions = new LinkedHashMap<>();
 
-    public ReplicaGc(ShardContext shard, Leaders leaders) {
+    public ReplicaGc(BackgroundContext shard, Leaders leaders, CopyReader reader) {
         this.shard = shard;
         this.leaders = leaders;
-        saver = new CopySaver(shard);
+        saver = new CopySaver(shard, reader);
     }
 
     /** Takes an item of the registry's list of copies to drop. See {@link WorkItem#target}. */

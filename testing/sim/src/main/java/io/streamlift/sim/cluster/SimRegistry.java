@@ -413,7 +413,12 @@ public final class SimRegistry {
                 && reply instanceof RegistryReply.Records(var records, var _, var _, var _)) {
             witnesses.committed(change.sender());
             for (int i = 0; i < records.size(); i++) {
-                observe(cluster.stream(change.changes().get(i).stream()), records.get(i));
+                SimStream stream = cluster.stream(change.changes().get(i).stream());
+                if (change.changes().get(i) instanceof RecordChange.Exclude
+                        && records.get(i).epoch() > stream.record().epoch()) {
+                    cluster.exclusions().made(stream, stream.record(), records.get(i));
+                }
+                observe(stream, records.get(i));
             }
         } else if (reply instanceof RegistryReply.Records(var records, var _, var _, var _)) {
             if (request instanceof NodeRequest.CheckedRecovery checked) {

@@ -28,6 +28,9 @@ public final class Vouching {
     /** The ids that were unverified when the operator vouched though a disk had been restored. */
     private final Set<Integer> vouchedFalsely = new HashSet<>();
 
+    /** The ids that were on a restored disk when the operator vouched. */
+    private final Set<Integer> restoredAtAVouch = new HashSet<>();
+
     Vouching(SimulatedCluster cluster) {
         this.cluster = cluster;
     }
@@ -47,6 +50,7 @@ public final class Vouching {
         cluster.count(wouldBeTrue() ? "vouches" : "false_vouches");
         if (!wouldBeTrue()) {
             vouchedFalsely.addAll(unverified);
+            cluster.nodes().stream().map(SimNode::id).filter(cluster.excuses()::isRestored).forEach(restoredAtAVouch::add);
         }
         AdminRequest.VouchForNodes vouch = new AdminRequest.VouchForNodes();
         var ticketed = (RegistryReply.Ticketed) cluster.registry().ask(new AdminRequest.Ordered(Ticket.NONE, vouch));
@@ -68,6 +72,10 @@ public final class Vouching {
             cluster.count("vouches_for_lost_testimony");
             var _ = vouch();
         }
+    }
+
+    boolean runsOnAFalseVouch(int node) {
+        return restoredAtAVouch.contains(node) && cluster.excuses().isRestored(node);
     }
 
     void witnessFileLost(int node) {

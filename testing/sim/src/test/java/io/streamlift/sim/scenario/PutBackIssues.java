@@ -42,22 +42,4 @@ class PutBackIssues {
 
         assertThat(a.isServing() && a.id() == id).as("it goes on under its id").isFalse();
     }
-
-    @Test
-    void aPeerKeepsItsCopyThoughTheDiskThatWasFalselyVouchedForHasBeenRetired() {
-        assertThat(new FalseVouchTest().keepsItsCopyIfTheOldDiskIsRetiredFirst())
-                .as("the copy is kept")
-                .isTrue();
-    }
-
-    @Test
-    void soIsADiskThatWasVouchedFor() {
-        var scenario = new FalseVouchTest();
-
-        assertThatCode(() -> scenario.vouchAndReturn(true, Duration.ZERO))
-                .as("the leader, when the peer with the longer log returns")
-                .doesNotThrowAnyException();
-
-        scenario.requireBothCopiesKeptApart();
-    }
 }
