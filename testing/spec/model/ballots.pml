@@ -34,7 +34,7 @@ inline learn(n, e) {
      if
      :: !has(quorum[e], n) && leftOut > disk[n].promise / 16 && !(has(next(e), n) && broken(SYNC_NODE_KEEPS_COPY)) ->
 #if ABSENT
-        if :: forked && mustBeSaved(disk[n].log) && last(disk[n].log) > last(rescued) -> copyLog(rescued, disk[n].log) :: else fi;
+        if :: forked && disk[n].promise / 16 <= CLOSING_EPOCH && mustBeSaved(disk[n].log) && last(disk[n].log) > last(rescued) -> copyLog(rescued, disk[n].log) :: else fi;
 #endif
         resign(n); cut(disk[n].log, 0); disk[n].commit = 0; disk[n].waitsFor = 0; boot[n].prover = 0; boot[n].due = 0;
         disk[n].expired = false; boot[n].dueExpiry = false;

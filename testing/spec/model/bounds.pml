@@ -60,6 +60,9 @@
 #ifndef FALSE_VOUCH       /* with ABSENT, the operator may vouch for a restored disk too */
 #define FALSE_VOUCH 0
 #endif
+#ifndef CLOSED_BALLOTS    /* with ABSENT, a leader may close the stream before the exclusion */
+#define CLOSED_BALLOTS 0
+#endif
 #ifndef REGROW            /* the target of a move after the exclusion; not with Q1 */
 #define REGROW 0
 #endif

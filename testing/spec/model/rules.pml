@@ -142,7 +142,7 @@ inline carries(b, trusting, skippingOld, skippingNew) {
 /* Closing. A joint ballot on a settled record takes no appends. No plain one of its epoch outranks it, so once its mark is
  * committed only a new epoch opens the stream. The registry witnesses the proposer's disk, and refuses a past boot: see `restart`. */
 #define CLOSING_EPOCH (REGROW -> 1 : LAST_EPOCH - 1)
-#define mayClose(e) ((CLOSING || ABSENT) && (e) == CLOSING_EPOCH && !broken(DOUBT_ON_PROPOSER))
+#define mayClose(e) ((CLOSING || CLOSED_BALLOTS) && (e) == CLOSING_EPOCH && !broken(DOUBT_ON_PROPOSER))
 #define isClosed(b) (isJoint(b) && !isMoving(epochOf(b)))
 #define isProposer(n) (deletion.asked && deletion.by == n)
 #define holdsAppends(n, b) \

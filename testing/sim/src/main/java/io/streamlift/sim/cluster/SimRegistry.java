@@ -61,7 +61,7 @@ public final class SimRegistry {
     private final Dice dice;
     final Clock clock;
     private final Network.Endpoint endpoint;
-    private final MemoryStore store = new MemoryStore();
+    private MemoryStore store = new MemoryStore();
     private final Map<StreamName, List<Version>> versions = new HashMap<>();
     private final List<BiConsumer<StreamName, StreamRecord>> listeners = new ArrayList<>();
     private final List<Consumer<RecordChange>> eavesdroppers = new ArrayList<>();
@@ -207,6 +207,10 @@ public final class SimRegistry {
     /** Founds the cluster at that version, as if it had yet to be finalized. No node may have started. */
     public void foundAtVersion(int version) {
         leaderVersions = VersionRange.ofBuild(version);
+        // The first tick has founded it at the current version already.
+        store = new MemoryStore();
+        state = new Registry(store);
+        apply(List.of());
     }
 
     public ClusterStatus status() {

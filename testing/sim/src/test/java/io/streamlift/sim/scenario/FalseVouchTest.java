@@ -5,6 +5,7 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.sim.cluster.Backup;
@@ -28,6 +29,9 @@ class FalseVouchTest {
     private final SimNode b = cluster.node("b");
     private final SimNode c = cluster.node("c");
     private final SimStream stream = cluster.createStreamOn("b");
+
+    /** How long the stream has been idle when the copy is taken. After a short rest, its leader looks at it unasked when it starts. */
+    private Duration rest = ofSeconds(3);
 
     enum Absence {
         CRASHED,
@@ -102,6 +106,7 @@ class FalseVouchTest {
 
     @Test
     void aStreamThatNobodyUsedMeanwhileLosesNothing() {
+        rest = ofSeconds(30);
         vouchFalsely(Absence.CRASHED, LOST);
         cluster.runFor(ofSeconds(10));
 
@@ -115,7 +120,7 @@ class FalseVouchTest {
         b.useDefaultOptions();
         stream.moveAndAwaitSettled("b", "c", "a");
         stream.appendAndAwaitAck("first");
-        cluster.runFor(ofSeconds(3));
+        cluster.runFor(rest);
         cluster.registry().stop();
         a.crash();
         Backup old = b.backUp();

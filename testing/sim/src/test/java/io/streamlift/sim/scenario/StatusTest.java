@@ -61,7 +61,7 @@ class StatusTest {
     @Test
     void aNodeBecomesReadyWithoutThatLeaderBeforeTheClusterIsFinalized() {
         var old = SimulatedCluster.of(1);
-        old.registry().foundAtVersion(ClusterVersion.SECOND);
+        old.registry().foundAtVersion(ClusterVersion.THIRD);
         List.of("a", "b", "c").forEach(name -> old.addNode(name, Hardware.ordinary(name, 1)));
         old.startAll();
         SimStream behind = old.createStreamOn("a");

@@ -5,6 +5,7 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -30,14 +31,14 @@ class VouchTest {
     private final SimStream stream = cluster.createStreamOn("a");
 
     @Test
-    void aReplicatedStreamServesAtItsOldFactorAndIsRepaired() {
+    void aReplicatedStreamServesWithoutTheDeadNodeAndIsRepaired() {
         replicate();
         cutThePower();
         requireWaiting();
 
         vouchAndRequireServing();
 
-        assertThat(stream.quorum()).containsExactlyInAnyOrder("a", "b", "c");
+        assertThat(stream.quorum()).doesNotContain("c");
         cluster.runFor(ofMinutes(2));
         assertThat(stream.quorum()).containsExactlyInAnyOrder("a", "b", "d");
         cluster.healAndVerify();
@@ -120,6 +121,90 @@ class VouchTest {
         assertThat(c.askToRetire(false)).isInstanceOf(RegistryReply.Done.class);
     }
 
+    @Test
+    void anIdleStreamExcludesTheDeadNodeAfterTheGracePeriodAndItsNodesAreThenProven() {
+        replicateAndRest();
+        cutThePower();
+        cluster.runFor(ofSeconds(10));
+        var _ = cluster.vouching().vouch();
+        cluster.runFor(ofSeconds(10));
+        assertThat(stream.quorum()).containsExactlyInAnyOrder("a", "b", "c");
+        assertThat(cluster.registry().status().waiting()).isZero();
+        assertThat(cluster.registry().isReady(b)).isTrue();
+
+        cluster.node("d").crash();
+        cluster.runFor(ofSeconds(60));
+
+        assertThat(stream.quorum()).containsExactlyInAnyOrder("a", "b");
+        assertThat(cluster.registry().status().nodes().get(b.id() - 1).proven()).isTrue();
+        cluster.healAndVerify();
+        assertThat(stream.record().factor()).isEqualTo(3);
+        assertThat(c.savedCopies().count()).isZero();
+    }
+
+    @Test
+    void itOutlastsACleanRestartBeforeTheStreamIsUsed() {
+        replicateAndRest();
+        cutThePower();
+        cluster.runFor(ofSeconds(10));
+        var _ = cluster.vouching().vouch();
+        cluster.runFor(ofSeconds(2));
+
+        b.stop();
+        cluster.runUntil(() -> !b.isRunning());
+        b.start();
+        cluster.runUntil(b::isServing);
+
+        cluster.statuses().requireServingWithout(c, ofSeconds(3));
+    }
+
+    @Test
+    void anEmptyDiskDoesNotReplaceOneOfTheTwoMembersThatStayed() {
+        replicate();
+        cutThePower();
+        cluster.node("d").crash();
+        requireWaiting();
+        var _ = cluster.vouching().vouch();
+        cluster.runFor(ofSeconds(1));
+        stream.appendAndAwaitAck("on two");
+        int id = b.id();
+
+        b.wipeDisk();
+        b.start();
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(cluster.registry().view().isRetired(id)).isFalse();
+    }
+
+    /** The last event is on c, d and e. Of the three that stay, a and b would be a majority without it. */
+    @Test
+    void atFactorFiveTheFirstLeaderNeedsEveryMemberThatStays() {
+        SimNode d = cluster.node("d");
+        SimNode e = cluster.addNode("e", Hardware.ordinary("zone", 1));
+        cluster.startAll();
+        stream.moveAndAwaitSettled("a", "b", "c", "d", "e");
+        cluster.runFor(ofSeconds(3));
+        List.of(a, b).forEach(SimNode::crash);
+        stream.appendAndAwaitAck("on three");
+        List.of(c, d, e).forEach(SimNode::crash);
+        List.of(a, b, c).forEach(SimNode::start);
+        cluster.runFor(ofSeconds(10));
+        int epoch = stream.record().epoch();
+        cluster.registry().onChange((_, record) -> {
+            if (record.epoch() == epoch + 1) {
+                c.crash();
+            }
+        });
+
+        var _ = cluster.vouching().vouch();
+        cluster.runFor(ofSeconds(2));
+
+        assertThat(stream.tryReadAll()).isEmpty();
+        assertThat(stream.quorum()).containsExactlyInAnyOrder("a", "b", "c");
+        cluster.healAndVerify();
+        assertThat(stream.readAll()).contains("on three");
+    }
+
     /** The event is on b and c. Once b has forgotten it, a vouch for b would let it go on with a. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1_500, 4_000})
@@ -163,6 +248,12 @@ class VouchTest {
         stream.moveAndAwaitSettled("a", "b", "c");
         stream.appendAndAwaitAck("first");
         cluster.runFor(ofSeconds(3));
+    }
+
+    /** Nothing then looks at the stream until a client or repair does. */
+    private void replicateAndRest() {
+        replicate();
+        cluster.runFor(ofSeconds(30));
     }
 
     private void cutThePower() {
