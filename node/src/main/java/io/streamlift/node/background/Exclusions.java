@@ -41,6 +41,9 @@ public final class Exclusions {
 
     private static final int MAX_ATTEMPTS = 4_096;
 
+    /** Long enough for a peer that has answered on another loop to answer this one's pings. */
+    private static final long PRESENT_MILLIS = 2_000;
+
     private record CastVote(DiskWatermark disk, ExclusionVote vote) {}
 
     private static final class Attempt {
@@ -59,16 +62,27 @@ public final class Exclusions {
     private final BackgroundContext shard;
     private final Leaders leaders;
     private final Map<StreamName, Attempt> attempts = new HashMap<>();
+    private final Map<Integer, Long> comparedMillis = new HashMap<>();
 
     public Exclusions(BackgroundContext shard, Leaders leaders) {
         this.shard = shard;
         this.leaders = leaders;
     }
 
+    /** The peer has answered a comparison. The doubts that this raises must not get it excluded just as it returns. */
+    public void heardFrom(int peer) {
+        comparedMillis.put(peer, shard.nowMillis());
+    }
+
+    private boolean isPresent(int node) {
+        Long heardMillis = comparedMillis.get(node);
+        return shard.peers.isAlive(node) || (heardMillis != null && shard.nowMillis() - heardMillis < PRESENT_MILLIS);
+    }
+
     /** Begins an attempt if this node has been vouched for, and its replica needs a member that is absent. */
     public void consider(Replica replica) {
         if (shard.membership.mayExclude()
-                && !shard.membership.requiredPeers(replica.state()).all(shard.peers::isAlive)) {
+                && !shard.membership.requiredPeers(replica.state()).all(this::isPresent)) {
             begin(replica);
         }
     }
@@ -76,7 +90,7 @@ public final class Exclusions {
     /** Begins an attempt, if the stream has a majority without the members that this node cannot reach. */
     public void begin(Replica replica) {
         StreamRecord record = replica.record();
-        NodeList staying = record.quorum().filter(shard.peers::isAlive);
+        NodeList staying = record.quorum().filter(this::isPresent);
         Attempt last = attempts.get(replica.stream());
         if ((last == null ? attempts.size() >= MAX_ATTEMPTS : last.epoch == record.epoch())
                 || !shard.membership.hasFourthVersion()
@@ -110,7 +124,7 @@ public final class Exclusions {
         StreamRecord record = replica.record();
         NodeList staying = request.staying();
         NodeList absent = record.quorum().filter(node -> !staying.contains(node));
-        if (absent.count(shard.peers::isAlive) > 0) {
+        if (absent.count(this::isPresent) > 0) {
             return;
         }
         boolean sound = shard.membership.mayExclude()

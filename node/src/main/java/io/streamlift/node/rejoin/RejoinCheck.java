@@ -17,10 +17,12 @@ import java.util.Set;
  * they share, and only those that differ are left needing a round of their own.
  */
 public final class RejoinCheck {
+    private final Shards shards;
     private final ShardContext home;
     private final Comparison comparison;
 
     public RejoinCheck(Shards shards, NodeList peers) {
+        this.shards = shards;
         home = shards.home();
         comparison = new Comparison(shards, peers, new Comparison.Listener() {
             @Override
@@ -50,6 +52,7 @@ public final class RejoinCheck {
     }
 
     public void take(int peer, PeerMessage.Compared answer) {
+        shards.tell(shard -> shard.exclusions().heardFrom(peer));
         comparison.take(peer, answer);
     }
 }
