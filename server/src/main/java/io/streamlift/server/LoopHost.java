@@ -1,8 +1,8 @@
 package io.streamlift.server;
 
-import io.streamlift.node.host.SavedCopies;
 import io.streamlift.gateway.access.Authenticator;
 import io.streamlift.node.host.Host;
+import io.streamlift.node.host.SavedCopies;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
@@ -15,7 +15,13 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** One shard's world, for real. */
-record LoopHost(Loop loop, PeerLinks peers, HistoryLinks history, RegistryLink registry, Authenticator gate, SavedCopies savedCopies)
+record LoopHost(
+        Loop loop,
+        PeerLinks peers,
+        HistoryLinks history,
+        RegistryLink registry,
+        Authenticator gate,
+        SavedCopies savedCopies)
         implements Host {
     @Override
     public void execute(Runnable task) {

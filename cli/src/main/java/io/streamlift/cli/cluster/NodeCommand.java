@@ -1,6 +1,5 @@
 package io.streamlift.cli.cluster;
 
-import io.streamlift.protocol.cluster.ClusterVersion;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.streamlift.cli.serve.RunNodeCommand;
 import io.streamlift.cli.session.Output;
@@ -14,6 +13,7 @@ import io.streamlift.client.ClusterReport;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
@@ -127,7 +127,8 @@ public final class NodeCommand {
             versions = BlockingClient.await(session.client().admin().versions());
             savedCopies = versions.cluster() < ClusterVersion.FOURTH
                     ? List.of()
-                    : session.ask(new AdminRequest.CountSavedCopies(), RegistryReply.SavedCopies.class).files();
+                    : session.ask(new AdminRequest.CountSavedCopies(), RegistryReply.SavedCopies.class)
+                            .files();
         }
         ClusterStatus status = report.status();
         List<Entry> nodes = status.nodes().stream()

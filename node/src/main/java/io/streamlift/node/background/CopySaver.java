@@ -44,7 +44,8 @@ final class CopySaver {
         Map.Entry<StreamName, Consumer<Exclusion>> first = waiting.firstEntry();
         shard.host.ask(new NodeRequest.GetExclusion(shard.self(), first.getKey()), reply -> {
             if (reply instanceof RegistryReply.Excluded(var exclusion)) {
-                shard.cache.with(first.getKey(), replica -> new Saving(replica, exclusion, first.getValue()).begin(replica));
+                shard.cache.with(
+                        first.getKey(), replica -> new Saving(replica, exclusion, first.getValue()).begin(replica));
             } else {
                 endFirst();
             }
@@ -92,18 +93,23 @@ final class CopySaver {
 
         /** Damaged events are passed over, since nobody else has them either. */
         private void writeFrom(long position) {
-            shard.cache.with(name.stream(), replica -> reader.read(replica, position, run -> {
-                if (!replica.log().last().equals(last)) {
-                    end(false);
-                    return;
-                }
-                boolean isLast = run.endPosition() >= last.position();
-                events += run.events().count();
-                var part = new SavedCopies.Part(name, run.firstPosition(), run.events(), position == from, isLast);
-                shard.host
-                        .savedCopies()
-                        .write(part, written -> shard.host.execute(() -> wrote(written, isLast, run.endPosition())));
-            }));
+            shard.cache.with(
+                    name.stream(),
+                    replica -> reader.read(replica, position, run -> {
+                        if (!replica.log().last().equals(last)) {
+                            end(false);
+                            return;
+                        }
+                        boolean isLast = run.endPosition() >= last.position();
+                        events += run.events().count();
+                        var part =
+                                new SavedCopies.Part(name, run.firstPosition(), run.events(), position == from, isLast);
+                        shard.host
+                                .savedCopies()
+                                .write(
+                                        part,
+                                        written -> shard.host.execute(() -> wrote(written, isLast, run.endPosition())));
+                    }));
         }
 
         private void wrote(boolean written, boolean isLast, long end) {

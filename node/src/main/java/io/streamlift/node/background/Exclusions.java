@@ -115,7 +115,9 @@ public final class Exclusions {
 
     private void ask(Replica replica, Attempt attempt) {
         var request = new ExclusionRequest(attempt.staying, attempt.binding);
-        attempt.staying.stream().filter(node -> node != shard.self()).forEach(node -> shard.send(node, replica, request));
+        attempt.staying.stream()
+                .filter(node -> node != shard.self())
+                .forEach(node -> shard.send(node, replica, request));
         answer(replica, shard.self(), request);
     }
 
@@ -150,7 +152,10 @@ public final class Exclusions {
     }
 
     public void voted(Replica replica, int epoch, Sender voter, ExclusionVote vote) {
-        count(replica, epoch, new CastVote(new DiskWatermark(voter.node(), voter.boot(), voter.journalPosition()), vote));
+        count(
+                replica,
+                epoch,
+                new CastVote(new DiskWatermark(voter.node(), voter.boot(), voter.journalPosition()), vote));
     }
 
     private void count(Replica replica, int epoch, CastVote cast) {

@@ -237,7 +237,8 @@ public final class MoveScheduler {
                 exclusions.begin(replica);
                 task.done().run();
             });
-        } else if ((plans && !mayPlan(item)) || open.putIfAbsent(item.stream(), new Open(task, shard.nowMillis())) != null) {
+        } else if ((plans && !mayPlan(item))
+                || open.putIfAbsent(item.stream(), new Open(task, shard.nowMillis())) != null) {
             task.done().run();
         } else if (item.target().isEmpty()) {
             drive(task, item.record());

@@ -1,23 +1,23 @@
 package io.streamlift.node.background;
 
-import io.streamlift.node.recovery.CopyReader;
-import java.util.function.Consumer;
-import io.streamlift.protocol.registry.Exclusion;
-import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.node.leader.Leaders;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.outbox.RegistryClient;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.node.recovery.CopyReader;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.Exclusion;
 import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.WorkItem;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -197,7 +197,8 @@ public final class ReplicaGc {
     }
 
     private RecordChange mayFree(Replica copy, @Nullable Rank savedBeyond) {
-        Rank last = savedBeyond != null ? savedBeyond : Rank.of(copy.log().last().rank());
+        Rank last =
+                savedBeyond != null ? savedBeyond : Rank.of(copy.log().last().rank());
         return new RecordChange.MayFree(
                 copy.stream(), copy.state().copyEpoch(), shard.membership.hasFourthVersion() ? last : Rank.UNKNOWN);
     }

@@ -139,9 +139,7 @@ public final class Membership {
         if (view.needsRetiredDisk(state.record())) {
             return state.record().quorum().filter(view::isRetired);
         }
-        if ((toCompare.isEmpty() && state.waitsFor().isEmpty())
-                || state.provenBoot() == boot
-                || isProvenByVouch()) {
+        if ((toCompare.isEmpty() && state.waitsFor().isEmpty()) || state.provenBoot() == boot || isProvenByVouch()) {
             return NodeList.EMPTY;
         }
         NodeList others = state.record().nodes().filter(node -> node != self && !view.isRetired(node));

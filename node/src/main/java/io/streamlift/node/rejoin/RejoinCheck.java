@@ -46,8 +46,9 @@ public final class RejoinCheck {
     }
 
     public void tick() {
-        comparison.tick(
-                peer -> home.membership.view().isRetired(peer) || home.membership.disk() == DiskStanding.RELEASED || home.membership.isProvenByVouch());
+        comparison.tick(peer -> home.membership.view().isRetired(peer)
+                || home.membership.disk() == DiskStanding.RELEASED
+                || home.membership.isProvenByVouch());
         home.stats.set(Stat.PEERS_TO_COMPARE, comparison.peersLeft());
     }
 

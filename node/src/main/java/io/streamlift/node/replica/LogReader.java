@@ -422,7 +422,8 @@ public final class LogReader {
     public boolean takesMendsFrom(Replica replica, StreamRecord sentUnder) {
         return sentUnder.recovery().equals(replica.record().recovery())
                 && isInUse(replica)
-                && (sentUnder.epoch() >= replica.record().epoch() || sentUnder.quorum().all(replica.record().quorum()::contains));
+                && (sentUnder.epoch() >= replica.record().epoch()
+                        || sentUnder.quorum().all(replica.record().quorum()::contains));
     }
 
     /** Stores what a peer sent in place of damaged history, if no other answer has come first. See {@link #takesMendsFrom}. */

@@ -98,7 +98,8 @@ final class AdminRequestCodec {
 
     private static void addCluster(Union<RegistryRequest> codec) {
         codec.add(32, Status.class, in -> new Status(), (status, out) -> {});
-        codec.add(28, AdminRequest.CountSavedCopies.class, in -> new AdminRequest.CountSavedCopies(), (count, out) -> {});
+        codec.add(
+                28, AdminRequest.CountSavedCopies.class, in -> new AdminRequest.CountSavedCopies(), (count, out) -> {});
         codec.add(141, CountUnreachable.class, in -> new CountUnreachable(), (count, out) -> {});
         codec.add(90, GetActivity.class, in -> new GetActivity(in.fixed32()), (get, out) -> out.fixed32(get.seconds()));
         codec.add(

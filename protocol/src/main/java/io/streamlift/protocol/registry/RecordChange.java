@@ -1,7 +1,7 @@
 package io.streamlift.protocol.registry;
 
-import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;

@@ -206,7 +206,7 @@ final class DiskVerification {
     private void noteVouch(DiskEvidence disk, long bootedMillis) {
         DiskWatermark found = disk.unproven;
         if (found != null
- && !tables.globals.hasFourthVersion()
+                && !tables.globals.hasFourthVersion()
                 && disk.vouchedFor.stream().noneMatch(each -> each.found().equals(found))) {
             disk.vouchedFor = Stream.concat(
                             disk.vouchedFor.stream().skip(disk.vouchedFor.size() < MAX_VOUCHES ? 0 : 1),

@@ -213,8 +213,7 @@ public final class SoleCopies {
 
     /** A peer that has yet to compare with this node cannot report in full while the node is away, so it is not waited for. */
     private boolean mayBeSound(NodeEntry peer) {
-        boolean awaitsNode =
-                peer.health.probe() >= probe && awaitsComparison(peer);
+        boolean awaitsNode = peer.health.probe() >= probe && awaitsComparison(peer);
         return peer.isUp() && !awaitsNode && (!hasReported(peer) || nodes.isProvenOrVouchedFor(peer.id()));
     }
 
@@ -242,8 +241,9 @@ public final class SoleCopies {
 
     /** The last report of a peer that has just been vouched for may be from before that. */
     private static boolean isNeededBy(NodeTable nodes, int node, NodeEntry peer) {
-        boolean isVouchedFor =
-                nodes.hasFourthVersion() ? nodes.mayExclude(peer.id()) : !nodes.replays(OldRule.VOUCHES_BY_ATTEMPT) && peer.isUp() && peer.disk.vouchedBoot == peer.boot;
+        boolean isVouchedFor = nodes.hasFourthVersion()
+                ? nodes.mayExclude(peer.id())
+                : !nodes.replays(OldRule.VOUCHES_BY_ATTEMPT) && peer.isUp() && peer.disk.vouchedBoot == peer.boot;
         return !isVouchedFor && needsWordOf(node, peer);
     }
 

@@ -26,8 +26,8 @@ final class Exclusions {
     /** The record without the absent members, or the present one if the change is refused. */
     StreamRecord outcome(Exclude change, Row row) {
         StreamRecord record = row.record();
-        NodeList staying = record.quorum()
-                .filter(id -> change.staying().stream().anyMatch(disk -> disk.node() == id));
+        NodeList staying =
+                record.quorum().filter(id -> change.staying().stream().anyMatch(disk -> disk.node() == id));
         if (!tables.globals.hasFourthVersion()
                 || change.exclusion().epoch() != record.epoch() + 1
                 || record.isMoving()

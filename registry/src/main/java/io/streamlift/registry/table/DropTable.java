@@ -1,9 +1,8 @@
 package io.streamlift.registry.table;
 
-import java.util.Collections;
-import io.streamlift.protocol.registry.Exclusion;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.Exclusion;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.protocol.wire.WireReader;
@@ -12,6 +11,7 @@ import io.streamlift.registry.kv.Cursor;
 import io.streamlift.registry.kv.Family;
 import io.streamlift.registry.kv.KeyValueStore;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -34,7 +34,11 @@ public final class DropTable {
      * @param learnt whether the node has said that it knows
      * @param exclusion the first that the stream has had since the copy was in use, if any
      */
-    public record Note(int epoch, long sinceMillis, boolean learnt, @Nullable Exclusion exclusion) {
+    public record Note(
+            int epoch,
+            long sinceMillis,
+            boolean learnt,
+            @Nullable Exclusion exclusion) {
         private static final Note NONE = new Note(0, 0, false, null);
 
         private static Note decode(byte[] value) {
@@ -87,7 +91,8 @@ public final class DropTable {
     public NodeList recordChanged(StreamName stream, Row before, StreamRecord record, long nowMillis) {
         StreamRecord old = before.record();
         NodeList leftOn = NodeList.EMPTY;
-        Map<Integer, @Nullable Exclusion> exclusions = before.leftOn().isEmpty() ? Collections.emptyMap() : new HashMap<>();
+        Map<Integer, @Nullable Exclusion> exclusions =
+                before.leftOn().isEmpty() ? Collections.emptyMap() : new HashMap<>();
         for (int i = 0; i < before.leftOn().size(); i++) {
             int node = before.leftOn().get(i);
             // A sync node that is left out again gets a new note below.

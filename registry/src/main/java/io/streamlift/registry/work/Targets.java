@@ -112,7 +112,9 @@ final class Targets {
     private boolean needsExclusion(NodeList quorum) {
         IntPredicate gone = id -> !nodes.isUp(id) && !nodes.get(id).isRetired() && nodes.isOverdueIn(quorum, id);
         return quorum.count(id -> nodes.mayExclude(id)
-                        && quorum.filter(nodes.get(id).health.uncompared()::contains).count(gone) > 0)
+                        && quorum.filter(nodes.get(id).health.uncompared()::contains)
+                                        .count(gone)
+                                > 0)
                 > 0;
     }
 

@@ -1,7 +1,7 @@
 package io.streamlift.server.fault;
 
-import io.streamlift.node.host.SavedCopies;
 import io.streamlift.node.host.Host;
+import io.streamlift.node.host.SavedCopies;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;

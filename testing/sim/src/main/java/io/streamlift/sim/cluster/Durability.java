@@ -141,7 +141,7 @@ final class Durability {
                 .forEach(node -> requireWholeAppends(stream, node, autopsy(node, autopsies)));
         cluster.count("durability_checks");
         if (!quorum.majority(holders::contains)
- && (holders.isEmpty() || !awaitsFirstMark(stream, autopsies))
+                && (holders.isEmpty() || !awaitsFirstMark(stream, autopsies))
                 && stream.history().isChecked(position)
                 && !stream.history().keeping().mayBeGoneBelow(position + 1, 0)) {
             throw new Violation(
@@ -157,7 +157,11 @@ final class Durability {
         return epoch > 0
                 && !stream.record()
                         .quorum()
-                        .majority(node -> autopsy(node, autopsies).last(stream.name()).ballot().epoch() >= epoch);
+                        .majority(node -> autopsy(node, autopsies)
+                                        .last(stream.name())
+                                        .ballot()
+                                        .epoch()
+                                >= epoch);
     }
 
     private static void requireAgreement(SimStream stream, int node, Autopsy disk) {

@@ -48,7 +48,9 @@ final class Exclusions {
         }
         for (long position = from; position < stream.history().knownEnd(); position++) {
             UUID id = stream.history().idAt(position);
-            if (id != null && !adopted.ids(name, position, position + 1).contains(id) && isOn(excluded, name, position, id)) {
+            if (id != null
+                    && !adopted.ids(name, position, position + 1).contains(id)
+                    && isOn(excluded, name, position, id)) {
                 lost.add(new Lost(stream, position, id));
             }
         }
@@ -92,7 +94,8 @@ final class Exclusions {
                 cluster.count("lost_events_found_saved");
             } else if (!event.stream().isDeleted() && !event.stream().needsRecovery()) {
                 throw new Violation(
-                        "P1", "%s: a false vouch lost event %d, and no node has saved it".formatted(name, event.position()));
+                        "P1",
+                        "%s: a false vouch lost event %d, and no node has saved it".formatted(name, event.position()));
             }
         }
         lost.clear();

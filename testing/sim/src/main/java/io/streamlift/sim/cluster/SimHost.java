@@ -2,8 +2,8 @@ package io.streamlift.sim.cluster;
 
 import static io.streamlift.protocol.Invariants.check;
 
-import io.streamlift.node.host.SavedCopies;
 import io.streamlift.node.host.Host;
+import io.streamlift.node.host.SavedCopies;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.NodeRequest;

@@ -50,7 +50,10 @@ public final class Vouching {
         cluster.count(wouldBeTrue() ? "vouches" : "false_vouches");
         if (!wouldBeTrue()) {
             vouchedFalsely.addAll(unverified);
-            cluster.nodes().stream().map(SimNode::id).filter(cluster.excuses()::isRestored).forEach(restoredAtAVouch::add);
+            cluster.nodes().stream()
+                    .map(SimNode::id)
+                    .filter(cluster.excuses()::isRestored)
+                    .forEach(restoredAtAVouch::add);
         }
         AdminRequest.VouchForNodes vouch = new AdminRequest.VouchForNodes();
         var ticketed = (RegistryReply.Ticketed) cluster.registry().ask(new AdminRequest.Ordered(Ticket.NONE, vouch));

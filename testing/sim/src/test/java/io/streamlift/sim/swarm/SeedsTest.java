@@ -59,8 +59,8 @@ class SeedsTest {
                         "sim_unverified_boots",
                         "sim_vouches",
                         "sim_power_cuts_vouched_for",
-"sim_exclusions",
-"sim_lost_events_found_saved",
+                        "sim_exclusions",
+                        "sim_lost_events_found_saved",
                         "disks_set_aside"))
                 .allSatisfy(branch -> assertThat(summary.seedsReaching().get(branch + "_total"))
                         .as(branch)

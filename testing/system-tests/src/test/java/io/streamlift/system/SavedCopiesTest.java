@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** After a power cut one node starts on an old copy, the peer that knows better is down, and the operator vouches. */
-class FalseVouchTest {
+class SavedCopiesTest {
     private static final String STREAM = "chat/1";
 
     @Test
@@ -60,7 +60,8 @@ class FalseVouchTest {
                 saved = files.findAny().orElseThrow();
             }
             Path renamed = Files.writeString(
-                    dir.resolve("renamed.jsonl"), Files.readString(saved).replace("{\"stream\":\"", "{\"stream\":\"saved/"));
+                    dir.resolve("renamed.jsonl"),
+                    Files.readString(saved).replace("{\"stream\":\"", "{\"stream\":\"saved/"));
             cluster.cli("import " + renamed).succeeded();
             assertThat(idsOf(cluster.blocking.read("saved/" + STREAM, 1, 100))).isEqualTo(lost);
 
