@@ -71,6 +71,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Spreading the witnesses](spreading-witnesses.md)
 - [Starting without the witnesses](starting-without-witnesses.md)
 - [The operator vouches for the disks](vouching.md)
+- [A vouch excludes the absent members](vouch-excludes-absent-members.md)
 
 ## Clients and the process
 

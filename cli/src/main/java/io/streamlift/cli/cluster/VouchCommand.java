@@ -27,9 +27,10 @@ import picocli.CommandLine.Option;
         description = {
             "After a reboot, a node or a registry member cannot tell that its data directory is not an old copy, so it waits for the"
                     + " peers that could. If one of those stays down, this command gives your word instead. Everything that has a majority"
-                    + " then serves, at its old factor. It works on any cluster, and not only on one on this machine.",
+                    + " then serves, and repair replaces the absent copies. It works on any cluster, and not only on one on this machine.",
             "%nIt covers the processes that are running or waiting to start, and no later start. If one of them does run on a directory"
-                    + " from a backup or a snapshot, acknowledged events can be lost with no error."
+                    + " from a backup or a snapshot, streams can go on without acknowledged events. A member that returns with those saves"
+ + " them, and 'node list' counts its files."
         },
         footer = {
             "%nExamples:",

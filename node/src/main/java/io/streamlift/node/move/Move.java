@@ -400,8 +400,9 @@ public final class Move {
             shard.replicas.afterDurable(replica, this::askToWitness);
         } else if (inherited) {
             // The abort witnesses the disk, which must have what was taken back by then.
+            RecordChange abort = survey != null && shard.membership.mayExclude() ? survey.exclusion() : change;
             shard.replicas.afterDurable(
-                    replica, () -> shard.registryClient.change(change, record -> answered(change, record)));
+                    replica, () -> shard.registryClient.change(abort, record -> answered(change, record)));
         } else if (phase == Phase.PROMOTING && mayWaitForBatch()) {
             shard.registryClient.changeInBatch(change, record -> answered(change, record));
         } else {

@@ -8,8 +8,8 @@ import io.streamlift.protocol.cluster.NodeList;
  * Reaches a peer through a third node, when a lasting cut of their own link keeps a stream from moving or one of its members behind.
  * Whole frames are passed on unread, so to replication a relay is only a network that may lose or reorder them.
  *
- * <p>Pings keep to the direct link. So the peer stays {@linkplain Peers#unreachable unreachable} in every report, no status relies on
- * a relay, and the relaying ends with the first pong.
+ * <p>Pings keep to the direct link. So the peer stays {@linkplain Peers#unreachable unreachable} in every report, and the
+ * relaying ends with the first pong. Only the count of waiting streams relies on a relay.
  */
 public final class PeerRelays {
     /** By then a dead peer is listed as down, and a wave has turned to other targets if it has any. */

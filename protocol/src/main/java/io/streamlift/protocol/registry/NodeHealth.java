@@ -127,6 +127,11 @@ public record NodeHealth(
         return audited && uncompared.isEmpty() && unprovenReplicas == 0;
     }
 
+    /** The peers that it reaches neither directly nor through a relay. */
+    public NodeList cutOff() {
+        return relayed.isEmpty() ? unreachable : unreachable.filter(peer -> !relayed.contains(peer));
+    }
+
     /** Whether nothing that is wrong with the node itself makes it refuse appends. */
     public boolean takesAppends() {
         return !full && !lacksTime;
@@ -147,7 +152,7 @@ public record NodeHealth(
                 Math.min(probe, other.probe),
                 reached.filter(other.reached::contains),
                 PeerCut.NONE,
-                relayed.union(other.relayed),
+                relayed.union(other.relayed).filter(peer -> !cutOff().contains(peer) && !other.cutOff().contains(peer)),
                 Math.max(savedCopies, other.savedCopies));
     }
 

@@ -82,7 +82,8 @@ public sealed interface RecordChange {
 
     /**
      * Leaves only these members in the quorum of a settled record, and witnesses their disks. Repair then owes the stream its factor.
-     * Refused if they are no majority, or if one has booted again. Needs the fourth cluster version.
+     * Refused if they are no majority, or if one has booted again. A lone owner
+     * aborts a move with it instead. Needs the fourth cluster version.
      *
      * @param markEpoch that of the last entry of their best log
      */
@@ -93,7 +94,7 @@ public sealed interface RecordChange {
      * Asks whether the sender may free a copy that has left. Refused if the stream needs a recovery, or if the copy outranks an
      * {@link Exclusion}. Changes nothing.
      *
-     * @param last the rank of the last entry that the sender has not saved. It is unknown before the fourth cluster version
+     * @param last the rank of the last entry that the sender has not saved. Before the fourth cluster version it is unknown, and {@code copyEpoch} is 0
      */
     record MayFree(StreamName stream, int copyEpoch, Rank last) implements RecordChange {}
 

@@ -199,7 +199,7 @@ public final class Availability {
         return Quorums.canServe(
                 shape.quorum(),
                 runs,
-                member -> nodes.get(member).health.unreachable(),
+                member -> nodes.get(member).health.cutOff(),
                 member -> needs(member, shape, withUnprovenReplicas));
     }
 

@@ -15,7 +15,6 @@ import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.OwedTestimony;
 import io.streamlift.registry.table.Tables;
 import io.streamlift.registry.table.UnverifiedDisk;
-import io.streamlift.registry.table.VouchedDisk;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -60,13 +59,11 @@ final class DiskVerification {
     /** A vouch stands in for witnesses that are silent. One that runs gets this long to hand its events back. */
     private static final long HAND_BACK_PATIENCE_MILLIS = 5_000;
 
-    /** Bounds a node's row. A peer that has stayed away through more of a node's vouches cannot contradict the first. */
-    private static final int MAX_VOUCHES = 64;
-
     private final Tables tables;
     private final NodeTable nodes;
     private final WitnessAssignment panels;
     private final Testimonies testimonies;
+    private final ThirdVersionVouches thirdVersionVouches;
 
     /** Every node whose panel is closed or that is owed testimony, and perhaps others, so that a heartbeat need not look at them all. */
     private final BitSet closed = new BitSet();
@@ -79,6 +76,7 @@ final class DiskVerification {
         nodes = tables.nodes;
         panels = new WitnessAssignment(tables);
         testimonies = new Testimonies(nodes);
+        thirdVersionVouches = new ThirdVersionVouches(tables);
         closed.set(1, nodes.all().size() + 1);
     }
 
@@ -147,72 +145,6 @@ final class DiskVerification {
                 .findFirst()
                 .map(disk -> describeOld(node, disk.found(), disk.witnessedBoot(), disk.testifiedPosition()))
                 .orElse(null);
-    }
-
-    /**
-     * Holds what a starting node has heard against every disk that was vouched for. One that it shows to be old stops, as after a witness's
-     * testimony. Returns why the start must be refused, or null: streams that the two share may have gone on without events that only the
-     * starting disk has, and a log cannot be joined to another history.
-     */
-    @Nullable
-    String takeHeard(NodeEntry node, Boot boot) {
-        String refusal = null;
-        for (DiskWatermark heard : boot.heard()) {
-            NodeEntry peer = nodes.exists(heard.node()) ? nodes.get(heard.node()) : null;
-            if (peer == null || peer.isRetired()) {
-                continue;
-            }
-            VouchedDisk vouch = peer.disk.vouchedFor.stream()
-                    .filter(each -> each.isContradictedBy(heard))
-                    .findFirst()
-                    .orElse(null);
-            if (vouch == null) {
-                continue;
-            }
-            DiskWatermark vouched = vouch.found();
-            boolean admittedSinceExposure = whyOld(peer) != null && node.bootedMillis >= peer.heardMillis;
-            if (whyOld(peer) == null) {
-                var old = new UnverifiedDisk(vouched.boot(), 0, heard.position(), vouched);
-                setOwed(
-                        peer,
-                        Stream.concat(peer.disk.owed.stream(), Stream.of(new OwedTestimony(0, NodeList.EMPTY, old))));
-            }
-            nodes.edit(peer.id()).disk.contradictedBy = peer.disk.contradictedBy.union(NodeList.of(node.id()));
-            if (!admittedSinceExposure && mayHaveGoneOnWithout(node, peer, vouch.bootedMillis())) {
-                nodes.edit(peer.id()).disk.refusedPeers = peer.disk.refusedPeers.union(NodeList.of(node.id()));
-                refusal = "the vouch for node '" + peer.name() + "' was false: its disk ended at position "
-                        + vouched.position() + ", and this node saw it reach " + heard.position()
-                        + ". Streams that the two share may have gone on without acknowledged events that this directory has."
-                        + " Save those with `streamlift backup salvage`, run `streamlift node retire " + peer.name()
-                        + " --force`, and start this node again";
-            }
-        }
-        return refusal;
-    }
-
-    private boolean mayHaveGoneOnWithout(NodeEntry away, NodeEntry vouched, long sinceMillis) {
-        if (away.toDrop > 0) {
-            // A stream that has left it no longer shows whom it was shared with, and the node would free its copy.
-            return true;
-        }
-        IntPredicate hasRunSince =
-                id -> !vouched.disk.contradictedBy.contains(id) && nodes.get(id).heardMillis >= sinceMillis;
-        return tables.census.sum(shape -> shape.lists(away.id())
-                        && shape.lists(vouched.id())
-                        && shape.quorum().majority(hasRunSince))
-                > 0;
-    }
-
-    private void noteVouch(DiskEvidence disk, long bootedMillis) {
-        DiskWatermark found = disk.unproven;
-        if (found != null
-                && !tables.globals.hasFourthVersion()
-                && disk.vouchedFor.stream().noneMatch(each -> each.found().equals(found))) {
-            disk.vouchedFor = Stream.concat(
-                            disk.vouchedFor.stream().skip(disk.vouchedFor.size() < MAX_VOUCHES ? 0 : 1),
-                            Stream.of(new VouchedDisk(found, bootedMillis)))
-                    .toList();
-        }
     }
 
     private static boolean isProven(NodeEntry node) {
@@ -344,7 +276,7 @@ final class DiskVerification {
             disk.supersededBoot = node.boot;
         }
         if (disk.vouchedBoot == node.boot + 1 && !node.bootedCompared) {
-            noteVouch(disk, tables.globals.nowMillis);
+            thirdVersionVouches.note(disk, tables.globals.nowMillis);
         }
         if (tables.globals.replays(OldRule.ADMITTED_AT_BOOT)) {
             return;
@@ -395,7 +327,7 @@ final class DiskVerification {
             if (bootedBefore && node.mayBeRunning(tables.globals.nowMillis)) {
                 disk.vouchedBoot = node.boot;
                 if (!isProven(node)) {
-                    noteVouch(disk, node.bootedMillis);
+                    thirdVersionVouches.note(disk, node.bootedMillis);
                 }
             }
             disk.askerVouched |= isStarting(node) && disk.firstAskedMillis < beforeMillis;
@@ -487,14 +419,14 @@ final class DiskVerification {
         UnverifiedDisk disk = node.disk.unverified;
         if (!tables.globals.replays(OldRule.TESTIMONY_STANDS) && disk != null && !testimonies.suffice(node)) {
             OwedTestimony owed = new OwedTestimony(node.closedPanel, testimonies.uncounted(node), disk);
-            setOwed(node, Stream.concat(node.disk.owed.stream(), Stream.of(owed)));
+            setOwed(nodes, node, Stream.concat(node.disk.owed.stream(), Stream.of(owed)));
         }
         node.disk.unverified = null;
         panels.renew(node);
     }
 
     /** Keeps those that have shown the disk to be old, or still can. */
-    private void setOwed(NodeEntry node, Stream<OwedTestimony> owed) {
+    static void setOwed(NodeTable nodes, NodeEntry node, Stream<OwedTestimony> owed) {
         nodes.edit(node.id()).disk.owed = owed.filter(each -> each.disk().isOld()
                         || !each.witnesses().all(id -> nodes.get(id).isRetired()))
                 .toList();
@@ -552,7 +484,7 @@ final class DiskVerification {
             }
         }
         if (node.disk.isOwedTestimonyBy(member)) {
-            setOwed(node, node.disk.owed.stream().map(owed -> owed.with(member, testimony)));
+            setOwed(nodes, node, node.disk.owed.stream().map(owed -> owed.with(member, testimony)));
         }
         if (!node.isPanelClosed() || testimony.version() != node.closedPanel || !node.isWitnessedBy(member)) {
             return;

@@ -2,6 +2,9 @@ package io.streamlift.registry.nodes;
 
 import static io.streamlift.registry.command.Rejection.require;
 
+import io.streamlift.registry.table.UnverifiedDisk;
+import io.streamlift.registry.table.OwedTestimony;
+import java.util.stream.Stream;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -33,7 +36,14 @@ public final class RetiredDisks {
 
     public RegistryReply witnessedPosition(int id) {
         NodeEntry node = nodeWith(id);
-        return isTestimonyDue(node) ? TESTIMONY_IS_DUE : new RegistryReply.WitnessedPosition(node.witnessedPosition);
+        return isTestimonyDue(node) ? TESTIMONY_IS_DUE : new RegistryReply.WitnessedPosition(furthestHeard(node));
+    }
+
+    /** Testimony that came after a start is kept apart from what the node has reported, since it is held against the disk of that start. */
+    private static long furthestHeard(NodeEntry node) {
+        return Stream.concat(Stream.ofNullable(node.disk.unverified), node.disk.owed.stream().map(OwedTestimony::disk))
+                .mapToLong(UnverifiedDisk::testifiedPosition)
+                .reduce(node.witnessedPosition, Math::max);
     }
 
     public RegistryReply lastWord(int id) {

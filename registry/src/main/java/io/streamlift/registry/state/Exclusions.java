@@ -30,9 +30,7 @@ final class Exclusions {
                 record.quorum().filter(id -> change.staying().stream().anyMatch(disk -> disk.node() == id));
         if (!tables.globals.hasFourthVersion()
                 || change.exclusion().epoch() != record.epoch() + 1
-                || record.isMoving()
-                || staying.size() == record.factor()
-                || 2 * staying.size() <= record.factor() + countExcludedSince(change, row)
+                || !(record.isMoving() ? record.factor() == 1 && !staying.isEmpty() : mayStay(staying, change, row))
                 || tables.nodes.needsRecovery(record.quorum())
                 || !change.staying().stream().allMatch(boots::isCurrentAndNotOld)) {
             return record;
@@ -42,6 +40,11 @@ final class Exclusions {
             boots.witness(disk);
         }
         return record.movedTo(staying, NodeList.EMPTY);
+    }
+
+    private boolean mayStay(NodeList staying, Exclude change, Row row) {
+        int factor = row.record().factor();
+        return staying.size() < factor && 2 * staying.size() > factor + countExcludedSince(change, row);
     }
 
     /** Until a log has a mark from after an exclusion, what was committed is only known to be on a majority of the quorum before it. */

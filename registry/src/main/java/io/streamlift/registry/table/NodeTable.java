@@ -28,6 +28,9 @@ public final class NodeTable {
     /** A burst fills a small disk for as long as it takes to spill. */
     private static final long FULL_GRACE_MILLIS = 3_000;
 
+    /** A node that is only slow to start keeps its idle streams. But until they have excluded one, its peers stay unproven. */
+    private static final long EXCLUSION_GRACE_MILLIS = 30_000;
+
     private final Meta meta;
     private final Globals globals;
     private final List<NodeEntry> entries = new ArrayList<>();
@@ -129,6 +132,13 @@ public final class NodeTable {
                 && node.isUp()
                 && node.disk.vouchedBoot == node.boot
                 && !node.health.witnesses().contains(id);
+    }
+
+    public boolean isDueForExclusion(int id) {
+        NodeEntry node = get(id);
+        return !node.isUp()
+                && !node.isRetired()
+                && globals.nowMillis - node.downMillis >= Math.min(EXCLUSION_GRACE_MILLIS, globals.graceMillis);
     }
 
     public boolean isProvenOrVouchedFor(int id) {

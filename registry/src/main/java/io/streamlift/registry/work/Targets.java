@@ -71,7 +71,7 @@ final class Targets {
     }
 
     boolean needsRepair(Shape shape) {
-        return shape.owedFactor() != 0 || hasOverdue(shape.quorum()) || zones.canSpread(shape, anywhere);
+        return shape.owedFactor() != 0 || hasOverdue(shape.quorum()) || needsExclusion(shape.quorum()) || zones.canSpread(shape, anywhere);
     }
 
     boolean canRepair(Shape shape) {
@@ -108,13 +108,10 @@ final class Targets {
                 .extendWidely(settled, quorum.size(), nodes.slot(stream.slot()), stream.slot(), stream.hashCode());
     }
 
-    /** Whether a member that has been vouched for has yet to compare with one that has been down for the grace period. */
+    /** Whether a member that has been vouched for has yet to compare with one that has been down for a while. */
     private boolean needsExclusion(NodeList quorum) {
-        IntPredicate gone = id -> !nodes.isUp(id) && !nodes.get(id).isRetired() && nodes.isOverdueIn(quorum, id);
-        return quorum.count(id -> nodes.mayExclude(id)
-                        && quorum.filter(nodes.get(id).health.uncompared()::contains)
-                                        .count(gone)
-                                > 0)
+        return quorum.count(peer -> nodes.isDueForExclusion(peer)
+                        && quorum.count(id -> nodes.mayExclude(id) && nodes.get(id).health.uncompared().contains(peer)) > 0)
                 > 0;
     }
 

@@ -2,6 +2,8 @@ package io.streamlift.registry.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.Retire;
@@ -166,6 +168,25 @@ class DiskVerificationTest {
         scene.startTogether(scene.nodes);
 
         assertThat(scene.beat(scene.node(1)).disk()).isEqualTo(DiskStanding.ADMITTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRecoveryIsToldWhatAWitnessHeldAgainstTheDiskThatLastRan(boolean vouched) {
+        Scene scene = afterAPowerCut(2, 6_000);
+        scene.node(2).witnessed = List.of(new DiskWatermark(1, 1, 500));
+        scene.start(scene.node(1));
+        if (vouched) {
+            scene.vouch();
+            scene.beat(scene.node(1));
+        }
+        scene.node(1).running = false;
+        scene.start(scene.node(2));
+        scene.pass(8_000);
+        scene.askUntilAnswered(new Retire("n1", true));
+
+        assertThat(scene.askUntilAnswered(new AdminRequest.GetWitnessedPosition(1)))
+                .isEqualTo(new RegistryReply.WitnessedPosition(500));
     }
 
     private static Scene vouchedWithoutTheWitness(long witnessedPosition) {

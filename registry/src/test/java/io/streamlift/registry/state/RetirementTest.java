@@ -2,6 +2,9 @@ package io.streamlift.registry.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
+import io.streamlift.protocol.cluster.ClusterVersion;
+import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -44,7 +47,7 @@ import org.junit.jupiter.api.Test;
 class RetirementTest {
     private static final StreamName STREAM = StreamName.of("s");
 
-    private final Scene scene = new Scene(4);
+    private Scene scene = new Scene(4);
 
     @BeforeEach
     void createAStreamOnThreeNodes() {
@@ -230,7 +233,20 @@ class RetirementTest {
     }
 
     @Test
-    void aRetirementJustAfterAVouchWaitsForReportsFromAfterThat() {
+    void aRetirementJustAfterAVouchLeavesNoStreamWaitingThoughTheComparisonIsStillOwed() {
+        rebootBesideTheDeadThird();
+        scene.vouch();
+
+        assertThat(scene.askUntilAnswered(new Retire("n3", true))).isInstanceOf(Done.class);
+        assertThat(scene.status().needsRecovery(scene.record(STREAM).quorum())).isFalse();
+    }
+
+    @Test
+    void beforeTheClusterIsFinalizedItWaitsForReportsFromAfterTheVouch() {
+        scene = new Scene(0);
+        scene.versions = VersionRange.ofBuild(ClusterVersion.THIRD);
+        IntStream.range(0, 4).forEach(_ -> scene.add());
+        createAStreamOnThreeNodes();
         rebootBesideTheDeadThird();
         scene.vouch();
         assertThat(scene.askUntilAnswered(new Retire("n3", true))).isInstanceOf(Unavailable.class);

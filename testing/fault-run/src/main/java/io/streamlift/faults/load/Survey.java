@@ -86,14 +86,25 @@ public final class Survey implements AutoCloseable {
 
     /** The status has claimed that streams at factor 3 or more can do without this node, which is now out. */
     public void replicatedStreamsServeWithout(int node, Promise status) throws InterruptedException {
+        List<Stream> streams = replicatedOn(node);
+        // A wave may have begun to shrink a stream since, and the status made no claim about the smaller quorum.
+        Check stillClaimed = stream -> isReplicated(operator.recordOf(stream.name()));
+        record(status, read(streams, _ -> Claim.SERVES, stillClaimed), _ -> Claim.SERVES);
+    }
+
+    /** Chooses streams with three replicas or more on that node. */
+    public List<Stream> replicatedOn(int node) throws InterruptedException {
         Set<String> held = namesOf(operator.streamsOn(node).stream()
                 .filter(entry -> isReplicated(entry.record()))
                 .toList());
         List<Stream> streams = streams(stream -> held.contains(stream.name()) && isSteady(stream));
         streams.addAll(sample(SAMPLE, stream -> held.contains(stream.name()) && !isSteady(stream)));
-        // A wave may have begun to shrink a stream since, and the status made no claim about the smaller quorum.
-        Check stillClaimed = stream -> isReplicated(operator.recordOf(stream.name()));
-        record(status, read(streams, _ -> Claim.SERVES, stillClaimed), _ -> Claim.SERVES);
+        return streams;
+    }
+
+    /** The status has claimed that these serve, whatever has become of their records. */
+    public void serve(List<Stream> streams, Promise status) throws InterruptedException {
+        record(status, read(streams, _ -> Claim.SERVES, _ -> true), _ -> Claim.SERVES);
     }
 
     /** The status has claimed that no stream needs the node that is now out. */

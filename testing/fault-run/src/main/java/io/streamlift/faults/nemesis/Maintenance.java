@@ -163,9 +163,11 @@ final class Maintenance {
     private void vouchBeside(LocalProcess dead, LocalProcess rebooted) throws InterruptedException, IOException {
         int id = operator.idOf(rebooted.name());
         stage.await("the status names the vouch", () -> operator.shows(status -> VouchAdvice.of(status) != null));
+        // They exclude the dead node, and are then listed on it no more.
+        var streams = survey.replicatedOn(operator.idOf(dead.name()));
         stage.vouch();
         stage.await(rebooted + " is proven", () -> operator.shows(status -> Restarts.isProven(status, id)));
-        survey.replicatedStreamsServeWithout(operator.idOf(dead.name()), Promise.PROVEN);
+        survey.serve(streams, Promise.PROVEN);
     }
 
     private Set<String> waitingStreams() throws InterruptedException, IOException {

@@ -37,7 +37,7 @@ final class Exclusions {
         Autopsy adopted = disksOf(after.quorum()).stream()
                 .max(Comparator.comparing(disk -> disk.last(name)))
                 .orElseThrow();
-        List<Autopsy> excluded = disksOf(before.quorum().filter(id -> !after.lists(id)));
+        List<Autopsy> excluded = disksOf(before.nodes().filter(id -> !after.lists(id)));
         long from = adopted.committedEnd(name);
         while (from < adopted.end(name) && agreeAt(name, from, adopted, excluded)) {
             from++;

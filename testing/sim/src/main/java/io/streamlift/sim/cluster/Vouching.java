@@ -1,5 +1,6 @@
 package io.streamlift.sim.cluster;
 
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.DiskStanding;
@@ -75,6 +76,11 @@ public final class Vouching {
             cluster.count("vouches_for_lost_testimony");
             var _ = vouch();
         }
+    }
+
+    /** The last witnesses that the node was told of. */
+    public NodeList witnessesOf(SimNode node) {
+        return panels.getOrDefault(node.id(), List.of(WitnessSet.NONE)).getLast().members();
     }
 
     boolean runsOnAFalseVouch(int node) {

@@ -5,6 +5,7 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.client.RetentionChange;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.sim.cluster.Backup;
@@ -104,6 +105,41 @@ class FalseVouchTest {
         cluster.healAndVerify();
     }
 
+    /** Both members that stayed have damage where the peer has other events. */
+    @Test
+    void itMendsNoMemberWithTheOtherHistory() {
+        vouchFalsely(Absence.CRASHED, numbered("x".repeat(40_000), 5));
+        stream.appendAndAwaitAck("y".repeat(40_000));
+        cluster.runFor(ofSeconds(40));
+        for (SimNode member : List.of(a, b)) {
+            for (int flips = 0; flips < 100 && member.canRead(stream, 1); flips++) {
+                member.rotHistory();
+            }
+        }
+
+        c.start();
+        cluster.runFor(ofSeconds(90));
+
+        assertThat(cluster.counters().get("history_damaged_total")).isPositive();
+        assertThat(List.of(a, b)).noneMatch(member -> member.canRead(stream, 1));
+        assertThat(c.canRead(stream, 5)).isTrue();
+    }
+
+    @Test
+    void aTruncationOfTheNewHistoryTakesNoneOfThem() {
+        vouchFalsely(Absence.CRASHED, LOST);
+        numbered("later", 8).forEach(stream::appendAndAwaitAck);
+        stream.retainAndAwait(RetentionChange.truncateBefore(8));
+        c.savedCopies().setFailing(true);
+        c.start();
+        cluster.runFor(ofMinutes(8));
+
+        c.savedCopies().setFailing(false);
+        cluster.runFor(ofMinutes(2));
+
+        assertThat(saved()).isEqualTo(LOST);
+    }
+
     @Test
     void aStreamThatNobodyUsedMeanwhileLosesNothing() {
         rest = ofSeconds(30);
@@ -114,6 +150,41 @@ class FalseVouchTest {
 
         assertThat(stream.readAll()).containsAll(LOST);
         assertThat(saved()).isEmpty();
+    }
+
+    /** No witness returns to expose the old disk before the sync node is told to free its copy. */
+    @Test
+    void aSyncNodeSavesWhatALoneOwnerHasForgotten() {
+        SimulatedCluster large = SimulatedCluster.of(1, "a", "b", "c", "d", "e");
+        SimNode owner = large.node("a");
+        owner.useDefaultOptions();
+        SimStream sole = large.createStreamOn("a");
+        sole.appendAndAwaitAck(Move.TOO_LONG_TO_SKIP_SYNC);
+        large.runFor(ofSeconds(3));
+        SimNode target = large.nodes().stream()
+                .filter(node -> !node.equals(owner) && !large.vouching().witnessesOf(owner).contains(node.id()))
+                .findFirst()
+                .orElseThrow();
+        new Move(large, sole, target.name()).runTo(Move.Step.SYNC);
+        large.registry().stop();
+        large.runFor(ofSeconds(1));
+        Backup old = owner.backUp();
+        LOST.forEach(sole::appendAndAwaitAck);
+        large.runFor(ofSeconds(1));
+        large.nodes().forEach(SimNode::crash);
+        owner.restore(old);
+        large.registry().start();
+        owner.start();
+        large.runFor(ofSeconds(10));
+        var _ = large.vouching().vouch();
+        large.runUntil(() -> !sole.isMoving());
+
+        target.start();
+        large.runFor(ofSeconds(60));
+
+        assertThat(target.savedCopies().of(sole.name()))
+                .map(stored -> new String(stored.event().data(), UTF_8))
+                .endsWith(LOST.toArray(String[]::new));
     }
 
     private void vouchFalsely(Absence absence, List<String> lost) {

@@ -77,6 +77,25 @@ class PeerRelaysTest {
         cluster.healAndVerify();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aStreamThatServesThroughARelayIsDegradedAndDoesNotWait(int factor) {
+        stream.moveAndAwaitSettled(List.of("a", "b", "c").subList(0, factor).toArray(String[]::new));
+        cut("ab ba");
+        var _ = stream.append("first");
+        cluster.runFor(ofSeconds(70));
+        cluster.node("c").crash();
+        cluster.runFor(ofSeconds(10));
+        stream.appendAndAwaitAck("through a relay");
+
+        assertThat(cluster.registry().status().waiting()).isZero();
+        assertThat(cluster.registry().status().degraded()).isOne();
+
+        List.of("d", "e").forEach(name -> cluster.node(name).crash());
+        cluster.runFor(ofSeconds(10));
+        assertThat(cluster.registry().status().waiting()).isOne();
+    }
+
     private void cut(String links) {
         for (String link : links.split(" ", -1)) {
             cluster.node(link.substring(0, 1))

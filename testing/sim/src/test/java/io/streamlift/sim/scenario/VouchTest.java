@@ -122,7 +122,7 @@ class VouchTest {
     }
 
     @Test
-    void anIdleStreamExcludesTheDeadNodeAfterTheGracePeriodAndItsNodesAreThenProven() {
+    void anIdleStreamExcludesTheDeadNodeInTimeAndItsNodesAreThenProven() {
         replicateAndRest();
         cutThePower();
         cluster.runFor(ofSeconds(10));
@@ -133,7 +133,7 @@ class VouchTest {
         assertThat(cluster.registry().isReady(b)).isTrue();
 
         cluster.node("d").crash();
-        cluster.runFor(ofSeconds(60));
+        cluster.runFor(ofSeconds(25));
 
         assertThat(stream.quorum()).containsExactlyInAnyOrder("a", "b");
         assertThat(cluster.registry().status().nodes().get(b.id() - 1).proven()).isTrue();
