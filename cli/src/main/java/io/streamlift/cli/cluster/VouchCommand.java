@@ -30,7 +30,7 @@ import picocli.CommandLine.Option;
                     + " then serves, and repair replaces the absent copies. It works on any cluster, and not only on one on this machine.",
             "%nIt covers the processes that are running or waiting to start, and no later start. If one of them does run on a directory"
                     + " from a backup or a snapshot, streams can go on without acknowledged events. A member that returns with those saves"
- + " them, and 'node list' counts its files."
+                    + " them, and 'node list' counts its files."
         },
         footer = {
             "%nExamples:",

@@ -199,7 +199,9 @@ public final class ReplicaGc {
     private RecordChange mayFree(Replica copy, @Nullable Rank savedBeyond) {
         Rank last =
                 savedBeyond != null ? savedBeyond : Rank.of(copy.log().last().rank());
-        return shard.membership.hasFourthVersion() ? new RecordChange.MayFree(copy.stream(), copy.state().copyEpoch(), last) : new RecordChange.MayFree(copy.stream(), 0, Rank.UNKNOWN);
+        return shard.membership.hasFourthVersion()
+                ? new RecordChange.MayFree(copy.stream(), copy.state().copyEpoch(), last)
+                : new RecordChange.MayFree(copy.stream(), 0, Rank.UNKNOWN);
     }
 
     /** Runs the task unless the replica is a copy that has left, and the stream may have gone on with other events after a false vouch. */

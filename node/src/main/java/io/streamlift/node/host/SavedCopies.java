@@ -6,6 +6,24 @@ import java.util.function.Consumer;
 
 /** Where a node keeps, for its operator, the events that a stream has gone on without. Only the operator deletes them. Any thread may call. */
 public interface SavedCopies {
+    /** For a node with no disk. Every write fails, so it keeps its copies. */
+    SavedCopies NOWHERE = new SavedCopies() {
+        @Override
+        public void write(Part part, Consumer<Boolean> done) {
+            done.accept(false);
+        }
+
+        @Override
+        public String describe(Name name) {
+            return "no file";
+        }
+
+        @Override
+        public int count() {
+            return 0;
+        }
+    };
+
     /** Names the file of one copy. The epoch is the first in which the stream did without it. */
     record Name(StreamName stream, int epoch) {}
 

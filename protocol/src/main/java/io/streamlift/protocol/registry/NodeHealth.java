@@ -152,7 +152,9 @@ public record NodeHealth(
                 Math.min(probe, other.probe),
                 reached.filter(other.reached::contains),
                 PeerCut.NONE,
-                relayed.union(other.relayed).filter(peer -> !cutOff().contains(peer) && !other.cutOff().contains(peer)),
+                relayed.union(other.relayed)
+                        .filter(peer ->
+                                !cutOff().contains(peer) && !other.cutOff().contains(peer)),
                 Math.max(savedCopies, other.savedCopies));
     }
 

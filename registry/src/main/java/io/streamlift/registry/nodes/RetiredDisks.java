@@ -2,15 +2,15 @@ package io.streamlift.registry.nodes;
 
 import static io.streamlift.registry.command.Rejection.require;
 
-import io.streamlift.registry.table.UnverifiedDisk;
-import io.streamlift.registry.table.OwedTestimony;
-import java.util.stream.Stream;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
+import io.streamlift.registry.table.OwedTestimony;
 import io.streamlift.registry.table.Tables;
+import io.streamlift.registry.table.UnverifiedDisk;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +41,9 @@ public final class RetiredDisks {
 
     /** Testimony that came after a start is kept apart from what the node has reported, since it is held against the disk of that start. */
     private static long furthestHeard(NodeEntry node) {
-        return Stream.concat(Stream.ofNullable(node.disk.unverified), node.disk.owed.stream().map(OwedTestimony::disk))
+        return Stream.concat(
+                        Stream.ofNullable(node.disk.unverified),
+                        node.disk.owed.stream().map(OwedTestimony::disk))
                 .mapToLong(UnverifiedDisk::testifiedPosition)
                 .reduce(node.witnessedPosition, Math::max);
     }

@@ -51,11 +51,13 @@ final class ThirdVersionVouches {
                 continue;
             }
             DiskWatermark vouched = vouch.found();
-            boolean admittedSinceExposure = DiskVerification.whyOld(peer) != null && node.bootedMillis >= peer.heardMillis;
+            boolean admittedSinceExposure =
+                    DiskVerification.whyOld(peer) != null && node.bootedMillis >= peer.heardMillis;
             if (DiskVerification.whyOld(peer) == null) {
                 var old = new UnverifiedDisk(vouched.boot(), 0, heard.position(), vouched);
                 DiskVerification.setOwed(
-nodes,                        peer,
+                        nodes,
+                        peer,
                         Stream.concat(peer.disk.owed.stream(), Stream.of(new OwedTestimony(0, NodeList.EMPTY, old))));
             }
             nodes.edit(peer.id()).disk.contradictedBy = peer.disk.contradictedBy.union(NodeList.of(node.id()));

@@ -194,7 +194,13 @@ final class ClusterReports {
                 quorum.majority(nodes::isUp)
                         && ((quorum.size() > 1 && !quorum.all(id -> nodes.isUsableIn(quorum, id)))
                                 || shape.owedFactor() != 0
- || quorum.count(id -> nodes.isUp(id) && nodes.get(id).health.relayed().count(quorum::contains) > 0) > 0
+                                || quorum.count(id -> nodes.isUp(id)
+                                                && nodes.get(id)
+                                                                .health
+                                                                .relayed()
+                                                                .count(quorum::contains)
+                                                        > 0)
+                                        > 0
                                 || zones.isCrowded(shape))
                         && !nodes.needsRecovery(quorum);
             case WAITING -> availability.mayWait(shape);

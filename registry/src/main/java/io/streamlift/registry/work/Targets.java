@@ -71,7 +71,10 @@ final class Targets {
     }
 
     boolean needsRepair(Shape shape) {
-        return shape.owedFactor() != 0 || hasOverdue(shape.quorum()) || needsExclusion(shape.quorum()) || zones.canSpread(shape, anywhere);
+        return shape.owedFactor() != 0
+                || hasOverdue(shape.quorum())
+                || needsExclusion(shape.quorum())
+                || zones.canSpread(shape, anywhere);
     }
 
     boolean canRepair(Shape shape) {
@@ -111,7 +114,9 @@ final class Targets {
     /** Whether a member that has been vouched for has yet to compare with one that has been down for a while. */
     private boolean needsExclusion(NodeList quorum) {
         return quorum.count(peer -> nodes.isDueForExclusion(peer)
-                        && quorum.count(id -> nodes.mayExclude(id) && nodes.get(id).health.uncompared().contains(peer)) > 0)
+                        && quorum.count(id -> nodes.mayExclude(id)
+                                        && nodes.get(id).health.uncompared().contains(peer))
+                                > 0)
                 > 0;
     }
 

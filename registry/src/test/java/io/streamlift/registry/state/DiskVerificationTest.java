@@ -2,8 +2,6 @@ package io.streamlift.registry.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.Retire;
@@ -18,6 +16,8 @@ import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node n1 has a stream at factor 1, and every node has just lost its power. */
 class DiskVerificationTest {

@@ -2,12 +2,11 @@ package io.streamlift.registry.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.IntStream;
-import io.streamlift.protocol.cluster.ClusterVersion;
-import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.registry.AdminRequest.CheckRestart;
 import io.streamlift.protocol.registry.AdminRequest.ConfirmStopped;
 import io.streamlift.protocol.registry.AdminRequest.Ordered;
@@ -39,6 +38,7 @@ import io.streamlift.registry.kv.Family;
 import io.streamlift.registry.kv.KeyValueStore;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -4,6 +4,7 @@ import io.streamlift.node.Node;
 import io.streamlift.node.host.Host;
 import io.streamlift.node.host.LocalWatermark;
 import io.streamlift.node.host.NodeSettings;
+import io.streamlift.node.host.SavedCopies;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
@@ -146,6 +147,11 @@ final class MemoryNode implements Host, Node.Listener {
     @Override
     public void ask(RegistryRequest request, Consumer<RegistryReply> reply) {
         registry.receive(request, answer -> execute(() -> reply.accept(answer)));
+    }
+
+    @Override
+    public SavedCopies savedCopies() {
+        return SavedCopies.NOWHERE;
     }
 
     @Override

@@ -1,7 +1,7 @@
 package io.streamlift.sim.cluster;
 
-import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.DiskStanding;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -80,7 +80,9 @@ public final class Vouching {
 
     /** The last witnesses that the node was told of. */
     public NodeList witnessesOf(SimNode node) {
-        return panels.getOrDefault(node.id(), List.of(WitnessSet.NONE)).getLast().members();
+        return panels.getOrDefault(node.id(), List.of(WitnessSet.NONE))
+                .getLast()
+                .members();
     }
 
     boolean runsOnAFalseVouch(int node) {

@@ -129,7 +129,7 @@ class FalseVouchTest {
     void aTruncationOfTheNewHistoryTakesNoneOfThem() {
         vouchFalsely(Absence.CRASHED, LOST);
         numbered("later", 8).forEach(stream::appendAndAwaitAck);
-        stream.retainAndAwait(RetentionChange.truncateBefore(8));
+        stream.retainAndAwait(new RetentionChange(8, null, false));
         c.savedCopies().setFailing(true);
         c.start();
         cluster.runFor(ofMinutes(8));
@@ -162,7 +162,8 @@ class FalseVouchTest {
         sole.appendAndAwaitAck(Move.TOO_LONG_TO_SKIP_SYNC);
         large.runFor(ofSeconds(3));
         SimNode target = large.nodes().stream()
-                .filter(node -> !node.equals(owner) && !large.vouching().witnessesOf(owner).contains(node.id()))
+                .filter(node -> !node.equals(owner)
+                        && !large.vouching().witnessesOf(owner).contains(node.id()))
                 .findFirst()
                 .orElseThrow();
         new Move(large, sole, target.name()).runTo(Move.Step.SYNC);
