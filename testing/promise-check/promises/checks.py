@@ -3,6 +3,7 @@
 Every event is unique and every answer names positions, so there is no search: it builds the one sequence that all answers claim, and looks for a contradiction.
 """
 import bisect, collections, itertools, json
+from waits import Circumstances, is_forced
 
 PROMPT = 3.0    # seconds that stand for "about a second at worst" (21, 28, 29, 44, 45)
 SLACK = 0.3     # added to each documented time, for the clients' own scheduling
@@ -66,6 +67,10 @@ class Verdict:
             self.absences[absence["who"]].append((absence["t0"], absence["t1"]))
         for finding in self.kinds["finding"]:
             self.hold(finding["promise"], finding["held"], finding["text"], at=finding["t0"])
+        for wait in self.kinds["wait"]:
+            self.hold(wait["promise"], is_forced(Circumstances(**wait["circumstances"])), f"{wait['text']}, and no such wait is forced", wait)
+        for e in self.kinds["left out"]:  # A wave leaves out a lost stream, which may have been recovered by the time that it is read.
+            self.hold(41, any(e["stream"] in recovery["streams"] and recovery["t0"] < e["t1"] and e["t0"] < recovery["t1"] for recovery in self.kinds["recovery"]), e["text"], at=e["t1"])
         self.wall = self.kinds["begin"][0].get("wall", 0) if self.kinds["begin"] else 0
         self.clocks_right_until = min((e["t0"] for e in self.kinds["clock"]), default=INFINITE)
         self.streams = streams
@@ -306,7 +311,7 @@ class Stream:
                         self.true_end(6, e["next"], e)
                     if base is not None:
                         self.hold(retry, max(e["next"], self.length.before(e["t0"])) <= base, "the retry of a stored append was told of a conflict with itself", e, *attempts[:3])
-                        if not any(other["r"] in MAYBE and other["t1"] > e["t0"] for other in attempts):
+                        if not any(other["r"] == "unknown" or (other["r"] in MAYBE and other["t1"] > e["t0"]) for other in attempts):
                             self.hold(7, max(e["next"], self.length.before(e["t0"])) > base, "an append was stored after its last attempt had been told of a conflict", e, *attempts[:3])
                 else:
                     self.verdict.tested[7] += 1
@@ -383,8 +388,8 @@ class Stream:
                 self.verdict.tested[82] += 1
                 shown = self.floor.first_above(amount - 1)
                 if shown < INFINITE and not any(other is not e and cut >= amount and other["t0"] < shown for other, cut in self.cuts):
-                    late = [later for later in self.kept if later["t0"] > e["t1"] + PROMPT and later["first"] < amount]
-                    self.hold(51, not late, "a deletion that ended unknown took effect after the stream had been served without it", e, *late[-1:])
+                    late = [later for later in self.kept if later["t0"] > e["t1"] and later["first"] < amount and later["r"] == "ok" and later["op"] not in ("get", "head")]
+                    self.hold(51, not late, "a deletion that ended unknown took effect after a later change had been answered without it", e, *late[-1:])
         deleted = [e for e in self.history if e["r"] == "deleted"]
         for e in deleted:
             self.hold(53, any(order["t0"] < e["t1"] for order in self.for_good), "'deleted' is said of a stream that nobody deleted for good", e)
@@ -601,11 +606,16 @@ class Stream:
             elif "age" in e and end:
                 self.check_default(e)
 
+    def is_beyond_a_recovered_end(self, e):
+        """Whether it is a tail that promise 83 tells "lost": it was given nothing, and began beyond what was known of a stream that had been recovered."""
+        return (e["t"] == "tail" and not e["got"] and (e["from"] or 0) > self.length.before(e["t0"])
+                and any(self.name in recovery["streams"] and recovery["t0"] < e["t1"] for recovery in self.verdict.kinds["recovery"]))
+
     def check_answers(self):
         verdict, moving = self.verdict, not self.name.startswith(("steady", "quiet", "keep"))
         for e in self.history:
             self.hold(35, (e["r"] in ALLOWED[e["t"]] or (e.get("mixed") and e["r"] == "invalid")) and not e.get("no_ids"), f"a valid {e['t']} got the answer '{e['r']}'", e)
-            if e["r"] == "lost":
+            if e["r"] == "lost" and not self.is_beyond_a_recovered_end(e):
                 self.hold(26, any(self.name in loss["streams"] and loss["t0"] < e["t1"] and e["t0"] < loss["t1"] for loss in verdict.kinds["loss"]),
                           "a stream was called lost though a majority of its disks was sound", e)
             if "api" in e and not verdict.absent(e["via"], e["t0"] - 0.1, e["t1"] + 0.5):

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Frees the copies that records have left out. An epoch without this node shows that it is no member any more, but not
  * that anybody else can still read the events. So a copy that has left only stops voting, and is freed once a majority of
  * the present quorum has said that it holds a later epoch's log, durably, and has read its history back, and the
- * registry has said after that that the stream needs no recovery. It can be asked that from the third cluster version on.
+ * registry has said after that that the stream needs no recovery.
  *
  * <p>The registry also refuses a copy that outranks the log with which its stream went on after an {@linkplain Exclusions exclusion}. That
  * copy mends no other, and is freed only once {@link CopySaver} has written its last events to a file.
@@ -147,9 +147,7 @@ public final class ReplicaGc {
         if (question.askingRegistry || !isHeld(replica, question)) {
             return;
         }
-        if (!shard.membership.hasThirdVersion()) {
-            free(replica, question);
-        } else if (!shard.registryClient.isOverloaded()) {
+        if (!shard.registryClient.isOverloaded()) {
             askRegistry(replica, question);
         }
     }
