@@ -177,7 +177,7 @@ public final class SoleCopies {
             lost += streams;
         } else if (nodes.wouldBeLostWith(quorum, node.id())) {
             doomed += streams;
-            doomedReplicated += quorum.majority(id -> id != node.id()) || isReducedByExclusion(shape) ? streams : 0;
+            doomedReplicated += quorum.majority(id -> id != node.id()) || isOwedItsFactor(shape) ? streams : 0;
         } else if (nodes.needsRecoveryWithout(quorum, node.id())) {
             stranded += streams;
         } else if (quorum.contains(node.id())) {
@@ -201,8 +201,8 @@ public final class SoleCopies {
         }
     }
 
-    /** A recovery leaves a single member. */
-    private boolean isReducedByExclusion(Shape shape) {
+    /** Such a stream was meant to survive a lost disk too, and has given up a member in an exclusion or a recovery. */
+    private boolean isOwedItsFactor(Shape shape) {
         return nodes.hasFourthVersion() && shape.quorum().size() > 1 && shape.owedFactor() >= 3;
     }
 

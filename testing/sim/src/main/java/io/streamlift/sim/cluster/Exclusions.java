@@ -20,7 +20,6 @@ final class Exclusions {
 
     private final SimulatedCluster cluster;
     private final Map<StreamName, Integer> lastEpochs = new HashMap<>();
-    private final Map<StreamName, NodeList> stayed = new HashMap<>();
     private final List<Lost> lost = new ArrayList<>();
 
     Exclusions(SimulatedCluster cluster) {
@@ -31,7 +30,6 @@ final class Exclusions {
     void made(SimStream stream, StreamRecord before, StreamRecord after) {
         cluster.count("exclusions");
         lastEpochs.put(stream.name(), after.epoch());
-        stayed.put(stream.name(), after.quorum());
         if (after.quorum().count(cluster.vouching()::runsOnAFalseVouch) == 0) {
             return;
         }
@@ -82,11 +80,6 @@ final class Exclusions {
     /** The epoch of the stream's last exclusion, or 0. */
     int lastEpochOf(SimStream stream) {
         return lastEpochs.getOrDefault(stream.name(), 0);
-    }
-
-    /** Whether the stream's quorum is still the two members that an exclusion left it. */
-    boolean hasLeftTwo(SimStream stream) {
-        return stream.record().factor() == 2 && stream.record().quorum().equals(stayed.get(stream.name()));
     }
 
     /** Once the cluster is at rest, each lost event must be in a file, unless its stream is deleted for good, or is lost and so frees no copy. */

@@ -210,18 +210,24 @@ final class Excuses {
     /**
      * Whether retiring this id loses a stream's second disk, and does so only to streams that were placed on disks that
      * were already gone. A stream that was there before should have been protected by the status that allowed the loss. An
-     * exclusion counts as the loss of a first disk, until repair has made up for it.
+     * exclusion or a recovery counts as the loss of a first disk, until repair has made up for it.
      */
     boolean hasLostASecondDisk(int node) {
         List<SimStream> doomed = cluster.streams().stream()
                 .filter(stream -> wouldLoseSecondDisk(stream, node))
                 .toList();
-        boolean isOneOfTwoThatStayed = cluster.streams().stream()
-                .anyMatch(stream -> cluster.exclusions().hasLeftTwo(stream)
+        boolean isOneOfTwo = cluster.streams().stream()
+                .anyMatch(stream -> mayBeOwedAThirdMember(stream)
                         && stream.record().quorum().contains(node));
         return isHarmed(node)
-                && (!doomed.isEmpty() || isOneOfTwoThatStayed)
+                && (!doomed.isEmpty() || isOneOfTwo)
                 && doomed.stream().noneMatch(this::wasOnALostDisk);
+    }
+
+    private boolean mayBeOwedAThirdMember(SimStream stream) {
+        return stream.record().factor() == 2
+                && (cluster.exclusions().lastEpochOf(stream) > 0
+                        || stream.record().recovery().epoch() > 0);
     }
 
     private boolean wouldLoseSecondDisk(SimStream stream, int node) {
