@@ -1,0 +1,47 @@
+# A vouch excludes the absent members
+
+**Problem.** A vouch proved a replica in the epoch in which the absent node was still a member. If the word was false, that node returned with another history. `StreamLog.holds` trusts everything below a commit point, so the two logs were joined, or the leader stopped. If repair had replaced the node meanwhile, it freed the only copy of acknowledged events.
+The registry tried to notice this from what nodes remember of each other. That memory is saved every five seconds and is only presented at a start, so it missed a peer that was paused, cut off or quick to crash. It had taken five patches, and two cases of `PutBackIssues` still failed. An honest operator can meet this too, if a drive loses its write cache.
+
+**Options.**
+
+| option | verdict |
+|---|---|
+| A sixth patch to the check of what peers have heard | The evidence is lossy, whatever is done with it. |
+| Retire the absent node | A true vouch would then lose its streams at factor 1. |
+| Exclude the absent members in a new epoch, and save a copy that outranks the adopted log | Chosen. |
+
+Within that design, three things had to be known somewhere.
+
+| what | first idea | why not | what was built |
+|---|---|---|---|
+| That the epoch began with an exclusion, so that its first election needs every member | A flag in the record | Released clients decode records, and would refuse a new one. | Each member that stays is asked first, and stores the need with the journal records that a doubt already has. |
+| The same | Infer it from a quorum that has shrunk | A blank replica, or one that has skipped epochs, cannot tell it from a promotion. | |
+| The rank of the adopted log | Hand it on from leader to leader, like a `DivergencePoint` | A replica with such a note is never a row, so every stream of a vouched node would have left the fast path for good. | The registry keeps it in its note of the left copy, and compares it when that copy asks to be freed. An ordinary move pays no extra round trip. |
+
+No file of a node changes its format.
+
+**What the model found.** The first version had the members that stay promise the lowest closed ballot, as a conditional deletion does. `stream.pml` failed after 2.2 million states. The absent member, which was alive, won a higher closed ballot and committed its mark with B. The exclusion then went through, B came back on an older disk, and the mark was gone, with whatever it had committed. So the promise is now above every ballot of the epoch (`Ballot.finalOf`). That also made a second rule needless, by which each member had to go on waiting for the absent ones.
+Ten runs hold, in 0.3 to 10 million states, and eight weakenings fail. Four of the ten needed fewer candidates to fit in 4.5 GiB.
+
+**What the simulator found.**
+
+- A returning peer was excluded because it returned. Its answer to the comparison raised a doubt on one loop, which had yet to hear that peer's pong, and the doubt began an exclusion. An idle stream lost five events that the peer was about to bring back. A peer that has answered a comparison now counts as present for two seconds.
+- Two of 3,000 seeds lost a disk of a stream that had two members and was owed a third. `--replace-lost-disk` now refuses that, and the simulated operator had to learn to do what the refusal says.
+- `SimRegistry.foundAtVersion` did nothing, because the constructor's first tick had founded the cluster already.
+
+**When idle streams exclude.** Doing it at the vouch would make a node that is only slow to start copy everything afresh, and would lose events in streams that nobody had touched. Waiting for the grace period leaves the survivors unproven for as long as an operator has set that, and the fault run sets an hour. So they wait 30 s, and a stream that is used excludes at once.
+
+**Costs.**
+
+- A stream at factor 3 has two members until repair ends. It waits if either is down, and one lost disk then forces a recovery from the other. Before, the absent node could return and make a majority.
+- A member that returns copies its excluded streams afresh.
+- Each stream takes two rounds among its members, one flush on each, and one registry write, before its election.
+- After a true vouch, a copy with appends that were under way leaves a small file.
+- A copy that outranks the log mends nobody, even where it agrees. Retention no longer trims any left copy, since its positions may be those of other events.
+
+**What stays.** A cluster of version 3 cannot exclude, so a vouch there proves replicas as before, and its check is kept apart in `ThirdVersionVouches`. Its model, `vouches.pml`, is deleted, since those rules can no longer change. A vouch at factor 1 still rests on witnesses. A forced recovery does not know of exclusions, so it may fill a damaged copy from an excluded one.
+
+**Two leads beside it.** `RetiredDisks.witnessedPosition` left out testimony that came after a start, so a recovery was told 0 where a witness had said 500. And a stream that served through a relay counted as waiting, so heartbeats now name the relayed peers. Both tests failed first.
+
+**Tests.** `FalseVouchTest`, `VouchTest`, `ExclusionsTest`, `SavedCopiesTest` on real processes, the drill `FalseVouch` in the random seeds, and five planted bugs.
