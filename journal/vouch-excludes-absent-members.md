@@ -30,6 +30,8 @@ Ten runs hold, in 0.3 to 10 million states, and eight weakenings fail. Four of t
 - Two of 3,000 seeds lost a disk of a stream that had two members and was owed a third. `--replace-lost-disk` now refuses that, and the simulated operator had to learn to do what the refusal says.
 - `SimRegistry.foundAtVersion` did nothing, because the constructor's first tick had founded the cluster already.
 
+**What a check on real processes found.** `node safe-to-restart --allow-unreplicated` said yes for one of the two members that stayed, since it took the stream for one at factor 2. It now goes by the owed factor. `node retire` of the excluded node did not say that its disk might matter, and a node that could not write its files logged 556 KB in 90 s.
+
 **When idle streams exclude.** Doing it at the vouch would make a node that is only slow to start copy everything afresh, and would lose events in streams that nobody had touched. Waiting for the grace period leaves the survivors unproven for as long as an operator has set that, and the fault run sets an hour. So they wait 30 s, and a stream that is used excludes at once.
 
 **Costs.**

@@ -31,11 +31,13 @@ final class SavedCopyFiles implements SavedCopies {
     private static final Logger LOG = LoggerFactory.getLogger(SavedCopyFiles.class);
     private static final String ENDING = ".jsonl";
     private static final long COUNT_SECONDS = 2;
+    private static final long WARN_AGAIN_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     private final Path directory;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("saved-copies").daemon().factory());
     private volatile int count;
+    private long warnedNanos = System.nanoTime() - WARN_AGAIN_NANOS;
 
     SavedCopyFiles(Path directory) {
         this.directory = directory.toAbsolutePath();
@@ -49,10 +51,21 @@ final class SavedCopyFiles implements SavedCopies {
                 write(part);
                 done.accept(true);
             } catch (IOException e) {
-                LOG.warn("{} cannot be written, so the node keeps its copy: {}", describe(part.name()), e.toString());
+                warnOf(e);
                 done.accept(false);
             }
         });
+    }
+
+    /** Every copy is tried again each second. */
+    private void warnOf(IOException failure) {
+        if (System.nanoTime() - warnedNanos >= WARN_AGAIN_NANOS) {
+            warnedNanos = System.nanoTime();
+            LOG.warn(
+                    "{} cannot be written, so this node keeps the copies that it must save there, and takes no new ones of those streams: {}",
+                    directory,
+                    failure.toString());
+        }
     }
 
     private void write(Part part) throws IOException {

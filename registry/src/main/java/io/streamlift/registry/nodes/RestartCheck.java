@@ -162,7 +162,12 @@ public final class RestartCheck {
             return;
         }
         // A move may be promoted at any moment, so the stream must be able to do without the node in both quorums.
-        if (isIndispensable(shape.quorum()) || isIndispensable(shape.next()) || nodes.needsRecovery(shape.quorum())) {
+        if (shape.isOwedAThirdMember() && shape.quorum().contains(node) && !nodes.needsRecovery(shape.quorum())) {
+            obstacles.put(node, "is one of their two members, until repair has given them a third");
+            atRisk += streams;
+        } else if (isIndispensable(shape.quorum())
+                || isIndispensable(shape.next())
+                || nodes.needsRecovery(shape.quorum())) {
             unreplicated += streams;
         } else if (!canSpare(shape.quorum()) || !canSpare(shape.next())) {
             atRisk += streams;

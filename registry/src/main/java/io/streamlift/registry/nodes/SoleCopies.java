@@ -48,6 +48,9 @@ public final class SoleCopies {
     /** Other streams that have left it, and whose copies it has not freed, of which fewer than two sound ones may remain. */
     public long unconfirmed;
 
+    /** Streams that have gone on without it, or would, only because the operator has vouched for their other members. */
+    public long vouchedAway;
+
     /** Whether {@link #unproven}, {@link #unasked} and {@link #unconfirmed} cannot be told until the peers have reported on the probe. */
     public boolean pending;
 
@@ -80,6 +83,7 @@ public final class SoleCopies {
         nodes = tables.nodes;
         this.probe = probe;
         tables.census.forEach(this::add);
+        vouchedAway += tables.drops.countExcluded(node.id());
         leftOver = countLeft(tables, lostElsewhere::contains);
         Predicate<NodeList> looksHeld = quorum -> !lostElsewhere.contains(quorum) && isHeldBy(quorum, this::mayBeSound);
         unconfirmed = countLeft(tables, looksHeld.negate()) - leftOver;
@@ -177,7 +181,10 @@ public final class SoleCopies {
             lost += streams;
         } else if (nodes.wouldBeLostWith(quorum, node.id())) {
             doomed += streams;
-            doomedReplicated += quorum.majority(id -> id != node.id()) || isOwedItsFactor(shape) ? streams : 0;
+            doomedReplicated +=
+                    quorum.majority(id -> id != node.id()) || (nodes.hasFourthVersion() && shape.isOwedAThirdMember())
+                            ? streams
+                            : 0;
         } else if (nodes.needsRecoveryWithout(quorum, node.id())) {
             stranded += streams;
         } else if (quorum.contains(node.id())) {
@@ -185,6 +192,9 @@ public final class SoleCopies {
                     quorum.filter(id -> id != node.id() && !nodes.get(id).isRetired());
             NodeList independent = others.filter(id -> !isNeededBy(nodes.get(id)));
             if (quorum.majority(independent::contains)) {
+                vouchedAway += others.count(id -> nodes.mayExclude(id) && needsWordOf(node.id(), nodes.get(id))) > 0
+                        ? streams
+                        : 0;
                 pending |= !quorum.majority(id -> independent.contains(id) && hasReported(nodes.get(id)));
                 unfenced += quorum.majority(id -> independent.contains(id) && !isPartner(nodes.get(id))) ? 0 : streams;
             } else {
@@ -199,11 +209,6 @@ public final class SoleCopies {
             unfenced += isPartner(owner) ? streams : 0;
             addIfWitnessed(quorum, streams);
         }
-    }
-
-    /** Such a stream was meant to survive a lost disk too, and has given up a member in an exclusion or a recovery. */
-    private boolean isOwedItsFactor(Shape shape) {
-        return nodes.hasFourthVersion() && shape.quorum().size() > 1 && shape.owedFactor() >= 3;
     }
 
     /** Nobody may have met the damage in a single copy, so that stands in for a left one only once it has been read back. */

@@ -128,7 +128,12 @@ final class ClusterCommands {
                 + (dependents.unconfirmed == 0
                         ? ""
                         : ". It may have the best copy of " + dependents.unconfirmed
-                                + " streams that had left it; keep its disk until they have been read in full");
+                                + " streams that had left it; keep its disk until they have been read in full")
+                + (dependents.vouchedAway == 0
+                        ? ""
+                        : ". " + dependents.vouchedAway
+                                + " streams go on without it after a vouch. If that was false, its disk has"
+                                + " the only copy of acknowledged events; keep it for `streamlift backup salvage`");
     }
 
     private void requireHarmless(NodeEntry node, SoleCopies dependents) {

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class DropTable {
     static final Family DROPS = new Family("drops", Family.Tuning.LOOKUPS);
 
+    /** Stands in a tally's shape where a wave's choice would, for the notes that have an exclusion. */
+    private static final long EXCLUDED = 1;
+
     /**
      * Why a copy is listed.
      *
@@ -100,8 +103,9 @@ public final class DropTable {
                 exclusions.put(node, exclusionOf(node, stream));
                 remove(node, stream, record.epoch(), old);
             } else if (!noteOf(new Copy(node, stream), record.epoch()).equals(Note.NONE)) {
-                tally(node, old, -1);
-                tally(node, record, 1);
+                boolean excluded = exclusionOf(node, stream) != null;
+                tally(node, old, excluded, -1);
+                tally(node, record, excluded, 1);
                 leftOn = leftOn.union(NodeList.of(node));
             }
         }
@@ -111,7 +115,7 @@ public final class DropTable {
             if (!record.lists(node) && !nodes.get(node).isRetired()) {
                 put(new Copy(node, stream), new Note(record.epoch(), nowMillis, false, exclusions.get(node)));
                 nodes.edit(node).toDrop++;
-                tally(node, record, 1);
+                tally(node, record, exclusions.get(node) != null, 1);
                 leftOn = leftOn.union(NodeList.of(node));
             }
         }
@@ -128,11 +132,13 @@ public final class DropTable {
     }
 
     /** Adds the exclusion to the note of each of those nodes that has none. A copy that left earlier may outrank the stream's log too. */
-    public void markExcluded(NodeList leftOn, StreamName stream, Exclusion exclusion) {
+    public void markExcluded(NodeList leftOn, StreamName stream, StreamRecord record, Exclusion exclusion) {
         leftOn.stream().mapToObj(node -> new Copy(node, stream)).forEach(copy -> {
             Note note = noteOf(copy, exclusion.epoch());
             if (!note.equals(Note.NONE) && note.exclusion() == null) {
                 put(copy, new Note(note.epoch(), note.sinceMillis(), note.learnt(), exclusion));
+                tally(copy.node(), record, false, -1);
+                tally(copy.node(), record, true, 1);
             }
         });
     }
@@ -144,11 +150,12 @@ public final class DropTable {
     /** Removes the note unless it is from after this epoch: the node may have been given a new copy meanwhile. */
     public void remove(int node, StreamName stream, int asOfEpoch, StreamRecord record) {
         Copy copy = new Copy(node, stream);
-        if (!noteOf(copy, asOfEpoch).equals(Note.NONE)) {
+        Note note = noteOf(copy, asOfEpoch);
+        if (!note.equals(Note.NONE)) {
             writes.batch().delete(DROPS, copy.key());
             unwritten.put(copy, Note.NONE);
             nodes.edit(node).toDrop--;
-            tally(node, record, -1);
+            tally(node, record, note.exclusion() != null, -1);
         }
     }
 
@@ -183,15 +190,21 @@ public final class DropTable {
         return countShapes(node, shape -> quorum.test(shape.quorum()));
     }
 
+    /** Counts the node's notes that have an exclusion. */
+    public long countExcluded(int node) {
+        return countShapes(node, shape -> shape.chosen() == EXCLUDED);
+    }
+
     /** As {@link #count}. A shape has its next quorum only if that lists the node. */
     public long countShapes(int node, Predicate<Shape> test) {
         RecordCounts tally = tallies.get(node);
         return tally == null ? 0 : tally.sum(test);
     }
 
-    private void tally(int node, StreamRecord record, int delta) {
+    private void tally(int node, StreamRecord record, boolean excluded, int delta) {
         NodeList next = record.lists(node) ? record.next() : NodeList.EMPTY;
-        tallies.computeIfAbsent(node, this::load).add(new Shape(record.quorum(), next, 0, 0, 0), delta);
+        tallies.computeIfAbsent(node, this::load)
+                .add(new Shape(record.quorum(), next, excluded ? EXCLUDED : 0, 0, 0), delta);
     }
 
     private RecordCounts load(int node) {

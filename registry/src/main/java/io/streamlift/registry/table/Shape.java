@@ -37,6 +37,11 @@ public record Shape(NodeList quorum, NodeList next, long chosen, long mover, int
         return !next.isEmpty();
     }
 
+    /** Whether the stream was meant to survive a lost disk, and has given up a member in an exclusion or a recovery. */
+    public boolean isOwedAThirdMember() {
+        return quorum.size() == 2 && owedFactor >= 3;
+    }
+
     public boolean lists(int node) {
         return quorum.contains(node) || next.contains(node);
     }

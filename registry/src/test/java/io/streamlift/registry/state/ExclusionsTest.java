@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.Exclusion;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RecordChange;
+import io.streamlift.protocol.registry.RegistryReply.Done;
 import io.streamlift.protocol.registry.RegistryReply.Excluded;
+import io.streamlift.protocol.registry.RegistryReply.Probe;
 import io.streamlift.protocol.registry.RegistryReply.Records;
+import io.streamlift.protocol.registry.RegistryReply.RestartSafety;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -84,6 +88,43 @@ class ExclusionsTest {
         assertThat(mayFree(oldEpoch, rank(6))).isFalse();
         assertThat(scene.ask(new NodeRequest.GetExclusion(4, STREAM)))
                 .isEqualTo(new Excluded(new Exclusion(epoch, rank(5), rank(4))));
+    }
+
+    @Test
+    void aRetirementSaysHowManyStreamsGoOnWithoutTheNode() {
+        int epoch = exclude(oldEpoch, 1, 2, 3).epoch();
+        scene.move(STREAM, 2, 1, 3);
+        scene.change(5, new RecordChange.Dropped(STREAM, epoch));
+        scene.kill(4);
+        scene.kill(5);
+
+        assertThat(retire("n4")).contains("1 streams go on without it after a vouch");
+        assertThat(retire("n5")).doesNotContain("vouch");
+    }
+
+    @Test
+    void aRestartOfOneOfTwoMembersThatStayedPutsAReplicatedStreamAtRisk() {
+        exclude(exclude(oldEpoch, 1, 2, 3).epoch(), 1, 2);
+
+        var probe = (Probe) scene.ask(new AdminRequest.ProbePeers("n1"));
+        var safety = (RestartSafety) scene.ask(new AdminRequest.CheckRestart("n1", probe.number()));
+
+        assertThat(safety.atRisk()).isOne();
+        assertThat(safety.unreplicated()).isZero();
+    }
+
+    @Test
+    void anEmptyDiskDoesNotReplaceOneOfThem() {
+        exclude(exclude(oldEpoch, 1, 2, 3).epoch(), 1, 2);
+        scene.kill(1);
+        Scene.Node replacement = new Scene.Node(scene.token(), "n1", "");
+        replacement.replacesLostDisk = true;
+
+        assertThat(scene.rejection(scene.bootOf(replacement))).contains("1 streams have no majority", "--force");
+    }
+
+    private String retire(String node) {
+        return ((Done) scene.askUntilAnswered(new AdminRequest.Retire(node, false))).message();
     }
 
     private StreamRecord exclude(int markEpoch, int... staying) {

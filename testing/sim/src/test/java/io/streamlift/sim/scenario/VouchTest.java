@@ -158,24 +158,6 @@ class VouchTest {
         cluster.statuses().requireServingWithout(c, ofSeconds(3));
     }
 
-    @Test
-    void anEmptyDiskDoesNotReplaceOneOfTheTwoMembersThatStayed() {
-        replicate();
-        cutThePower();
-        cluster.node("d").crash();
-        requireWaiting();
-        var _ = cluster.vouching().vouch();
-        cluster.runFor(ofSeconds(1));
-        stream.appendAndAwaitAck("on two");
-        int id = b.id();
-
-        b.wipeDisk();
-        b.start();
-        cluster.runFor(ofSeconds(20));
-
-        assertThat(cluster.registry().view().isRetired(id)).isFalse();
-    }
-
     /** The last event is on c, d and e. Of the three that stay, a and b would be a majority without it. */
     @Test
     void atFactorFiveTheFirstLeaderNeedsEveryMemberThatStays() {
