@@ -1,6 +1,7 @@
 package io.streamlift.sim.cluster;
 
 import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.DiskStanding;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -28,6 +29,9 @@ public final class Vouching {
     /** The ids that were unverified when the operator vouched though a disk had been restored. */
     private final Set<Integer> vouchedFalsely = new HashSet<>();
 
+    /** The ids that were on a restored disk when the operator vouched. */
+    private final Set<Integer> restoredAtAVouch = new HashSet<>();
+
     Vouching(SimulatedCluster cluster) {
         this.cluster = cluster;
     }
@@ -47,6 +51,10 @@ public final class Vouching {
         cluster.count(wouldBeTrue() ? "vouches" : "false_vouches");
         if (!wouldBeTrue()) {
             vouchedFalsely.addAll(unverified);
+            cluster.nodes().stream()
+                    .map(SimNode::id)
+                    .filter(cluster.excuses()::isRestored)
+                    .forEach(restoredAtAVouch::add);
         }
         AdminRequest.VouchForNodes vouch = new AdminRequest.VouchForNodes();
         var ticketed = (RegistryReply.Ticketed) cluster.registry().ask(new AdminRequest.Ordered(Ticket.NONE, vouch));
@@ -68,6 +76,17 @@ public final class Vouching {
             cluster.count("vouches_for_lost_testimony");
             var _ = vouch();
         }
+    }
+
+    /** The last witnesses that the node was told of. */
+    public NodeList witnessesOf(SimNode node) {
+        return panels.getOrDefault(node.id(), List.of(WitnessSet.NONE))
+                .getLast()
+                .members();
+    }
+
+    boolean runsOnAFalseVouch(int node) {
+        return restoredAtAVouch.contains(node) && cluster.excuses().isRestored(node);
     }
 
     void witnessFileLost(int node) {
@@ -95,7 +114,7 @@ public final class Vouching {
             cluster.excuses()
                     .admitted(
                             node,
-                            vouchedFalsely.remove(node) && disk == DiskStanding.VOUCHED,
+                            vouchedFalsely.remove(node) && disk.isVouchedFor(),
                             panels.getOrDefault(node, List.of()).stream()
                                     .anyMatch(each -> each.members().count(harmed) >= each.needed()));
         }

@@ -123,6 +123,7 @@ public final class Simulation {
             new LateAnswers(cluster, operator, ownDice).play();
         }
         vouches.drillSometimes();
+        vouches.vouchFalselySometimes();
         if (drillSometimes(cluster, mix, dice)) {
             return;
         }
