@@ -139,19 +139,21 @@ public final class NodeServer {
         registry.relayThrough(this::peersThatAreUp, peerTls.orElse(null));
         port.readHistoryOn(historyLoop);
         HistoryLinks history = new HistoryLinks(historyLoop, serving, peerTls, heap.historyLinkBytes());
+        var savedCopies = new SavedCopyFiles(options.dataDir().resolve(DiskStorage.SAVED_COPIES));
         List<Host> hosts = new ArrayList<>();
         for (Loop loop : loops) {
             PeerLinks peers = new PeerLinks(loop, hosts.size(), serving, peerTls, heap.peerLinkBytes() / loops.size());
-            Host host = new LoopHost(loop, peers, history, registry, gate);
+            Host host = new LoopHost(loop, peers, history, registry, gate, savedCopies);
             hosts.add(faults.map(switched -> switched.wrap(host)).orElse(host));
         }
         NodeSettings settings = new NodeSettings(
-                options.name(),
-                options.zone(),
-                options.advertised(),
-                options.advertisedHttp(),
-                heap.coreBytes(),
-                options.replacesLostDisk());
+                        options.name(),
+                        options.zone(),
+                        options.advertised(),
+                        options.advertisedHttp(),
+                        heap.coreBytes(),
+                        options.replacesLostDisk())
+                .withWipeWithin(options.wipeWithinMillis());
         LocalWatermark localWatermark = SharedMemoryWatermark.open(Path.of("/dev/shm"), options.dataDir());
         node = new Node(settings, storage.storage(), localWatermark, hosts, UUID::randomUUID, new Outcome());
 

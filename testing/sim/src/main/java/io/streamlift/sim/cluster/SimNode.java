@@ -2,6 +2,7 @@ package io.streamlift.sim.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.node.host.NodeSettings;
 import io.streamlift.node.peer.Connectivity;
 import io.streamlift.node.peer.PeerFrame;
 import io.streamlift.node.peer.PeerMessage;
@@ -49,6 +50,8 @@ public final class SimNode implements CopyHolder {
     /** As in a local cluster, unless a scenario has given the machine a volume to mount. */
     boolean replacesLostDisk = true;
 
+    long wipeWithinMillis = NodeSettings.DEFAULT_WIPE_WITHIN_MILLIS;
+
     /** The token of the data directory that last asked the registry to start. */
     @Nullable
     UUID directory;
@@ -66,6 +69,7 @@ public final class SimNode implements CopyHolder {
     private final String name;
     private final Network.Endpoint endpoint;
     private final SimDisk disk;
+    private final SimSavedCopies savedCopies;
     private @Nullable Life life;
     private boolean powered = true;
     private boolean wanted;
@@ -82,6 +86,7 @@ public final class SimNode implements CopyHolder {
         this.clock = new Clock(world, dice);
         this.endpoint = cluster.network().add(name);
         this.disk = new SimDisk(world, hardware);
+        this.savedCopies = new SimSavedCopies(this);
     }
 
     public String name() {
@@ -99,6 +104,10 @@ public final class SimNode implements CopyHolder {
 
     public SimDisk disk() {
         return disk;
+    }
+
+    public SimSavedCopies savedCopies() {
+        return savedCopies;
     }
 
     public Door door() {
@@ -387,6 +396,11 @@ public final class SimNode implements CopyHolder {
             disk.sealJournal();
             disk.files().replace("witnessed", witnessed);
         };
+    }
+
+    /** Its later starts have that {@code --wipe-within}. */
+    public void wipeWithin(Duration time) {
+        wipeWithinMillis = time.toMillis();
     }
 
     /** Its later starts are without {@code --replace-lost-disk}. */

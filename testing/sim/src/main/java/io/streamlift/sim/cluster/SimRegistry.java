@@ -61,7 +61,7 @@ public final class SimRegistry {
     private final Dice dice;
     final Clock clock;
     private final Network.Endpoint endpoint;
-    private final MemoryStore store = new MemoryStore();
+    private MemoryStore store = new MemoryStore();
     private final Map<StreamName, List<Version>> versions = new HashMap<>();
     private final List<BiConsumer<StreamName, StreamRecord>> listeners = new ArrayList<>();
     private final List<Consumer<RecordChange>> eavesdroppers = new ArrayList<>();
@@ -207,6 +207,10 @@ public final class SimRegistry {
     /** Founds the cluster at that version, as if it had yet to be finalized. No node may have started. */
     public void foundAtVersion(int version) {
         leaderVersions = VersionRange.ofBuild(version);
+        // The first tick has founded it at the current version already.
+        store = new MemoryStore();
+        state = new Registry(store);
+        apply(List.of());
     }
 
     public ClusterStatus status() {
@@ -413,7 +417,12 @@ public final class SimRegistry {
                 && reply instanceof RegistryReply.Records(var records, var _, var _, var _)) {
             witnesses.committed(change.sender());
             for (int i = 0; i < records.size(); i++) {
-                observe(cluster.stream(change.changes().get(i).stream()), records.get(i));
+                SimStream stream = cluster.stream(change.changes().get(i).stream());
+                if (change.changes().get(i) instanceof RecordChange.Exclude
+                        && records.get(i).epoch() > stream.record().epoch()) {
+                    cluster.exclusions().made(stream, stream.record(), records.get(i));
+                }
+                observe(stream, records.get(i));
             }
         } else if (reply instanceof RegistryReply.Records(var records, var _, var _, var _)) {
             if (request instanceof NodeRequest.CheckedRecovery checked) {
