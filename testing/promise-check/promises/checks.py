@@ -1,4 +1,4 @@
-"""Holds a record against the 149 promises. A carve-out excuses nothing.
+"""Holds a record against the promises. A carve-out excuses nothing.
 
 Every event is unique and every answer names positions, so there is no search: it builds the one sequence that all answers claim, and looks for a contradiction.
 """

@@ -6,7 +6,6 @@ from cluster import SetUpFailed
 from episodes import episode, summary
 from ledger import Ledger
 from load import path
-import os; CHECKED = os.environ.get('CHECKED')
 
 
 def saved_files(nodes):
@@ -26,7 +25,7 @@ async def lose_events(o, ledger, restored, knowing, absence):
     if not all(await gather(*(ledger.write(stream, 20) for stream in ledger.streams))):
         raise SetUpFailed("a bare majority took no appends")
     await ledger.use(ledger.streams[::3], after(o.random.choice((0.5, 3))))
-    CHECKED and await ledger.note_checkpoints()
+    await ledger.note_checkpoints()
     for node in knowing:
         if absence == "cut off":
             await c.cut([node], o.others(*knowing, among=c.servers))
@@ -75,9 +74,11 @@ async def false_vouch(first, absence, factor=3, old_disks=1, spare_nodes=0):
         o.finding(114, (answer := await c.command("cluster", "vouch"))[0] == 0, f"the vouch was not taken: {answer}")
         written = [*truncated, *limited, *busy[0], *busy[1]]
         o.finding(114, all(await gather(*(ledger.write(stream, 15) for stream in written))), "a stream with a majority took no append for 15 s after a vouch")
+        code, lines = await c.command("node", "safe-to-restart", restored[0], "--allow-unreplicated", "--timeout", 2)
+        o.finding(44, code != 0 or spare_nodes or factor > 3, f"{restored[0]} is called safe to restart, though streams at factor 3 have only one other member: {lines}")
         await gather(*(c.ask("POST", path(stream, "/truncate"), {"before": max(a.position for a in ledger.acknowledged if a.stream == stream and a.forked)}) for stream in truncated),
                      *(c.ask("PUT", path(stream, "/retention"), {"max_count": 3}) for stream in limited), *map(o.get, only_read))
-        CHECKED and await ledger.check_checkpoints("after a false vouch", [*only_read, *busy[0]], o.others(*knowing))
+        await ledger.check_checkpoints("after a false vouch", [*only_read, *busy[0]], o.others(*knowing))
         await ledger.use(written, after(25 if spare_nodes else 3))
         returns = ensure_future(gather(*(return_of(o, node) for node in knowing)))
         await ledger.use(written, returns.done)
@@ -93,7 +94,7 @@ async def false_vouch(first, absence, factor=3, old_disks=1, spare_nodes=0):
             return await c.healthy()
         if o.finding((31, 150), await c.until(recovered, 120, 0.5), f"the cluster is not healthy two minutes after the members that a vouch stood in for returned: {summary(await c.status())}"):
             await judge(o, ledger, knowing, {*truncated, *limited})
-            CHECKED and await ledger.check_checkpoints("after a false vouch and the absent members' return")
+            await ledger.check_checkpoints("after a false vouch and the absent members' return")
             await import_saved(o, knowing, only_read)
 
 
