@@ -64,13 +64,16 @@ build_app() {
 
 gather_jars() {
   [ ! -d "$app" ] || return 0
-  local target=$root/$1/target builds=${app%/*} jars
+  local target=$root/$1/target builds=${app%/*} jars jar
   echo "Building Streamlift (only after a change; the first time takes a minute or two)..." >&2
   maven -q -T 1C -Dquick -Dmaven.test.skip "${@:3}" -pl "$1" -am package >&2
   rm -rf "$builds/.partial"
-  mkdir -p "$builds/.partial"
+  mkdir -p "$builds/.partial/s3"
   IFS=: read -r -a jars <<<"$(cat "$target/classpath")"
   cp "${jars[@]}" "$target/$2" "$builds/.partial"
+  for jar in "${jars[@]}"; do
+    [[ $jar != */software/amazon/* ]] || mv "$builds/.partial/${jar##*/}" "$builds/.partial/s3"
+  done
   [ ! -d "$target/native" ] || cp -R "$target/native" "$builds/.partial"
   # The previous build stays, for a run that is still starting processes from it.
   (cd "$builds" && ls -t | tail -n +2 | xargs rm -rf)

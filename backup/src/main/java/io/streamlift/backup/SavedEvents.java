@@ -7,10 +7,11 @@ import io.streamlift.backup.format.SavedStream;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.GoneIds;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Reads saved events in the pieces that a restore sends: whole appends, and no more than one request may carry. An extent is a page of
@@ -26,6 +27,7 @@ final class SavedEvents {
             (int) Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 16);
 
     private final Semaphore room = new Semaphore(MAX_BYTES_HELD, true);
+    private final Semaphore roomAhead = new Semaphore(MAX_BYTES_HELD);
     private final Generation generation;
     private final long readByMillis;
 
@@ -39,17 +41,7 @@ final class SavedEvents {
      * such a part of an append that came after the run had begun. Throws {@link BackupException} at the first that is damaged.
      */
     void read(SavedStream saved, Taker taker) {
-        List<Extent> span = new ArrayList<>();
-        long next = saved.firstPosition();
-        for (Extent extent : saved.extents()) {
-            span.add(extent);
-            long position = next;
-            // The beginning of an append is read again with its end, so that a thread holds nothing while it waits.
-            span.removeIf(each -> each.endPosition() <= position);
-            if (!span.isEmpty()) {
-                next = read(span, position, taker);
-            }
-        }
+        read(saved.extents(), saved.firstPosition(), taker);
     }
 
     /** The position up to which {@link #read} gives a stream's events. */
@@ -91,14 +83,34 @@ final class SavedEvents {
         return time.get();
     }
 
-    private long read(List<Extent> span, long from, Taker taker) {
+    private void read(List<Extent> extents, long from, Taker taker) {
+        try (ReadAhead source = new ReadAhead(generation, extents, roomAhead)) {
+            long next = from;
+            for (int start = 0, end = 1; end <= extents.size(); end++) {
+                // The beginning of an append is read again with its end, so that a thread holds no room while it waits.
+                while (start < end && extents.get(start).endPosition() <= next) {
+                    start++;
+                }
+                source.moveTo(start);
+                if (start < end) {
+                    next = readSpan(
+                            extents.subList(start, end),
+                            IntStream.range(start, end).mapToObj(source::read),
+                            next,
+                            taker);
+                }
+            }
+        }
+    }
+
+    /** The stream of the span's contents is lazy, so nothing is read for it until there is room. */
+    private long readSpan(List<Extent> span, Stream<EventBlock> contents, long from, Taker taker) {
         long first = span.getFirst().firstPosition();
         int bytes = Math.min(
                 MAX_BYTES_HELD, span.stream().mapToInt(Extent::eventBytes).sum());
         room.acquireUninterruptibly(bytes);
         try {
-            EventBlock rest =
-                    EventBlock.concat(span.stream().map(generation::read).toList());
+            EventBlock rest = EventBlock.concat(contents.toList());
             if (first > from || first + rest.count() != span.getLast().endPosition()) {
                 throw new BackupException("the backup has a gap in its events from position " + from + " on");
             }

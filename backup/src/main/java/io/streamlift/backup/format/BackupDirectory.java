@@ -140,12 +140,20 @@ public final class BackupDirectory implements AutoCloseable {
         return store.list(folder).stream().map(BackupStore.Entry::name);
     }
 
+    /** It lists them again before it gives up, since a prune may have replaced all that were listed. */
     private Generation finishedOf(Part part, int number) {
-        return generations(part).reversed().stream()
-                .filter(generation -> (number == 0 || generation.number() == number) && generation.isFinished())
-                .findFirst()
-                .orElseThrow(() -> new BackupException(directoryOf(part) + " has no finished generation"
-                        + (number == 0 ? "; run 'backup create' again to finish the backup" : " " + number)));
+        List<Generation> before = List.of();
+        for (List<Generation> listed = generations(part);
+                !listed.equals(before);
+                before = listed, listed = generations(part)) {
+            for (Generation generation : listed.reversed()) {
+                if ((number == 0 || generation.number() == number) && generation.isFinished()) {
+                    return generation;
+                }
+            }
+        }
+        throw new BackupException(directoryOf(part) + " has no finished generation"
+                + (number == 0 ? "; run 'backup create' again to finish the backup" : " " + number));
     }
 
     /**

@@ -8,8 +8,6 @@ import io.streamlift.backup.format.Generation;
 import io.streamlift.backup.format.Part;
 import io.streamlift.backup.run.Progress;
 import io.streamlift.cli.session.Output;
-import io.streamlift.storage.table.Zstd;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -19,28 +17,22 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(
         name = "backup",
-        header = "Back streams up while they serve, check a backup, or restore one.",
+        header = "Back streams up while they serve, or check, restore or prune a backup.",
         subcommands = {
             BackupCommand.Create.class,
             BackupCommand.Verify.class,
             BackupCommand.RestoreCommand.class,
+            PruneCommand.class,
             SalvageCommand.class
         })
 public final class BackupCommand {
-    /** Loads the installation's Zstandard library first, or that would be unpacked into a temporary directory that may be noexec. */
-    static BackupDirectory directoryAt(Path path) {
-        Zstd.load();
-        return new BackupDirectory(path);
-    }
-
     /** Gives a command the options that choose among a backup's parts and generations. */
     static final class Choice {
-        @Parameters(paramLabel = "PATH", description = "The backup's directory.")
-        Path path;
+        @Mixin
+        Location location;
 
         @Option(
                 names = "--part",
@@ -56,8 +48,7 @@ public final class BackupCommand {
         int generation;
 
         /** Says which they are, since the last run may not have finished. */
-        List<Generation> generations(Output output, Progress progress) {
-            BackupDirectory directory = directoryAt(path);
+        List<Generation> generations(BackupDirectory directory, Output output, Progress progress) {
             List<Generation> chosen =
                     directory.finished(part == null ? null : Part.parse(part), generation, progress::failed);
             for (Generation each : chosen) {
@@ -81,13 +72,17 @@ public final class BackupCommand {
 
     @Command(
             name = "create",
-            header = "Save streams to a directory.",
+            header = "Save streams to a directory or a bucket.",
             description =
-                    "It saves every event that was acknowledged before it began, with each stream's factor, retention and metadata. Each run adds a generation, and copies only what the directory lacks, so after an interruption run it again. Exits 1 if any stream could not be read.",
-            footer = {"%nExample:", "  streamlift backup create /backups/chat --prefix chat/ --dir /tmp/c"})
+                    "It saves every event that was acknowledged before it began, with each stream's factor, retention and metadata. Each run adds a generation, and copies only what the backup lacks, so after an interruption run it again. Exits 1 if any stream could not be read.",
+            footer = {
+                "%nExamples:",
+                "  streamlift backup create /backups/chat --prefix chat/ --dir /tmp/c",
+                "  streamlift backup create s3://bucket/all --s3-endpoint URL --s3-credentials FILE --dir /tmp/c"
+            })
     static final class Create implements Callable<Integer> {
-        @Parameters(paramLabel = "PATH", description = "The backup's directory.")
-        Path path;
+        @Mixin
+        Location location;
 
         @Option(
                 names = "--prefix",
@@ -116,10 +111,11 @@ public final class BackupCommand {
         @Override
         public Integer call() {
             Part share = Part.parse(part);
-            try (ProgressReport report = new ProgressReport(output)) {
+            try (BackupDirectory directory = location.open();
+                    ProgressReport report = new ProgressReport(output)) {
                 bulk.run((client, pacer) -> {
                     Generation written =
-                            new Backup(client, pacer, report.progress()).create(directoryAt(path), prefix, share, full);
+                            new Backup(client, pacer, report.progress()).create(directory, prefix, share, full);
                     output.warn("Generation " + written.number() + " of part " + share + " is finished.");
                 });
                 return report.finish("Saved");
@@ -140,8 +136,9 @@ public final class BackupCommand {
 
         @Override
         public Integer call() {
-            try (ProgressReport report = new ProgressReport(output)) {
-                for (Generation generation : choice.generations(output, report.progress())) {
+            try (BackupDirectory directory = choice.location.open();
+                    ProgressReport report = new ProgressReport(output)) {
+                for (Generation generation : choice.generations(directory, output, report.progress())) {
                     long failedBefore = report.progress().counts().failed();
                     int oldest = Verification.run(generation, report.progress());
                     output.warn("Part " + generation.part()
@@ -194,8 +191,9 @@ public final class BackupCommand {
 
             Restore.Options options =
                     new Restore.Options(prefix, Objects.requireNonNullElse(newPrefix, prefix), factor);
-            try (ProgressReport report = new ProgressReport(output)) {
-                List<Generation> generations = choice.generations(output, report.progress());
+            try (BackupDirectory directory = choice.location.open();
+                    ProgressReport report = new ProgressReport(output)) {
+                List<Generation> generations = choice.generations(directory, output, report.progress());
                 bulk.run((client, pacer) -> {
                     Restore restore = new Restore(client, options, pacer, report.progress());
                     generations.forEach(restore::run);

@@ -1,5 +1,6 @@
 package io.streamlift.cli.backup;
 
+import io.streamlift.backup.format.BackupDirectory;
 import io.streamlift.backup.format.GenerationWriter;
 import io.streamlift.backup.format.Part;
 import io.streamlift.backup.format.Source;
@@ -27,8 +28,8 @@ import picocli.CommandLine.Parameters;
         description =
                 "Give the data directory of every node. They are only read. Restore the backup into a new cluster. Exits 1 if a node's directory is missing, or a stream may lack events; all that there is is still saved.")
 final class SalvageCommand implements Callable<Integer> {
-    @Parameters(index = "0", paramLabel = "PATH", description = "The backup's directory.")
-    Path path;
+    @Mixin
+    Location location;
 
     @Parameters(
             index = "1..*",
@@ -42,8 +43,11 @@ final class SalvageCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (SetAsideDirectory.holdsStore(path.resolve("node"))) {
-            throw new IllegalArgumentException(path + " is a node's directory; name the backup's directory first");
+        if (location.directory()
+                .filter(path -> SetAsideDirectory.holdsStore(path.resolve("node")))
+                .isPresent()) {
+            throw new IllegalArgumentException(
+                    location.directory().orElseThrow() + " is a node's directory; name the backup's directory first");
         }
         List<Path> stores = new ArrayList<>();
         for (Path directory : dataDirectories) {
@@ -52,9 +56,9 @@ final class SalvageCommand implements Callable<Integer> {
         UUID cluster = clusterOf(stores);
         long begunMillis = System.currentTimeMillis();
         List<OldDirectory> opened = new ArrayList<>();
-        try (ProgressReport report = new ProgressReport(output);
-                GenerationWriter writer =
-                        BackupCommand.directoryAt(path).begin(Part.WHOLE, new Source(cluster, ""), true)) {
+        try (BackupDirectory backup = location.open();
+                ProgressReport report = new ProgressReport(output);
+                GenerationWriter writer = backup.begin(Part.WHOLE, new Source(cluster, ""), true)) {
             List<String> gaps = new ArrayList<>();
             Consumer<String> gap = sentence -> {
                 gaps.add(sentence);

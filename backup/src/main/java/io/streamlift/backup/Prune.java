@@ -1,0 +1,67 @@
+package io.streamlift.backup;
+
+import io.streamlift.backup.format.BackupException;
+import io.streamlift.backup.format.Extent;
+import io.streamlift.backup.format.Generation;
+import io.streamlift.backup.run.Progress;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Finds the generations of a part that can be deleted. It needs no lock. A run that claims its generation after the listing here builds
+ * only on the last finished one, and a run that has claimed it before is listed.
+ */
+public final class Prune {
+    private Prune() {}
+
+    /**
+     * The generations before all that the last few need, newest first. If they are deleted in that order, those that are left stay whole.
+     * Throws {@link BackupException} unless the last has been verified, since an earlier one may have the last copy of what it lacks.
+     *
+     * @param keep how many finished generations must stay restorable
+     */
+    public static List<Generation> unneeded(Generation last, int keep, Progress progress) {
+        List<Generation> all = last.directory().generations(last.part());
+        if (all.getLast().number() != last.number()) {
+            throw new BackupException(
+                    "generation " + all.getLast().number() + " of part " + last.part()
+                            + " is running or was interrupted, and may build on any other, so nothing is deleted; prune after 'backup create' has finished");
+        }
+        int oldestNeeded = all.reversed().stream()
+                .filter(Generation::isFinished)
+                .limit(keep)
+                .mapToInt(Prune::oldestNeededBy)
+                .min()
+                .orElse(0);
+        List<Generation> unneeded = all.reversed().stream()
+                .filter(each -> each.number() < oldestNeeded)
+                .toList();
+        long failedBefore = progress.counts().failed();
+        if (!unneeded.isEmpty()) {
+            var _ = Verification.run(last, progress);
+        }
+        if (progress.counts().failed() > failedBefore) {
+            throw notWhole(last, "see above");
+        }
+        return unneeded;
+    }
+
+    private static int oldestNeededBy(Generation generation) {
+        AtomicInteger oldest = new AtomicInteger(generation.number());
+        generation.forEachSegment(
+                gap -> {
+                    throw notWhole(generation, gap);
+                },
+                segment -> segment.stream()
+                        .flatMap(saved -> saved.extents().stream())
+                        .mapToInt(Extent::generation)
+                        .forEach(number -> oldest.accumulateAndGet(number, Math::min)));
+        return oldest.get();
+    }
+
+    private static BackupException notWhole(Generation generation, String how) {
+        return new BackupException(
+                "generation " + generation.number() + " of part " + generation.part() + " is not whole (" + how
+                        + "), so nothing is deleted; run 'backup create --full', and prune with a --keep that leaves it out");
+    }
+}

@@ -1,0 +1,191 @@
+package io.streamlift.backup.s3;
+
+import io.streamlift.backup.store.BackupStore;
+import io.streamlift.backup.store.BackupStore.Entry;
+import io.streamlift.backup.store.Bucket;
+import io.streamlift.backup.store.BucketStore;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
+
+/** A bucket of Amazon S3, or of a server with its API. */
+public final class S3Bucket implements Bucket {
+    /** As many connections as bin/streamlift lets the JDK keep open. */
+    private static final int REQUESTS_AT_ONCE = 64;
+
+    private final S3Address address;
+    private final S3Access access;
+    private final S3Client client;
+    private final Semaphore room = new Semaphore(REQUESTS_AT_ONCE, true);
+
+    private S3Bucket(S3Address address, S3Access access) {
+        this.address = address;
+        this.access = access;
+        client = S3Clients.connect(access);
+    }
+
+    public static BackupStore storeAt(S3Address address, S3Access access) {
+        return new BucketStore(new S3Bucket(address, access), BucketStore.Sizes.USUAL);
+    }
+
+    @Override
+    public String locate(String key) {
+        return address.locate(key);
+    }
+
+    @Override
+    public List<Entry> list(String prefix, boolean shallow) throws IOException {
+        String whole = address.prefix() + prefix;
+        return call(() -> {
+            List<Entry> entries = new ArrayList<>();
+            for (var page : client.listObjectsV2Paginator(
+                    list -> list.bucket(address.bucket()).prefix(whole).delimiter(shallow ? "/" : null))) {
+                if (page.name() == null) {
+                    throw SdkException.create(
+                            "its answer is not that of an S3 server; is this the address of a console?", null);
+                }
+                page.contents()
+                        .forEach(object -> entries.add(new Entry(
+                                object.key().substring(whole.length()), object.size(), endOf(object.lastModified()))));
+                page.commonPrefixes()
+                        .forEach(folder -> entries.add(new Entry(
+                                folder.prefix()
+                                        .substring(
+                                                whole.length(), folder.prefix().length() - 1),
+                                0,
+                                0)));
+            }
+            return entries;
+        });
+    }
+
+    @Override
+    public Optional<Entry> head(String key) throws IOException {
+        try {
+            var object = call(() ->
+                    client.headObject(head -> head.bucket(address.bucket()).key(address.prefix() + key)));
+            return Optional.of(new Entry(key, object.contentLength(), endOf(object.lastModified())));
+        } catch (NoSuchFileException missing) {
+            return Optional.empty();
+        }
+    }
+
+    @Override
+    public byte[] get(String key) throws IOException {
+        return call(() -> download(key, null));
+    }
+
+    @Override
+    public byte[] get(String key, long offset, int length) throws IOException {
+        return call(() ->
+                unless(416, new byte[0], () -> download(key, "bytes=" + offset + "-" + (offset + length - 1))));
+    }
+
+    @Override
+    public void put(String key, byte[] bytes) throws IOException {
+        var _ = call(() -> upload(key, bytes, null));
+    }
+
+    @Override
+    public boolean putIfAbsent(String key, byte[] bytes) throws IOException {
+        return call(() -> unless(412, false, () -> upload(key, bytes, "*")));
+    }
+
+    @Override
+    public void delete(String key) throws IOException {
+        try {
+            var _ = call(() -> client.deleteObject(
+                    delete -> delete.bucket(address.bucket()).key(address.prefix() + key)));
+        } catch (NoSuchFileException gone) {
+            // Some servers say so, where Amazon's reports success.
+        }
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    private byte[] download(String key, @Nullable String range) {
+        return client.getObjectAsBytes(get ->
+                        get.bucket(address.bucket()).key(address.prefix() + key).range(range))
+                .asByteArrayUnsafe();
+    }
+
+    /** The digest has the server refuse bytes that were damaged on their way. */
+    private boolean upload(String key, byte[] bytes, @Nullable String ifNoneMatch) {
+        client.putObject(
+                put -> put.bucket(address.bucket())
+                        .key(address.prefix() + key)
+                        .ifNoneMatch(ifNoneMatch)
+                        .contentMD5(Md5Utils.md5AsBase64(bytes)),
+                RequestBody.fromContentProvider(
+                        () -> new ByteArrayInputStream(bytes), bytes.length, "application/octet-stream"));
+        return true;
+    }
+
+    /** A server gives whole seconds. */
+    private static long endOf(Instant second) {
+        return second.toEpochMilli() + 999;
+    }
+
+    private static <T> T unless(int status, T otherwise, Supplier<T> request) {
+        try {
+            return request.get();
+        } catch (S3Exception e) {
+            if (e.statusCode() != status) {
+                throw e;
+            }
+            return otherwise;
+        }
+    }
+
+    private <T> T call(Supplier<T> request) throws IOException {
+        room.acquireUninterruptibly();
+        try {
+            return request.get();
+        } catch (NoSuchKeyException e) {
+            throw new NoSuchFileException(e.getMessage());
+        } catch (S3Exception e) {
+            throw new IOException(explain(e), e);
+        } catch (SdkException e) {
+            throw new IOException("the request to " + access.endpoint() + " failed: " + e.getMessage(), e);
+        } finally {
+            room.release();
+        }
+    }
+
+    private String explain(S3Exception refusal) {
+        String code = Objects.requireNonNullElse(refusal.awsErrorDetails().errorCode(), "");
+        String meaning = switch (code) {
+            case "NoSuchBucket" -> "there is no bucket '" + address.bucket() + "'; create it first";
+            case "InvalidAccessKeyId" -> "the server does not know the access key in --s3-credentials";
+            case "SignatureDoesNotMatch" -> "the secret key in --s3-credentials is wrong";
+            case "AccessDenied" -> "the key in --s3-credentials is wrong, or lacks a right on this bucket";
+            case "AuthorizationHeaderMalformed", "PermanentRedirect" ->
+                "the bucket may lie in another region than " + access.region()
+                        + "; give its --s3-region and --s3-endpoint";
+            case "NotImplemented" ->
+                "the server lacks something that backups need, such as conditional puts (If-None-Match)";
+            default -> "the request was refused";
+        };
+        return meaning + " (" + access.endpoint() + " answered " + (refusal.statusCode() + " " + code).strip()
+                + Optional.ofNullable(refusal.awsErrorDetails().errorMessage())
+                        .map(words -> ": " + words)
+                        .orElse("") + ")";
+    }
+}

@@ -1,0 +1,179 @@
+package io.streamlift.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.backup.format.BackupDirectory;
+import io.streamlift.backup.format.BackupException;
+import io.streamlift.backup.format.EarlierStreams;
+import io.streamlift.backup.format.Generation;
+import io.streamlift.backup.format.GenerationWriter;
+import io.streamlift.backup.format.Part;
+import io.streamlift.backup.format.Source;
+import io.streamlift.backup.run.Progress;
+import io.streamlift.backup.store.BucketStore;
+import io.streamlift.protocol.registry.StreamEntry;
+import io.streamlift.protocol.stream.StreamName;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Backs up and prunes in a {@link FlakyBucket}, also while another run is paused. After every step, the last finished generation must have
+ * all that any run has reported as saved. {@code -Dseeds=N} runs more.
+ */
+class FlakyBucketTest {
+    private static final int STREAMS = 4;
+    private static final int STEPS = 30;
+    private static final double FAULT_SHARE = 0.01;
+
+    private final FlakyBucket.Server server = new FlakyBucket.Server();
+    private final List<ChangingStream> streams =
+            Stream.generate(ChangingStream::new).limit(STREAMS).toList();
+    private final List<String> damage = new CopyOnWriteArrayList<>();
+    private final Progress progress = new Progress(damage::add);
+
+    /** How many events each stream had when the last successful run began. */
+    private final int[] promised = new int[STREAMS];
+
+    private BucketStore.Sizes sizes = new BucketStore.Sizes(300, 1_024, Duration.ZERO);
+    private SplittableRandom random = new SplittableRandom(0);
+    private boolean hasBackup;
+    private int pausedRuns;
+
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Long.getLong("seeds", 40));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void whatWasReportedAsSavedCanAlwaysBeRestored(long seed) {
+        random = new SplittableRandom(seed);
+        for (int step = 0; step < STEPS; step++) {
+            step();
+        }
+
+        backUp(connect(0), true);
+        prune(connect(0), 1);
+        requireRestorable(connect(0));
+        assertThat(connect(0).generations(Part.WHOLE)).hasSize(1);
+    }
+
+    @Test
+    void shortStreamsShareTheirRequests() {
+        sizes = BucketStore.Sizes.USUAL;
+        streams.forEach(stream -> IntStream.range(0, 100).forEach(_ -> stream.append(4)));
+        backUp(connect(0), false);
+        server.gets.set(0);
+
+        requireRestorable(connect(0));
+
+        assertThat(server.gets).as("the requests for 400 extents").hasValueLessThan(20);
+    }
+
+    private void step() {
+        streams.get(random.nextInt(STREAMS)).append(random.nextInt(1, 7), random.nextInt(1, 7));
+        server.deliverSome(random);
+        try (BackupDirectory directory = connect(FAULT_SHARE)) {
+            switch (hasBackup ? random.nextInt(5) : 0) {
+                case 0, 1 -> backUp(directory, random.nextInt(2) == 0);
+                case 2, 3 -> prune(directory, random.nextInt(1, 3));
+                default -> verify(directory);
+            }
+        } catch (UncheckedIOException e) {
+            assertThat(e).hasMessageContaining("no answer");
+        } catch (BackupException e) {
+            assertThat(e).hasMessageMatching(".*(has finished first|nothing is deleted).*");
+        }
+        damage.clear();
+        server.deliverSome(random);
+        if (hasBackup) {
+            requireRestorable(connect(0));
+        }
+    }
+
+    private BackupDirectory connect(double faultShare) {
+        return new BackupDirectory(
+                new BucketStore(new FlakyBucket(server, random.nextLong(), faultShare, this::runOthers), sizes));
+    }
+
+    private void runOthers() {
+        if (pausedRuns < 1) {
+            pausedRuns++;
+            IntStream.range(0, random.nextInt(1, 4)).forEach(_ -> step());
+            pausedRuns--;
+        }
+    }
+
+    private void backUp(BackupDirectory directory, boolean full) {
+        int[] sizesAtStart =
+                streams.stream().mapToInt(stream -> stream.events.size()).toArray();
+        try (GenerationWriter writer = directory.begin(Part.WHOLE, new Source(new UUID(1, 1), ""), full)) {
+            EarlierStreams earlier = writer.earlierStreams();
+            for (int number = 0; number < STREAMS / 2; number++) {
+                int first = 2 * number;
+                writer.writeSegment(number, segment -> {
+                    for (int index = first; index < first + 2; index++) {
+                        StreamName name = StreamName.of("s" + index);
+                        ChangingStream stream = streams.get(index);
+                        var backup = new StreamBackup(
+                                new StreamEntry(name, stream.record), 1, false, earlier.find(name), full, () -> 1);
+                        segment.add(name, backup::saved);
+                        backup.update(stream, segment, progress);
+                    }
+                });
+            }
+            var _ = writer.finish(1, false, List.of());
+        }
+        hasBackup = true;
+        IntStream.range(0, STREAMS).forEach(index -> promised[index] = Math.max(promised[index], sizesAtStart[index]));
+    }
+
+    private void prune(BackupDirectory directory, int keep) {
+        Prune.unneeded(lastIn(directory), keep, progress).forEach(Generation::delete);
+    }
+
+    /** A server that does not answer must not pass for damage, for which a restore would cut streams short. */
+    private void verify(BackupDirectory directory) {
+        pausedRuns++;
+        try {
+            requireRestorable(directory);
+        } finally {
+            pausedRuns--;
+        }
+    }
+
+    private void requireRestorable(BackupDirectory directory) {
+        Generation last = lastIn(directory);
+        SavedEvents events = new SavedEvents(last);
+        List<List<UUID>> restored = new ArrayList<>();
+        last.forEachSegment(
+                damage::add,
+                segment -> segment.forEach(saved -> {
+                    restored.add(new ArrayList<>());
+                    events.read(saved, (_, piece) -> restored.getLast().addAll(ChangingStream.idsOf(piece)));
+                }));
+
+        assertThat(damage).isEmpty();
+        assertThat(restored).hasSize(STREAMS);
+        for (int index = 0; index < STREAMS; index++) {
+            List<UUID> ids = restored.get(index);
+            assertThat(ids)
+                    .hasSizeGreaterThanOrEqualTo(promised[index])
+                    .isEqualTo(streams.get(index).keptIds().subList(0, ids.size()));
+        }
+    }
+
+    private Generation lastIn(BackupDirectory directory) {
+        return directory.finished(null, 0, damage::add).getFirst();
+    }
+}
