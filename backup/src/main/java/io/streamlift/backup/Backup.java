@@ -76,6 +76,8 @@ public final class Backup {
                             workers.start(() -> writer.writeSegment(number, segment -> save(streams, segment)));
                         });
             }
+            // Last, so that it knows of as many revocations as it can.
+            writer.setSettings(SettingsBackup.read(client.admin(), prefix, progress));
             return writer.finish(begunMillis, false, List.of());
         }
     }

@@ -23,6 +23,7 @@ public final class GenerationWriter implements AutoCloseable {
     private final Source source;
     private final Map<Integer, Integer> indexChecksums = new ConcurrentSkipListMap<>();
     private final AtomicLong streams = new AtomicLong();
+    private SavedSettings settings = SavedSettings.NONE;
 
     /** Takes over the part's lock. */
     GenerationWriter(Closeable lock, BackupDirectory directory, Part part, Source source) throws IOException {
@@ -58,6 +59,10 @@ public final class GenerationWriter implements AutoCloseable {
         }
     }
 
+    public void setSettings(SavedSettings saved) {
+        settings = saved;
+    }
+
     /** The arguments are those of the {@link Manifest}. */
     public Generation finish(long begunMillis, boolean salvaged, List<String> gaps) {
         // A prune may since have deleted what this one builds on.
@@ -65,8 +70,8 @@ public final class GenerationWriter implements AutoCloseable {
             throw new BackupException(
                     "a run that began later has finished first, so generation " + generation.number() + " is given up");
         }
-        generation.finish(
-                new Manifest(begunMillis, streams.get(), List.copyOf(indexChecksums.values()), source, salvaged, gaps));
+        generation.finish(new Manifest(
+                begunMillis, streams.get(), List.copyOf(indexChecksums.values()), source, salvaged, gaps, settings));
         return generation;
     }
 

@@ -8,7 +8,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The file that finishes a generation, and so is written last. The second release wrote, and reads, only the first three fields.
+ * The file that finishes a generation, and so is written last. The second release wrote, and reads, only the first three fields,
+ * and the third release all but the settings.
  *
  * @param begunMillis the generation holds every event that was acknowledged before this time of day
  * @param indexChecksums that of each segment's index
@@ -22,14 +23,22 @@ public record Manifest(
         List<Integer> indexChecksums,
         @Nullable Source source,
         boolean salvaged,
-        List<String> gaps) {
+        List<String> gaps,
+        SavedSettings settings) {
     static Manifest read(WireReader in) {
         long begunMillis = in.varlong();
         long streams = in.varlong();
         List<Integer> checksums = in.list(WireReader::fixed32);
         return in.hasMore()
-                ? new Manifest(begunMillis, streams, checksums, Source.read(in), in.bool(), in.list(WireReader::string))
-                : new Manifest(begunMillis, streams, checksums, null, false, List.of());
+                ? new Manifest(
+                        begunMillis,
+                        streams,
+                        checksums,
+                        Source.read(in),
+                        in.bool(),
+                        in.list(WireReader::string),
+                        in.hasMore() ? SavedSettings.read(in) : SavedSettings.NONE)
+                : new Manifest(begunMillis, streams, checksums, null, false, List.of(), SavedSettings.NONE);
     }
 
     void write(WireWriter out) {
@@ -39,5 +48,6 @@ public record Manifest(
         requireNonNull(source).write(out);
         out.bool(salvaged);
         out.list(gaps, (gap, to) -> to.string(gap));
+        settings.write(out);
     }
 }

@@ -11,7 +11,7 @@ public final class Progress {
     private final LongAdder events = new LongAdder();
     private final LongAdder bytes = new LongAdder();
     private final LongAdder failed = new LongAdder();
-    private final Consumer<String> failures;
+    private final Consumer<String> sentences;
     private final long begunNanos = System.nanoTime();
 
     /**
@@ -23,9 +23,9 @@ public final class Progress {
      */
     public record Counts(long streams, long events, long bytes, long failed, double seconds) {}
 
-    /** The consumer is given a sentence about each stream that fails. */
-    public Progress(Consumer<String> failures) {
-        this.failures = failures;
+    /** The consumer is given a sentence about each stream that fails, and each note. */
+    public Progress(Consumer<String> sentences) {
+        this.sentences = sentences;
     }
 
     public void copied(EventBlock block) {
@@ -44,7 +44,12 @@ public final class Progress {
     /** Counts a failure that is not one stream's, such as a damaged index. */
     public void failed(String sentence) {
         failed.increment();
-        failures.accept(sentence);
+        sentences.accept(sentence);
+    }
+
+    /** Tells the operator of something that is no failure. */
+    public void note(String sentence) {
+        sentences.accept(sentence);
     }
 
     public Counts counts() {

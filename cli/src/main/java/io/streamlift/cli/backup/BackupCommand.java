@@ -2,6 +2,7 @@ package io.streamlift.cli.backup;
 
 import io.streamlift.backup.Backup;
 import io.streamlift.backup.Restore;
+import io.streamlift.backup.SettingsRestore;
 import io.streamlift.backup.Verification;
 import io.streamlift.backup.format.BackupDirectory;
 import io.streamlift.backup.format.Generation;
@@ -74,7 +75,7 @@ public final class BackupCommand {
             name = "create",
             header = "Save streams to a directory or a bucket.",
             description =
-                    "It saves every event that was acknowledged before it began, with each stream's factor, retention and metadata. Each run adds a generation, and copies only what the backup lacks, so after an interruption run it again. Exits 1 if any stream could not be read.",
+                    "It saves every event that was acknowledged before it began, with each stream's factor, retention and metadata, and the cluster's tokens, settings and defaults. Each run adds a generation, and copies only what the backup lacks, so after an interruption run it again. Exits 1 if any stream could not be read.",
             footer = {
                 "%nExamples:",
                 "  streamlift backup create /backups/chat --prefix chat/ --dir /tmp/c",
@@ -155,7 +156,7 @@ public final class BackupCommand {
             name = "restore",
             header = "Create the streams of a backup in a cluster.",
             description =
-                    "Events keep their positions, ids and times. A stream that exists with another history is named and left as it is, and the command then exits 1. After an interruption run it again.",
+                    "Events keep their positions, ids and times. Another cluster also gets the tokens, settings and defaults that it lacks. A stream that exists with another history is named and left as it is, and the command then exits 1. After an interruption run it again.",
             footer = {
                 "%nExample:",
                 "  streamlift backup restore /backups/chat --prefix chat/ --as restored/ --dir /tmp/c"
@@ -180,6 +181,12 @@ public final class BackupCommand {
                 description = "How many copies each gets. Default: as many as it had.")
         int factor;
 
+        @Option(names = "--streams-only", description = "Leave out the backup's tokens, settings and defaults.")
+        boolean streamsOnly;
+
+        @Option(names = "--settings-only", description = "Restore only those, as after a salvage, which lacks them.")
+        boolean settingsOnly;
+
         @Mixin
         Bulk bulk;
 
@@ -188,7 +195,9 @@ public final class BackupCommand {
 
         @Override
         public Integer call() {
-
+            if (settingsOnly && (streamsOnly || newPrefix != null)) {
+                throw new IllegalArgumentException("--settings-only goes with neither --streams-only nor --as");
+            }
             Restore.Options options =
                     new Restore.Options(prefix, Objects.requireNonNullElse(newPrefix, prefix), factor);
             try (BackupDirectory directory = choice.location.open();
@@ -196,14 +205,23 @@ public final class BackupCommand {
                 List<Generation> generations = choice.generations(directory, output, report.progress());
                 bulk.run((client, pacer) -> {
                     Restore restore = new Restore(client, options, pacer, report.progress());
-                    generations.forEach(restore::run);
+                    if (!settingsOnly) {
+                        generations.forEach(restore::run);
+                    }
+                    // Last, so that no application's token works before the streams are there.
+                    if (!streamsOnly && options.newPrefix().equals(prefix)) {
+                        new SettingsRestore(client, report.progress()).run(generations, prefix);
+                    }
                     if (restore.needsSubscribersReset()) {
                         output.warn(
                                 "Positions beyond the backup's end will be used again. Move each subscriber back to that end, or to 0 if the backup lacks its stream, and then run `streamlift stream confirm-reset --all`. Until then a tail that resumes from a later position is told \"lost\", also on a new stream.");
                     }
                 });
                 Progress.Counts counts = report.progress().counts();
-                if (!prefix.isEmpty() && choice.part == null && counts.streams() + counts.failed() == 0) {
+                if (!settingsOnly
+                        && !prefix.isEmpty()
+                        && choice.part == null
+                        && counts.streams() + counts.failed() == 0) {
                     throw new IllegalArgumentException("the backup has no stream that begins with '" + prefix + "'");
                 }
                 return report.finish("Restored");

@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * What the cluster knows of a token, which is not enough to use it.
  *
- * @param id the version of the table of tokens that first held it; never reused
+ * @param id the version of the table of tokens that first held it, in the cluster that made it; never reused
  * @param name for people; several tokens may share one
  * @param digest see {@link Secret#digest}
  */

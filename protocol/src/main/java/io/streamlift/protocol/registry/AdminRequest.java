@@ -1,6 +1,7 @@
 package io.streamlift.protocol.registry;
 
 import io.streamlift.protocol.access.Grant;
+import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.stream.StreamName;
@@ -319,6 +320,12 @@ public sealed interface AdminRequest extends RegistryRequest {
      * @param digest of a secret that only the sender knows
      */
     record CreateToken(String name, List<Grant> grants, String digest) implements AdminRequest {}
+
+    /**
+     * Adds another cluster's token under its own id, which its holder's text has. It needs cluster version 4. Answered {@code Tokens} with
+     * that one alone. A repeat changes nothing.
+     */
+    record RestoreToken(TokenInfo token) implements AdminRequest {}
 
     /** Answered {@code Tokens} with that one alone, or {@code NotFound}. */
     record RevokeToken(long id) implements AdminRequest {}

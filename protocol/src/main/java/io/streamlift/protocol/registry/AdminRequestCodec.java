@@ -1,6 +1,7 @@
 package io.streamlift.protocol.registry;
 
 import io.streamlift.protocol.access.Grant;
+import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.registry.AdminRequest.AddMember;
 import io.streamlift.protocol.registry.AdminRequest.CancelWave;
@@ -292,6 +293,11 @@ final class AdminRequestCodec {
                 });
         codec.add(
                 97, RevokeToken.class, in -> new RevokeToken(in.fixed64()), (revoke, out) -> out.fixed64(revoke.id()));
+        codec.add(
+                99,
+                AdminRequest.RestoreToken.class,
+                in -> new AdminRequest.RestoreToken(TokenInfo.read(in)),
+                (restore, out) -> restore.token().write(out));
         codec.add(
                 220,
                 AdminRequest.SetRetentionDefault.class,

@@ -1,6 +1,7 @@
 package io.streamlift.protocol.registry;
 
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
@@ -122,11 +123,20 @@ public final class RequestLimits {
         } else if (request instanceof AdminRequest.Explain explain) {
             atMost(explain.streams().size(), MAX_EXPLAINED, "streams to explain at a time");
         } else if (request instanceof AdminRequest.CreateToken token) {
-            checkLabel(token.name());
-            checkLabel(token.digest());
-            atMost(token.grants().size(), MAX_GRANTS, "grants in a token");
-            token.grants().forEach(grant -> checkPrefix(grant.prefix()));
+            checkToken(token.name(), token.grants(), token.digest());
+        } else if (request instanceof AdminRequest.RestoreToken restore) {
+            checkToken(
+                    restore.token().name(),
+                    restore.token().grants(),
+                    restore.token().digest());
         }
+    }
+
+    private static void checkToken(String name, List<Grant> grants, String digest) {
+        checkLabel(name);
+        checkLabel(digest);
+        atMost(grants.size(), MAX_GRANTS, "grants in a token");
+        grants.forEach(grant -> checkPrefix(grant.prefix()));
     }
 
     private static void checkChange(RecordChange change) {

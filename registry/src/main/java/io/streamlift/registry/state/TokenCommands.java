@@ -17,6 +17,9 @@ final class TokenCommands {
     /** Every node fetches the whole table after each change, and this keeps it within one frame. */
     static final int MAX_TOKENS = 1_000;
 
+    /** Leaves later ids room within the 18 digits of a token's text. */
+    private static final long MAX_RESTORED_ID = 1L << 48;
+
     private final Tables tables;
     private final TokenTable tokens;
 
@@ -26,17 +29,33 @@ final class TokenCommands {
     }
 
     Tokens create(CreateToken request) {
-        require(
-                request.name().matches("[\\w.@/-]{1,64}"),
-                "a token's name is 1 to 64 letters, digits and any of _.@/-");
-        require(request.digest().matches("[0-9a-f]{64}"), "a token's digest is a SHA-256 in hexadecimal");
-        require(!request.grants().isEmpty(), "a token needs one or more grants");
-        request.grants().forEach(grant -> requirePrefix(grant.prefix()));
+        requireWellFormed(request);
         TokenInfo token = tokens.all().stream()
                 .filter(earlier -> earlier.digest().equals(request.digest()))
                 .findFirst()
                 .orElseGet(() -> add(request));
         return new Tokens(tokens.version(), List.of(token));
+    }
+
+    /** A full table may have forgotten a token with that id or digest, and nodes and tickets rely on neither coming back. */
+    Tokens restore(TokenInfo saved) {
+        require(tables.globals.hasFourthVersion(), "tokens can be restored only after 'cluster finalize'");
+        requireWellFormed(new CreateToken(saved.name(), saved.grants(), saved.digest()));
+        require(saved.id() > 0 && saved.id() <= MAX_RESTORED_ID, "no cluster has given out the id " + saved.id());
+        TokenInfo present = tokens.get(saved.id());
+        if (present != null) {
+            require(
+                    present.digest().equals(saved.digest()),
+                    "another token has that id, so make a new one for its holder");
+            return new Tokens(tokens.version(), List.of(present));
+        }
+        List<TokenInfo> all = tokens.all();
+        require(all.size() < MAX_TOKENS, "the cluster has had " + MAX_TOKENS + " tokens already");
+        require(
+                all.stream().noneMatch(other -> other.digest().equals(saved.digest())),
+                "another token has that secret");
+        tokens.put(saved);
+        return new Tokens(tokens.version(), List.of(saved));
     }
 
     RegistryReply revoke(long id) {
@@ -52,6 +71,15 @@ final class TokenCommands {
 
     Tokens list(long knownVersion) {
         return new Tokens(tokens.version(), knownVersion == tokens.version() ? List.of() : tokens.all());
+    }
+
+    private static void requireWellFormed(CreateToken request) {
+        require(
+                request.name().matches("[\\w.@/-]{1,64}"),
+                "a token's name is 1 to 64 letters, digits and any of _.@/-");
+        require(request.digest().matches("[0-9a-f]{64}"), "a token's digest is a SHA-256 in hexadecimal");
+        require(!request.grants().isEmpty(), "a token needs one or more grants");
+        request.grants().forEach(grant -> requirePrefix(grant.prefix()));
     }
 
     private TokenInfo add(CreateToken request) {

@@ -37,7 +37,8 @@ public final class TokenTable {
     }
 
     public void put(TokenInfo token) {
-        version++;
+        // A restored token brings its id, and later ones must lie beyond it.
+        version = Math.max(version + 1, token.id());
         byId.put(token.id(), token);
         meta.put(Meta.key(Meta.Kind.TOKEN, token.id()), out -> {
             out.varint(version);

@@ -9,6 +9,7 @@ import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.CreateToken;
 import io.streamlift.protocol.registry.AdminRequest.ListTokens;
+import io.streamlift.protocol.registry.AdminRequest.RestoreToken;
 import io.streamlift.protocol.registry.AdminRequest.RevokeToken;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Tokens;
@@ -50,6 +51,29 @@ class TokensTest {
         assertThat(ask(new ListTokens(0)).tokens())
                 .hasSize(TokenCommands.MAX_TOKENS)
                 .noneMatch(TokenInfo::revoked);
+        assertThat(scene.rejection(saved(TokenCommands.MAX_TOKENS))).contains("tokens already");
+    }
+
+    @Test
+    void aRestoredTokenKeepsItsIdReplacesNoneAndStaysRevoked() {
+        long own = ask(fresh()).tokens().getFirst().id();
+        RestoreToken restore = saved(70);
+
+        ask(restore);
+        ask(saved(5));
+        ask(new RevokeToken(70));
+        ask(restore);
+
+        assertThat(scene.rejection(saved(own))).contains("another token has that id");
+        assertThat(ask(fresh()).tokens().getFirst().id()).isGreaterThan(70);
+        assertThat(ask(new ListTokens(0)).tokens())
+                .hasSize(4)
+                .contains(restore.token().asRevoked());
+        assertThat(new Registry(scene.store).query(new ListTokens(0))).isEqualTo(ask(new ListTokens(0)));
+    }
+
+    private static RestoreToken saved(long id) {
+        return new RestoreToken(new TokenInfo(id, "old", CHAT, Secret.random().digest(), 1, false));
     }
 
     @Test

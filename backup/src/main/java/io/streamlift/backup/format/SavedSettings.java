@@ -1,0 +1,40 @@
+package io.streamlift.backup.format;
+
+import io.streamlift.protocol.access.TokenInfo;
+import io.streamlift.protocol.registry.RetentionDefault;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a generation has besides its streams.
+ *
+ * @param defaultFactor 0 if the cluster's settings were not saved, and then the grace period means nothing
+ * @param tokens with their secrets' hashes, and with those that were revoked. Null if they were not saved
+ */
+public record SavedSettings(
+        int defaultFactor,
+        long graceMillis,
+        List<RetentionDefault> defaults,
+        @Nullable List<TokenInfo> tokens) {
+    public static final SavedSettings NONE = new SavedSettings(0, 0, List.of(), null);
+
+    static SavedSettings read(WireReader in) {
+        return new SavedSettings(
+                in.varint(),
+                in.varlong(),
+                in.list(RetentionDefault::read),
+                in.bool() ? in.list(TokenInfo::read) : null);
+    }
+
+    void write(WireWriter out) {
+        out.varint(defaultFactor);
+        out.varint(graceMillis);
+        out.list(defaults, RetentionDefault::write);
+        out.bool(tokens != null);
+        if (tokens != null) {
+            out.list(tokens, TokenInfo::write);
+        }
+    }
+}
