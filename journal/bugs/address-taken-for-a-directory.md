@@ -4,6 +4,6 @@
 
 `Path.of` accepts any such text, and folds the two slashes into one. A check in the backup's commands would have left the same fault in `export`, `--data-dir` and `certs`. So the parser's converter for every path refuses an address (`LocalPath`).
 
-Refusing every name with a colon was rejected, because directories are often named after a time. An address is a scheme of two letters or more before `:/`, or one of the few that other backup tools write with no slash. `./` before the name still gives a local file.
+Refusing every name with a colon was rejected, because directories are often named after a time. The first rule was a scheme before `:/`, and a reviewer passed it with `user@host:backups` and rclone's `r2:bucket`. So an address is now any name with a colon before its first slash, unless that stands between two pairs of digits. `./` before the name still gives a local file.
 
 `AddressTest` fails without the converter.

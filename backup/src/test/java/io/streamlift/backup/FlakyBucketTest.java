@@ -1,6 +1,7 @@
 package io.streamlift.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.streamlift.backup.format.BackupDirectory;
 import io.streamlift.backup.format.BackupException;
@@ -32,6 +33,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * all that any run has reported as saved. {@code -Dseeds=N} runs more.
  */
 class FlakyBucketTest {
+    private static final Source SOURCE = new Source(new UUID(1, 1), "");
     private static final int STREAMS = 4;
     private static final int STEPS = 30;
     private static final double FAULT_SHARE = 0.01;
@@ -66,6 +68,28 @@ class FlakyBucketTest {
         prune(connect(0), 1);
         requireRestorable(connect(0));
         assertThat(connect(0).generations(Part.WHOLE)).hasSize(1);
+    }
+
+    @Test
+    void aPruneSparesWhatARunningBackupMayBuildOn() {
+        backUp(connect(0), false);
+        backUp(connect(0), true);
+        try (var _ = connect(0).begin(Part.WHOLE, SOURCE, false)) {
+            assertThatThrownBy(() -> prune(connect(0), 1)).hasMessageContaining("generation 3 of part 1/1 is running");
+        }
+
+        assertThat(connect(0).generations(Part.WHOLE)).hasSize(3);
+    }
+
+    @Test
+    void aRunThatHasBeenOvertakenAndPrunedReportsNoSuccess() {
+        try (GenerationWriter slow = connect(0).begin(Part.WHOLE, SOURCE, false)) {
+            slow.writeSegment(0, _ -> {});
+            backUp(connect(0), true);
+            prune(connect(0), 1);
+
+            assertThatThrownBy(() -> slow.finish(1, false, List.of())).hasMessageContaining("has finished first");
+        }
     }
 
     @Test
@@ -117,7 +141,7 @@ class FlakyBucketTest {
     private void backUp(BackupDirectory directory, boolean full) {
         int[] sizesAtStart =
                 streams.stream().mapToInt(stream -> stream.events.size()).toArray();
-        try (GenerationWriter writer = directory.begin(Part.WHOLE, new Source(new UUID(1, 1), ""), full)) {
+        try (GenerationWriter writer = directory.begin(Part.WHOLE, SOURCE, full)) {
             EarlierStreams earlier = writer.earlierStreams();
             for (int number = 0; number < STREAMS / 2; number++) {
                 int first = 2 * number;

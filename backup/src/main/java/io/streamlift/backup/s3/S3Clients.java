@@ -12,7 +12,6 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.http.urlconnection.ProxyConfiguration;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
-import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.retries.DefaultRetryStrategy;
 import software.amazon.awssdk.retries.api.BackoffStrategy;
@@ -37,7 +36,10 @@ public final class S3Clients {
     private S3Clients() {}
 
     public static S3Client connect(S3Access access) {
-        ProfileFile noProfiles = ProfileFile.aggregator().build();
+        // The SDK parses the files in the home directory even if it is given other profiles, unless their paths name no
+        // file.
+        System.setProperty("aws.configFile", "/dev/null");
+        System.setProperty("aws.sharedCredentialsFile", "/dev/null");
         AwsCredentials keys = access.sessionToken() == null
                 ? AwsBasicCredentials.create(access.keyId(), access.secret())
                 : AwsSessionCredentials.create(access.keyId(), access.secret(), access.sessionToken());
@@ -54,12 +56,8 @@ public final class S3Clients {
                 // Many other servers know neither the newer checksums nor the chunks that carry them.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-                .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false)
-                        .expectContinueEnabled(false)
-                        .profileFile(noProfiles))
-                .overrideConfiguration(client -> client.defaultProfileFile(noProfiles)
-                        .retryStrategy(retries())
-                        .apiCallAttemptTimeout(ATTEMPT_LIMIT))
+                .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false).expectContinueEnabled(false))
+                .overrideConfiguration(client -> client.retryStrategy(retries()).apiCallAttemptTimeout(ATTEMPT_LIMIT))
                 .httpClientBuilder(UrlConnectionHttpClient.builder()
                         .connectionTimeout(Duration.ofSeconds(5))
                         .socketTimeout(Duration.ofSeconds(30))
@@ -69,7 +67,7 @@ public final class S3Clients {
                 .build();
     }
 
-    /** The SDK's own strategies for AWS read the files in the home directory. */
+    /** The SDK's own strategies give up within a second or two. */
     private static RetryStrategy retries() {
         return DefaultRetryStrategy.standardStrategyBuilder()
                 .maxAttempts(MAX_ATTEMPTS)

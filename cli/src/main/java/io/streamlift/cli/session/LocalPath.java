@@ -7,9 +7,8 @@ import picocli.CommandLine.TypeConversionException;
 
 /** Reads an argument that names a local file. It refuses an address, which would otherwise pass for a directory such as "s3:". */
 public final class LocalPath implements ITypeConverter<Path> {
-    /** A scheme has two letters or more, unlike a drive. Some tools write those of object stores with no slash. */
-    private static final Pattern ADDRESS = Pattern.compile(
-            "[\\s\"'\\uFEFF]*([a-z][a-z0-9+.-]+:[/\\\\]|(s3|gs|b2|azure|sftp):)", Pattern.CASE_INSENSITIVE);
+    /** A colon before the first slash, as scp and rclone read it. One within a time of day does not count. */
+    private static final Pattern ADDRESS = Pattern.compile("[^/]*(?:(?<![0-9]{2}):|:(?![0-9]{2}))");
 
     @Override
     public Path convert(String text) {

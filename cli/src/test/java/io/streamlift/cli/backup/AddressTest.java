@@ -24,7 +24,11 @@ class AddressTest {
                 "s3:/b/all",
                 "s3:b/all",
                 " s3://b",
-                "file:///b"
+                "file:///b",
+                "user@host:backups/x",
+                "r2:bucket/x",
+                "10.0.0.12:/backups",
+                "arn:aws:s3:::bucket"
             })
     void noCommandTakesAnAddressForALocalFile(String address, @TempDir Path noCluster) {
         for (String command :

@@ -54,11 +54,16 @@ class SettingsBackupTest {
             String restore = "backup restore " + dir.resolve("all") + " --generation 1";
             fresh.cli(restore + " --as copy/").succeeded();
             fresh.cli(restore + " --streams-only").succeeded();
-            assertThat(await(fresh.client.admin().tokens())).isEmpty();
+            assertThat(await(fresh.client.admin().tokens()))
+                    .as("only its own admin's")
+                    .hasSize(1);
             assertThat(defaultsOf(fresh)).isEmpty();
 
             assertThat(fresh.cli(restore).succeeded().err())
-                    .contains("Restored token 3 (app)", "Restored the default factor of 2", "under 'presence/'");
+                    .contains(
+                            "Restored token " + app.id() + " (app)",
+                            "Restored the default factor of 2",
+                            "under 'presence/'");
 
             assertThat(fresh.status().defaultFactor()).isEqualTo(2);
             assertThat(fresh.status().graceMillis()).isEqualTo(300_000);
@@ -70,7 +75,7 @@ class SettingsBackupTest {
             assertThat(tokenIn(fresh, "later").id()).isGreaterThan(leaked.id());
 
             await(fresh.client.admin().revokeToken(app.id()));
-            assertThat(fresh.cli(restore).succeeded().err()).contains("Did NOT restore token 3 (app)");
+            assertThat(fresh.cli(restore).succeeded().err()).contains("Did NOT restore token " + app.id() + " (app)");
             read(fresh, app).failedSaying("revoked");
         }
     }
@@ -89,7 +94,7 @@ class SettingsBackupTest {
                             "Did NOT restore the grace period",
                             "Did NOT restore the default factor of 2",
                             "Did NOT restore the default for retention under 'chat/'",
-                            "Did NOT restore token 3 (app)");
+                            "Did NOT restore token " + app.id() + " (app)");
 
             assertThat(used.blocking.list("")).isEmpty();
             assertThat(used.status().graceMillis()).isEqualTo(10_000);
