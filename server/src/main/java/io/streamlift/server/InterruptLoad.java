@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.StringTokenizer;
 
 /**
@@ -26,7 +27,13 @@ final class InterruptLoad {
     private long countedNanos;
 
     void update(List<String> lines, long nowNanos) {
-        Map<Integer, Long> latest = countsByCore(lines);
+        Map<Integer, Long> latest;
+        try {
+            latest = countsByCore(lines);
+        } catch (NumberFormatException | NoSuchElementException coreWentOffline) {
+            // Linux lists the online cores anew for each line, so one may have fewer columns than the header.
+            return;
+        }
         latest.forEach((core, count) -> {
             double perSecond = (count - counts.getOrDefault(core, count)) * 1e9 / (nowNanos - countedNanos);
             busy.set(core, perSecond >= (busy.get(core) ? CALM_PER_SECOND : BUSY_PER_SECOND));

@@ -27,6 +27,16 @@ class InterruptLoadTest {
     }
 
     @Test
+    void aReadingDuringWhichACoreWentOfflineIsSkipped() {
+        assertThat(avoidsAfterASecondOf(0, 8)).isFalse();
+
+        load.update(List.of("  CPU0  CPU3", " 36:  0  PCI-MSI 1-edge  virtio1-req.0"), 1_200_000_000);
+        load.update(List.of("  CPU0  CPU3", " 36:  0"), 1_400_000_000);
+
+        assertThat(avoidsAfterASecondOf(20_000, 8)).isTrue();
+    }
+
+    @Test
     void aSmallMachineKeepsAllItsCores() {
         assertThat(avoidsAfterASecondOf(0, 4)).isFalse();
         assertThat(avoidsAfterASecondOf(20_000, 4)).isFalse();

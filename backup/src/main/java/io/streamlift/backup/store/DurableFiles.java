@@ -61,6 +61,10 @@ public final class DurableFiles {
                 .toArray();
         Path draft = file.resolveSibling(new String(name, 0, name.length) + "."
                 + UUID.randomUUID().toString().substring(0, 8) + ".draft");
+        if (!mayReplace) {
+            // An export may be large, and no later run knows the name of its draft.
+            draft.toFile().deleteOnExit();
+        }
         try {
             try (FileChannel channel =
                     FileChannel.open(draft, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
@@ -73,7 +77,15 @@ public final class DurableFiles {
                 requireAbsent(file);
             }
             Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-            flushParentOf(file);
+            try {
+                flushParentOf(file);
+            } catch (IOException e) {
+                if (!mayReplace) {
+                    // It would stand in the way of the next attempt.
+                    Files.delete(file);
+                }
+                throw e;
+            }
         } finally {
             Files.deleteIfExists(draft);
         }
@@ -87,9 +99,14 @@ public final class DurableFiles {
         }
     }
 
-    private static void flushParentOf(Path path) throws IOException {
+    /** Some network file systems have no such flush, and say so with EINVAL. As PostgreSQL does, this takes that for success. */
+    static void flushParentOf(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(parentOf(path), StandardOpenOption.READ)) {
             channel.force(true);
+        } catch (IOException e) {
+            if (!"Invalid argument".equals(e.getMessage())) {
+                throw new IOException("the flush of the directory " + parentOf(path) + " failed: " + e, e);
+            }
         }
     }
 

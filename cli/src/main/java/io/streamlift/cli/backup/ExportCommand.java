@@ -15,6 +15,8 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,7 +32,7 @@ import picocli.CommandLine.Parameters;
 public final class ExportCommand implements Callable<Integer> {
     private static final int BUFFER_BYTES = 256 << 10;
 
-    @Parameters(paramLabel = "FILE", description = "A new file, or - for standard output.")
+    @Parameters(paramLabel = "FILE", description = "A new file, a pipe, or - for standard output.")
     Path file;
 
     @Option(names = "--prefix", paramLabel = "TEXT", description = "Streams whose names begin with this. Default: all.")
@@ -44,14 +46,20 @@ public final class ExportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        boolean piped = file.toString().equals("-");
+        boolean piped = isStandardOutput()
+                || (Files.exists(file)
+                        && Files.readAttributes(file, BasicFileAttributes.class).isOther());
         if (!piped && Files.exists(file)) {
-            throw new IllegalArgumentException(file + " exists already");
+            throw new IllegalArgumentException(file + " exists already; give a new file, or - for standard output");
         }
         try (ProgressReport report = new ProgressReport(output)) {
             bulk.run((client, pacer) -> export(client, piped, pacer, report.progress()));
             return piped ? report.exitCode() : report.finish("Exported");
         }
+    }
+
+    private boolean isStandardOutput() {
+        return file.toString().equals("-");
     }
 
     private void export(StreamliftClient client, boolean piped, Pacer pacer, Progress progress) {
@@ -63,8 +71,11 @@ public final class ExportCommand implements Callable<Integer> {
                 (stream, event, storedMillis) -> write(EventLine.write(stream, event, storedMillis), out));
         try {
             if (piped) {
-                try (OutputStream out =
-                        new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES)) {
+                try (OutputStream out = new BufferedOutputStream(
+                        isStandardOutput()
+                                ? new FileOutputStream(FileDescriptor.out)
+                                : Files.newOutputStream(file, StandardOpenOption.WRITE),
+                        BUFFER_BYTES)) {
                     lines.writeTo(out);
                 }
             } else {

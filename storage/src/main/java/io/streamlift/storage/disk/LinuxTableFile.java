@@ -7,6 +7,9 @@ import io.streamlift.storage.file.OpenFile;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -28,11 +31,10 @@ final class LinuxTableFile implements OpenFile {
     /** Each thread's {@code iovec}, followed by the buffer that it describes. */
     private static final int VECTOR_BYTES = 2 * Long.BYTES;
 
-    private static final ThreadLocal<MemorySegment> BUFFERS = ThreadLocal.withInitial(() -> {
-        MemorySegment buffer = Arena.ofAuto().allocate(VECTOR_BYTES + PIECE_BYTES, Long.BYTES);
-        buffer.set(JAVA_LONG, 0, buffer.address() + VECTOR_BYTES);
-        return buffer;
-    });
+    private static final ThreadLocal<MemorySegment> BUFFERS = ThreadLocal.withInitial(LinuxTableFile::newBuffer);
+
+    /** Virtual threads borrow theirs, since a salvage starts one for each stream and only a collection frees a buffer. */
+    private static final Queue<MemorySegment> IDLE_BUFFERS = new ConcurrentLinkedQueue<>();
 
     private final int descriptor;
     private final long size;
@@ -119,7 +121,24 @@ final class LinuxTableFile implements OpenFile {
     }
 
     private boolean read(long offset, byte[] into, int length, boolean wait) {
-        MemorySegment buffer = BUFFERS.get();
+        if (!Thread.currentThread().isVirtual()) {
+            return readThrough(BUFFERS.get(), offset, into, length, wait);
+        }
+        MemorySegment buffer = Objects.requireNonNullElseGet(IDLE_BUFFERS.poll(), LinuxTableFile::newBuffer);
+        try {
+            return readThrough(buffer, offset, into, length, wait);
+        } finally {
+            IDLE_BUFFERS.add(buffer);
+        }
+    }
+
+    private static MemorySegment newBuffer() {
+        MemorySegment buffer = Arena.ofAuto().allocate(VECTOR_BYTES + PIECE_BYTES, Long.BYTES);
+        buffer.set(JAVA_LONG, 0, buffer.address() + VECTOR_BYTES);
+        return buffer;
+    }
+
+    private boolean readThrough(MemorySegment buffer, long offset, byte[] into, int length, boolean wait) {
         for (int done = 0; done < length; ) {
             buffer.set(JAVA_LONG, Long.BYTES, Math.min(PIECE_BYTES, length - done));
             int read = (int) Linux.read(descriptor, buffer, offset + done, wait);

@@ -21,6 +21,7 @@ import io.streamlift.protocol.stream.StreamName;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -84,11 +85,31 @@ class ExportImportTest {
         assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
                 .isZero();
 
-        cluster.cli("export " + pipe + " --prefix linked/").failedSaying("exists already");
+        Process reader = new ProcessBuilder("timeout", "60", "cat", pipe.toString()).start();
+
+        cluster.cli("export " + pipe + " --prefix linked/").succeeded();
         cluster.cli("export " + link + " --prefix linked/").succeeded();
 
+        assertThat(reader.inputReader().readAllLines()).hasSize(3);
+        assertThat(Files.readAttributes(pipe, BasicFileAttributes.class).isOther())
+                .isTrue();
         assertThat(link).isSymbolicLink();
         assertThat(Files.readAllLines(dir.resolve(longName))).hasSize(3);
+    }
+
+    @Test
+    void anExportThatIsStoppedLeavesNoDraft() throws Exception {
+        fill(cluster, "stopped/1", 2_000, 10_000);
+        String line = "export " + dir.resolve("file") + " --prefix stopped/ --cap 1 --dir " + cluster.local.dir();
+        Process export = Cli.java("io.streamlift.cli.Main", line.split(" ", -1)).start();
+        try {
+            TestCluster.eventually("it has a draft", () -> dir.toFile().list().length > 0);
+        } finally {
+            export.destroy();
+            export.waitFor();
+        }
+
+        assertThat(dir).isEmptyDirectory();
     }
 
     @Test
