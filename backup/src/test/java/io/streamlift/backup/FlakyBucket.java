@@ -73,12 +73,6 @@ final class FlakyBucket implements Bucket {
     }
 
     @Override
-    public Optional<Entry> head(String key) throws IOException {
-        begin("head " + key);
-        return Optional.ofNullable(server.objects.get(key)).map(bytes -> new Entry(key, bytes.length, 1));
-    }
-
-    @Override
     public byte[] get(String key) throws IOException {
         begin("get " + key);
         server.gets.incrementAndGet();

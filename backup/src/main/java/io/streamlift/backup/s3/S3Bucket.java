@@ -15,9 +15,10 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.Md5Utils;
@@ -50,38 +51,27 @@ public final class S3Bucket implements Bucket {
     @Override
     public List<Entry> list(String prefix, boolean shallow) throws IOException {
         String whole = address.prefix() + prefix;
-        return call(() -> {
-            List<Entry> entries = new ArrayList<>();
-            for (var page : client.listObjectsV2Paginator(
-                    list -> list.bucket(address.bucket()).prefix(whole).delimiter(shallow ? "/" : null))) {
-                if (page.name() == null) {
-                    throw SdkException.create(
-                            "its answer is not that of an S3 server; is this the address of a console?", null);
-                }
-                page.contents()
-                        .forEach(object -> entries.add(new Entry(
-                                object.key().substring(whole.length()), object.size(), endOf(object.lastModified()))));
-                page.commonPrefixes()
-                        .forEach(folder -> entries.add(new Entry(
-                                folder.prefix()
-                                        .substring(
-                                                whole.length(), folder.prefix().length() - 1),
-                                0,
-                                0)));
-            }
-            return entries;
-        });
-    }
-
-    @Override
-    public Optional<Entry> head(String key) throws IOException {
-        try {
-            var object = call(() ->
-                    client.headObject(head -> head.bucket(address.bucket()).key(address.prefix() + key)));
-            return Optional.of(new Entry(key, object.contentLength(), endOf(object.lastModified())));
-        } catch (NoSuchFileException missing) {
-            return Optional.empty();
-        }
+        List<Entry> entries = new ArrayList<>();
+        String token = null;
+        do {
+            ListObjectsV2Request request = ListObjectsV2Request.builder()
+                    .bucket(address.bucket())
+                    .prefix(whole)
+                    .delimiter(shallow ? "/" : null)
+                    .continuationToken(token)
+                    .build();
+            ListObjectsV2Response page = call(() -> listPage(request));
+            page.contents()
+                    .forEach(object -> entries.add(new Entry(
+                            object.key().substring(whole.length()), object.size(), endOf(object.lastModified()))));
+            page.commonPrefixes()
+                    .forEach(folder -> entries.add(
+                            new Entry(folder.prefix().substring(whole.length()).replaceFirst("/$", ""), 0, 0)));
+            token = Boolean.TRUE.equals(page.isTruncated())
+                    ? Objects.requireNonNull(page.nextContinuationToken(), "the server lacks ListObjectsV2")
+                    : null;
+        } while (token != null);
+        return entries;
     }
 
     @Override
@@ -120,10 +110,24 @@ public final class S3Bucket implements Bucket {
         client.close();
     }
 
+    private ListObjectsV2Response listPage(ListObjectsV2Request request) {
+        ListObjectsV2Response page = client.listObjectsV2(request);
+        if (page.name() == null) {
+            throw new IllegalStateException(
+                    "its answer is not that of an S3 server; is this the address of a console?");
+        }
+        return page;
+    }
+
+    /** The JDK takes an answer that is cut off in its headers for one with no body. */
     private byte[] download(String key, @Nullable String range) {
-        return client.getObjectAsBytes(get ->
-                        get.bucket(address.bucket()).key(address.prefix() + key).range(range))
-                .asByteArrayUnsafe();
+        var answer = client.getObjectAsBytes(
+                get -> get.bucket(address.bucket()).key(address.prefix() + key).range(range));
+        byte[] bytes = answer.asByteArrayUnsafe();
+        if (bytes.length < Objects.requireNonNullElse(answer.response().contentLength(), 1L)) {
+            throw new IllegalStateException("its answer was cut off");
+        }
+        return bytes;
     }
 
     /** The digest has the server refuse bytes that were damaged on their way. */
@@ -157,12 +161,12 @@ public final class S3Bucket implements Bucket {
     private <T> T call(Supplier<T> request) throws IOException {
         room.acquireUninterruptibly();
         try {
-            return request.get();
+            return Retries.of(request);
         } catch (NoSuchKeyException e) {
             throw new NoSuchFileException(e.getMessage());
         } catch (S3Exception e) {
             throw new IOException(explain(e), e);
-        } catch (SdkException e) {
+        } catch (RuntimeException e) {
             throw new IOException("the request to " + access.endpoint() + " failed: " + e.getMessage(), e);
         } finally {
             room.release();

@@ -3,7 +3,6 @@ package io.streamlift.backup.store;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * The objects under one path of a bucket. Each call retries by itself, and throws {@link IOException} once it has given up. Any write may
@@ -18,8 +17,6 @@ public interface Bucket extends AutoCloseable {
      * @param shallow whether all that lies beyond a further slash is given as one folder
      */
     List<BackupStore.Entry> list(String prefix, boolean shallow) throws IOException;
-
-    Optional<BackupStore.Entry> head(String key) throws IOException;
 
     /** Throws {@link NoSuchFileException} if the server says that there is no such object. */
     byte[] get(String key) throws IOException;

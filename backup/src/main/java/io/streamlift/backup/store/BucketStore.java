@@ -57,9 +57,12 @@ public final class BucketStore implements BackupStore {
         }
     }
 
+    /** It lists, since the answer to a HEAD tells neither a missing bucket from a missing object, nor whether it was cut off. */
     @Override
     public Optional<Entry> find(String key) throws IOException {
-        return reach(key, () -> bucket.head(key));
+        return reach(key, () -> bucket.list(key, true)).stream()
+                .filter(entry -> entry.name().isEmpty())
+                .findFirst();
     }
 
     @Override

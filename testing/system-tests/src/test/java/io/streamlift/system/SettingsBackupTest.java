@@ -99,6 +99,7 @@ class SettingsBackupTest {
             assertThat(used.blocking.list("")).isEmpty();
             assertThat(used.status().graceMillis()).isEqualTo(10_000);
             assertThat(defaultsOf(used)).extracting(RetentionDefault::maxCount).containsExactly(99L, 0L);
+            fill(used, "chat/1", 1, 10);
             read(used, own.getLast()).succeeded();
             read(used, app).failedSaying("the token is wrong");
         }

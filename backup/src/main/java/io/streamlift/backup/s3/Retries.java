@@ -1,0 +1,48 @@
+package io.streamlift.backup.s3;
+
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** Repeats a request until the server has clearly taken or refused it. The SDK's own retries miss an answer that is cut off in its XML. */
+final class Retries {
+    /** With these, a call outlasts an outage of about half a minute. */
+    private static final int MAX_ATTEMPTS = 12;
+
+    private static final long FIRST_PAUSE_MILLIS = 100;
+    private static final long MAX_PAUSE_MILLIS = 10_000;
+
+    /** Amazon answers 409 to one of two conditional puts that meet. */
+    private static final List<Integer> PASSING_STATUSES = List.of(408, 409, 429, 500, 502, 503, 504);
+
+    private static final List<String> PASSING_CODES = List.of("RequestTimeout", "BadDigest", "IncompleteBody");
+
+    private Retries() {}
+
+    /** Throws what the last attempt threw. */
+    static <T> T of(Supplier<T> request) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return request.get();
+            } catch (RuntimeException e) {
+                if (attempt == MAX_ATTEMPTS || isRefusal(e)) {
+                    throw e;
+                }
+            }
+            long longest =
+                    TimeUnit.MILLISECONDS.toNanos(Math.min(MAX_PAUSE_MILLIS, FIRST_PAUSE_MILLIS << (attempt - 1)));
+            LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(longest / 2, longest));
+        }
+    }
+
+    /** An answer with no code has been cut off, or is a proxy's. */
+    private static boolean isRefusal(RuntimeException failure) {
+        return failure instanceof S3Exception answer
+                && answer.awsErrorDetails().errorCode() != null
+                && !PASSING_STATUSES.contains(answer.statusCode())
+                && !PASSING_CODES.contains(answer.awsErrorDetails().errorCode());
+    }
+}
