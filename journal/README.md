@@ -18,6 +18,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [How copied history reaches the disk](catch-up-path.md), and [its own channel](history-channel.md)
 - [Targets that are up but of no use](bad-targets.md)
 - [Deleting and retention](deleting.md)
+- [Erasing single events](erasing.md)
 - [Making a delayed deletion harmless](conditions-over-http.md)
 - [Getting streams back from a disk that was set aside](salvage.md)
 - [What a forced recovery leaves behind](recovering-streams.md)
@@ -92,6 +93,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [The Kubernetes manifests](kubernetes.md)
 - [Routine care: drains, native libraries and small traps](routine-care.md)
 - [Tails that may not create their stream](waiting-tails.md)
+- [Checked positions](checked-positions.md)
 - [Serving stock KurrentDB clients](grpc.md)
 - [Setting metadata and its limits in one step](metadata-in-the-registry.md)
 - [Many tails on one connection](many-tails.md)

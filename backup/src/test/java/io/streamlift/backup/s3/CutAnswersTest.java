@@ -28,7 +28,7 @@ class CutAnswersTest {
 
     @BeforeEach
     void start() throws IOException {
-        server = new ServerSocket(0, 8, InetAddress.getByName("127.0.0.1"));
+        server = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
         Thread.startVirtualThread(this::serve);
         URI endpoint = URI.create("http://127.0.0.1:" + server.getLocalPort());
         store = S3Bucket.storeAt(S3Address.parse("s3://backups"), new S3Access(endpoint, "here", "id", "secret", null));

@@ -19,7 +19,10 @@ final class Admission {
     /** A new condition takes a new verdict, and {@link Appends} fails the static checks until it answers that. */
     enum Verdict {
         ADMITTED,
+        RESTORE_UNFINISHED,
         WRONG_POSITION,
+        CANNOT_ERASE_YET,
+        ERASES_NO_EVENT,
         MAY_REPEAT_UNRESTORED,
         LEADER_DISK_FULL,
         QUORUM_DISKS_FULL,
@@ -30,8 +33,18 @@ final class Admission {
 
     /** Judges an append to a log that ends there. It changes nothing, since one append may be judged twice. */
     static Verdict judge(LeaderContext shard, StreamRecord record, long end, Request.Append append) {
+        // Before the position, since the end of half a stream is no answer to a writer's condition.
+        if (record.recovery().isUnfinishedAt(end) && !append.isImport() && shard.membership.hasFourthVersion()) {
+            return Verdict.RESTORE_UNFINISHED;
+        }
         if (!Request.isAsExpected(append.expected(), record.retention(), end)) {
             return Verdict.WRONG_POSITION;
+        }
+        if (append.events().hasMarks() && !shard.membership.hasFourthVersion()) {
+            return Verdict.CANNOT_ERASE_YET;
+        }
+        if (append.isErasure() && !ErasureRule.allows(append, record.retention(), end)) {
+            return Verdict.ERASES_NO_EVENT;
         }
         // An append that names the end as its position cannot have been stored before it.
         if (append.expected() != end && RetryDetector.mayRepeatUnrestored(shard.dedup, record, append.events())) {

@@ -6,7 +6,9 @@ import io.streamlift.client.AppendResult;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.gateway.access.Caller;
 import io.streamlift.gateway.sharing.TailStart;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.access.Right;
+import io.streamlift.protocol.stream.Erasure;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.time.Duration;
 import java.time.Instant;
@@ -20,6 +22,7 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
     private static final Duration DEADLINE = Duration.ofMillis(1_800);
 
     private static final String FROM_TIME = "from_time";
+    private static final String POSITIONS = "positions";
     private static final int DEFAULT_LIMIT = 1_000;
 
     CompletableFuture<Reply> append(String stream) {
@@ -46,6 +49,27 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
                 });
     }
 
+    CompletableFuture<Reply> erase(String stream) {
+        caller.require(Right.ERASE, stream);
+        List<Long> positions = Json.parse(request.body(), StreamRoutes::positionsIn);
+        return request.requester()
+                .forAppend(client, DEADLINE)
+                .erase(stream, positions)
+                .thenApply(position -> Reply.json(out -> out.writeNumberProperty("position", position)));
+    }
+
+    private static List<Long> positionsIn(JsonInput in) {
+        List<Long> positions = List.of();
+        in.beginObject("the body");
+        for (String field = in.nextField(); field != null; field = in.nextField()) {
+            if (!field.equals(POSITIONS)) {
+                throw in.unknownField();
+            }
+            positions = in.list(Erasure.MAX_POSITIONS, item -> item.number(POSITIONS, 0, Limits.MAX_POSITION));
+        }
+        return positions;
+    }
+
     CompletableFuture<Reply> read(String stream) {
         caller.require(Right.READ, stream);
         boolean backward = switch (request.parameter("direction")) {
@@ -59,6 +83,9 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
         }
         if (request.header("accept").contains(SseText.CONTENT_TYPE)) {
             return tail(stream, backward);
+        }
+        if (!request.parameter(EventId.PARAMETER).isEmpty()) {
+            throw ApiException.malformed("only a tail takes " + EventId.PARAMETER);
         }
         long from = from(backward ? StreamliftClient.END : 0);
         if (from == StreamliftClient.END && !backward) {
@@ -137,15 +164,16 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
         }
         long from = from(0);
         Instant time = fromTime();
+        EventId ids = EventId.askedFor(request);
         String lastSeen = request.header("last-event-id");
         boolean create = caller.may(Right.APPEND, stream) && !SiteCheck.isFromAnUnknownPage(request);
         if (!lastSeen.isEmpty()) {
-            TailStart start = EventId.parse("Last-Event-ID", lastSeen).next();
-            return completedFuture(new Reply.Tail(client, caller, stream, start, false, create));
+            TailStart start = EventId.after("Last-Event-ID", lastSeen);
+            return completedFuture(new Reply.Tail(client, caller, stream, start, false, create, ids));
         }
         boolean tellsStart = time != null || from == StreamliftClient.END;
         return (time == null ? completedFuture(TailStart.at(from)) : startAt(stream, time))
-                .thenApply(start -> new Reply.Tail(client, caller, stream, start, tellsStart, create));
+                .thenApply(start -> new Reply.Tail(client, caller, stream, start, tellsStart, create, ids));
     }
 
     private CompletableFuture<TailStart> startAt(String stream, Instant time) {

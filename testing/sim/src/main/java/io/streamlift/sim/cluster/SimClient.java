@@ -1,5 +1,6 @@
 package io.streamlift.sim.cluster;
 
+import io.streamlift.client.Checkpoint;
 import io.streamlift.client.core.ClientCore;
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.client.core.Tail;
@@ -88,7 +89,7 @@ public final class SimClient {
     public void append(SimStream stream, Append append, Consumer<Outcome> done) {
         StreamHistory history = stream.history();
         Keeping.Outset outset = history.keeping().outset();
-        EventBlock events = EventBlock.of(append.events());
+        EventBlock events = append.encode();
         history.called(append);
         call(
                 stream,
@@ -105,6 +106,14 @@ public final class SimClient {
                             history.keeping().requireAlive(outset);
                             history.conflicted(append, outset.end(), conflict.nextPosition());
                             done.accept(Outcome.CONFLICT);
+                        }
+                        case Response.Failure failure
+                        when append.isErasure()
+                                && (failure.code() == ErrorCode.INVALID
+                                        || failure.code() == ErrorCode.NO_SUCH_STREAM) -> {
+                            history.erasing().refused(append, outset.end());
+                            history.refused(append);
+                            done.accept(Outcome.REFUSED);
                         }
                         default -> {
                             ErrorCode code = requireExcusable(stream, response);
@@ -197,9 +206,23 @@ public final class SimClient {
 
     /** The same, for a subscriber that has stored a position with the epoch of the stream's last recovery. */
     public List<Response> resume(SimStream stream, long from, int recoveryEpoch) {
+        return resume(stream, new Checkpoint(from, recoveryEpoch, null));
+    }
+
+    /** The same, for one that has stored a checkpoint. */
+    public List<Response> resume(SimStream stream, Checkpoint checkpoint) {
         List<Response> heard = new ArrayList<>();
-        execute(() ->
-                core.subscribe(stream.name(), from, true, recoveryEpoch, false, 0, 1 << 20, timeoutMillis, heard::add));
+        execute(() -> core.subscribe(
+                stream.name(),
+                checkpoint.nextPosition(),
+                true,
+                checkpoint.recoveryEpoch(),
+                checkpoint.lastEvent(),
+                false,
+                0,
+                1 << 20,
+                timeoutMillis,
+                heard::add));
         return heard;
     }
 
