@@ -29,6 +29,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Rolling upgrades](rolling-upgrades.md)
 - [Taking old releases out of the live code](old-releases.md)
 - [Backup and restore](backup.md)
+- [Backups in a bucket](backups-in-buckets.md)
 
 ## Speed
 
