@@ -17,10 +17,12 @@ import java.util.Set;
  * they share, and only those that differ are left needing a round of their own.
  */
 public final class RejoinCheck {
+    private final Shards shards;
     private final ShardContext home;
     private final Comparison comparison;
 
     public RejoinCheck(Shards shards, NodeList peers) {
+        this.shards = shards;
         home = shards.home();
         comparison = new Comparison(shards, peers, new Comparison.Listener() {
             @Override
@@ -44,12 +46,14 @@ public final class RejoinCheck {
     }
 
     public void tick() {
-        comparison.tick(
-                peer -> home.membership.view().isRetired(peer) || home.membership.disk() == DiskStanding.VOUCHED);
+        comparison.tick(peer -> home.membership.view().isRetired(peer)
+                || home.membership.disk() == DiskStanding.RELEASED
+                || home.membership.isProvenByVouch());
         home.stats.set(Stat.PEERS_TO_COMPARE, comparison.peersLeft());
     }
 
     public void take(int peer, PeerMessage.Compared answer) {
+        shards.tell(shard -> shard.exclusions().heardFrom(peer));
         comparison.take(peer, answer);
     }
 }

@@ -7,7 +7,10 @@ import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
+import io.streamlift.registry.table.OwedTestimony;
 import io.streamlift.registry.table.Tables;
+import io.streamlift.registry.table.UnverifiedDisk;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +36,16 @@ public final class RetiredDisks {
 
     public RegistryReply witnessedPosition(int id) {
         NodeEntry node = nodeWith(id);
-        return isTestimonyDue(node) ? TESTIMONY_IS_DUE : new RegistryReply.WitnessedPosition(node.witnessedPosition);
+        return isTestimonyDue(node) ? TESTIMONY_IS_DUE : new RegistryReply.WitnessedPosition(furthestHeard(node));
+    }
+
+    /** Testimony that came after a start is kept apart from what the node has reported, since it is held against the disk of that start. */
+    private static long furthestHeard(NodeEntry node) {
+        return Stream.concat(
+                        Stream.ofNullable(node.disk.unverified),
+                        node.disk.owed.stream().map(OwedTestimony::disk))
+                .mapToLong(UnverifiedDisk::testifiedPosition)
+                .reduce(node.witnessedPosition, Math::max);
     }
 
     public RegistryReply lastWord(int id) {

@@ -97,6 +97,13 @@ final class ClusterReports {
         return new Unreachable(new Availability(nodes, tables.census).countUnreachable(tables.census));
     }
 
+    /** A retired node's files are counted by the node that has its directory now, if any. */
+    RegistryReply countSavedCopies() {
+        return new RegistryReply.SavedCopies(nodes.all().stream()
+                .map(node -> node.isRetired() ? 0 : node.health.savedCopies())
+                .toList());
+    }
+
     RegistryReply requireReady(int node) {
         Rejection.require(nodes.exists(node) && nodes.isUp(node), "the node is not up");
         Availability availability = new Availability(nodes, tables.census);
@@ -187,6 +194,13 @@ final class ClusterReports {
                 quorum.majority(nodes::isUp)
                         && ((quorum.size() > 1 && !quorum.all(id -> nodes.isUsableIn(quorum, id)))
                                 || shape.owedFactor() != 0
+                                || quorum.count(id -> nodes.isUp(id)
+                                                && nodes.get(id)
+                                                                .health
+                                                                .relayed()
+                                                                .count(quorum::contains)
+                                                        > 0)
+                                        > 0
                                 || zones.isCrowded(shape))
                         && !nodes.needsRecovery(quorum);
             case WAITING -> availability.mayWait(shape);

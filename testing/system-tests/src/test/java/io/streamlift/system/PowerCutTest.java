@@ -79,7 +79,7 @@ class PowerCutTest {
                     .contains("registry-1, registry-2", "node-1, node-2");
 
             load.awaitProgress();
-            assertThat(cluster.status().streamsByFactor()).startsWith(6L, 0L, 6L);
+            assertThat(cluster.status().streamsByFactor()).startsWith(6L, 6L, 0L);
             requireALaterRebootToWait(cluster);
             requireAVouchThroughANode(cluster);
             load.awaitProgress();

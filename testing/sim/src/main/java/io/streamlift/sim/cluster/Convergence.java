@@ -48,6 +48,7 @@ final class Convergence {
                         .or(this::unrest)
                         .or(this::unfinishedWork));
         cluster.world().note("checker", "the cluster is at rest");
+        cluster.exclusions().requireLostEventsKept();
         excuses.clusterIsAtRest();
         List<SimStream> streams = cluster.streams().stream()
                 .filter(stream -> stream.record().exists())

@@ -141,6 +141,7 @@ final class Durability {
                 .forEach(node -> requireWholeAppends(stream, node, autopsy(node, autopsies)));
         cluster.count("durability_checks");
         if (!quorum.majority(holders::contains)
+                && (holders.isEmpty() || !awaitsFirstMark(stream, autopsies))
                 && stream.history().isChecked(position)
                 && !stream.history().keeping().mayBeGoneBelow(position + 1, 0)) {
             throw new Violation(
@@ -148,6 +149,19 @@ final class Durability {
                     "%s: event %d was shown to a client, but of the quorum %s it is durable only on %s"
                             .formatted(stream, position, quorum, holders));
         }
+    }
+
+    /** After an exclusion, every member that stayed is needed until a majority has a mark of that epoch, so one holder is enough. */
+    private boolean awaitsFirstMark(SimStream stream, Map<Integer, Autopsy> autopsies) {
+        int epoch = cluster.exclusions().lastEpochOf(stream);
+        return epoch > 0
+                && !stream.record()
+                        .quorum()
+                        .majority(node -> autopsy(node, autopsies)
+                                        .last(stream.name())
+                                        .ballot()
+                                        .epoch()
+                                >= epoch);
     }
 
     private static void requireAgreement(SimStream stream, int node, Autopsy disk) {
