@@ -59,6 +59,9 @@ public interface NodeStorage {
     /** Moves everything out of the way, deleting nothing, and leaves a blank directory. */
     void setAside();
 
+    /** How many directories that has left, and the operator has yet to delete. May also be called while shards run. */
+    int countSetAside();
+
     /** The most that shards have been given to {@link ShardStorage#witness} of each node. May also be called while they run. */
     List<DiskWatermark> witnessed();
 

@@ -13,6 +13,7 @@ import io.streamlift.protocol.cluster.NodeInfo;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -31,14 +32,14 @@ import picocli.CommandLine.Option;
         exitCodeListHeading = "%nExit codes:%n",
         exitCodeList = {
             "0:every node is on time or, with --now, has finished",
-            "1:some node is late, or does not answer"
+            "1:some node is late, does not answer, or keeps files that only you may delete"
         },
         footer = {"%nExample:", "  streamlift cluster wiped --now --dir /tmp/c"})
 final class WipedCommand implements Callable<Integer> {
     private static final Duration PATIENCE = Duration.ofSeconds(3);
     private static final Duration PAUSE = Duration.ofSeconds(1);
 
-    /** {@code wipedBefore} is null if that is not known of every node. */
+    /** {@code wipedBefore} is null unless it holds for every file of every node. */
     record Report(@Nullable String wipedBefore, List<NodeReport> nodes) {}
 
     record NodeReport(
@@ -46,7 +47,8 @@ final class WipedCommand implements Callable<Integer> {
             @Nullable String wipedBefore,
             @Nullable Long withinSeconds,
             boolean late,
-            String note) {}
+            String note,
+            List<String> unwiped) {}
 
     /** {@code wipedBefore} goes by this machine's clock, so the nodes' clocks need not agree with it. */
     private record Answer(
@@ -54,7 +56,8 @@ final class WipedCommand implements Callable<Integer> {
             @Nullable Instant wipedBefore,
             @Nullable Long withinMillis,
             boolean late,
-            String note) {}
+            String note,
+            List<String> unwiped) {}
 
     // Ends in minutes what would take up to --wipe-within. Off, because a wipe reads every index and rewrites files.
     // Turn it on when an
@@ -95,7 +98,7 @@ final class WipedCommand implements Callable<Integer> {
                 answers = askAll(client, begunNanos);
             }
             print(answers);
-            return isAnyLate(answers) ? 1 : 0;
+            return (isAnyLate(answers) || !unwipedIn(answers).isEmpty()) ? 1 : 0;
         }
     }
 
@@ -107,7 +110,7 @@ final class WipedCommand implements Callable<Integer> {
                 .map(node -> client.askWiped(node.id(), maxAgeMillis)
                         .handle((wiped, failure) -> failure == null
                                 ? answerOf(node, wiped, asked, maxAgeMillis)
-                                : new Answer(node, null, null, true, problemOf(failure))))
+                                : new Answer(node, null, null, true, problemOf(failure), List.of())))
                 .toList();
         return answers.stream().map(BlockingClient::await).toList();
     }
@@ -119,7 +122,19 @@ final class WipedCommand implements Callable<Integer> {
                 never ? null : asked.minusMillis(wiped.ageMillis()),
                 wiped.withinMillis(),
                 wiped.ageMillis() > Math.min(maxAgeMillis, wiped.withinMillis()),
-                never && wiped.progress().isEmpty() ? "it has yet to make its first wipe" : wiped.progress());
+                never && wiped.progress().isEmpty() ? "it has yet to make its first wipe" : wiped.progress(),
+                unwipedOf(wiped));
+    }
+
+    private static List<String> unwipedOf(Response.Wiped wiped) {
+        List<String> places = new ArrayList<>();
+        if (wiped.savedCopies() > 0) {
+            places.add("saved-copies/");
+        }
+        if (wiped.setAside() > 0) {
+            places.add("set-aside-*/");
+        }
+        return places;
     }
 
     private static String problemOf(Throwable failure) {
@@ -136,16 +151,18 @@ final class WipedCommand implements Callable<Integer> {
                         .map(Answer::wipedBefore)
                         .min(Comparator.naturalOrder())
                         .orElse(null);
+        String unwiped = unwipedIn(answers);
         List<NodeReport> nodes = answers.stream()
                 .map(answer -> new NodeReport(
                         answer.node().name(),
                         textOf(answer.wipedBefore()),
                         answer.withinMillis() == null ? null : answer.withinMillis() / 1000,
                         answer.late(),
-                        answer.note()))
+                        answer.note(),
+                        answer.unwiped()))
                 .toList();
         output.print(
-                new Report(textOf(earliest), nodes),
+                new Report(unwiped.isEmpty() ? textOf(earliest) : null, nodes),
                 Output.table(
                                 "NAME,WIPED BEFORE,WITHIN,STATE,NOTE",
                                 nodes,
@@ -158,7 +175,18 @@ final class WipedCommand implements Callable<Integer> {
                         + (earliest == null
                                 ? "\n\nNo time holds for the whole cluster until every node has one."
                                 : "\n\nAll that was erased, truncated or deleted before " + textOf(earliest)
-                                        + " has left every node's files."));
+                                        + " has left every node's own files.")
+                        + (unwiped.isEmpty()
+                                ? ""
+                                : "\nIt may still be in " + unwiped
+                                        + ". No wipe touches those, so delete them once you have no use for them."));
+    }
+
+    private static String unwipedIn(List<Answer> answers) {
+        return answers.stream()
+                .flatMap(answer -> answer.unwiped().stream()
+                        .map(place -> place + " of " + answer.node().name()))
+                .collect(Collectors.joining(", "));
     }
 
     private static @Nullable String textOf(@Nullable Instant time) {

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * </pre>
  *
  * A round that waits too long at either of the first two steps goes on without them, so one stuck stream keeps no other's bytes on the disk.
- * It is then not complete. Rounds begin after a third of the time that is allowed, which leaves two thirds for a round and its repeats.
+ * It is then not complete. Rounds begin after a sixth to a third of the time that is allowed, which leaves two thirds for a round and its repeats.
  */
 final class Wiper {
     private static final Logger LOG = LoggerFactory.getLogger(Wiper.class);
@@ -41,10 +41,14 @@ final class Wiper {
     private static final long ASK_AGAIN_MILLIS = 2_000;
     static final long PATIENCE_MILLIS = 120_000;
 
-    /** The longest rest after a start, and the shortest between two rounds that an operator asks for. */
+    /** A node rests for up to twice this after a start. */
     private static final long START_REST_MILLIS = 600_000;
 
+    /** Between two rounds that an operator asks for. */
     private static final long LEAST_REST_MILLIS = 10_000;
+
+    /** The fractions of its multiples lie far apart, however many are taken. */
+    private static final double GOLDEN_RATIO = 1.618033988749895;
 
     /** A running replica has freed a deleted event by then. It waits four minutes at most for the id, and then for the next scan of its streams. */
     private static final long UNFREED_MILLIS = 900_000;
@@ -55,6 +59,10 @@ final class Wiper {
     private final ShardContext home;
     private final NodeStorage storage;
     private final long withinMillis;
+
+    /** It differs from node to node, so that nodes which start together do not load their disks together. */
+    private final long periodMillis;
+
     private final BooleanSupplier stopped;
 
     // These go by the monotonic clock.
@@ -78,7 +86,9 @@ final class Wiper {
         this.withinMillis = withinMillis;
         this.stopped = stopped;
         startedMillis = home.nowMillis();
-        restUntilMillis = startedMillis + Math.min(START_REST_MILLIS, withinMillis / 12);
+        double spread = 1 + (home.self() * GOLDEN_RATIO) % 1;
+        periodMillis = (long) (spread * withinMillis / 6);
+        restUntilMillis = startedMillis + (long) (spread * Math.min(START_REST_MILLIS, withinMillis / 12));
         long savedMillis = storage.wipedBeforeMillis();
         long ageMillis = home.host.wallMillis() - savedMillis;
         // A directory holds nothing before its first boot. A time that is yet to come shows only that a clock was
@@ -92,7 +102,7 @@ final class Wiper {
         noteDeletedCopies();
         long known = coveredMillis == NEVER ? home.nowMillis() - startedMillis : ageMillis();
         home.stats.set(Stat.WIPE_OVERDUE_SECONDS, Math.max(0, known - withinMillis) / 1000);
-        if (beganMillis == NEVER && ageMillis() >= withinMillis / 3 && home.nowMillis() >= restUntilMillis) {
+        if (beganMillis == NEVER && ageMillis() >= periodMillis && home.nowMillis() >= restUntilMillis) {
             begin();
         }
     }
@@ -104,7 +114,13 @@ final class Wiper {
                 && home.nowMillis() >= endedMillis + LEAST_REST_MILLIS) {
             begin();
         }
-        return new Response.Wiped(question.id(), ageMillis(), withinMillis, obstacle == null ? progress : obstacle);
+        return new Response.Wiped(
+                question.id(),
+                ageMillis(),
+                withinMillis,
+                obstacle == null ? progress : obstacle,
+                home.host.savedCopies().count(),
+                storage.countSetAside());
     }
 
     private long ageMillis() {
@@ -142,7 +158,7 @@ final class Wiper {
     private static @Nullable String lacking(ClusterStatus.NodeStatus own) {
         if (own.info().state() != NodeInfo.State.UP
                 || (own.readiness() != Readiness.READY && own.readiness() != Readiness.BACKLOGGED)) {
-            return "it may have missed changes, since it is not ready; see `streamlift cluster status`";
+            return "it may have missed changes, since it is not ready; see `streamlift node list`";
         }
         return own.toDrop() == 0 ? null : "it has yet to drop " + own.toDrop() + " copies of streams that have moved";
     }

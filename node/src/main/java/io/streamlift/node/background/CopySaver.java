@@ -8,6 +8,7 @@ import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.registry.Exclusion;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -102,8 +103,9 @@ final class CopySaver {
                         }
                         boolean isLast = run.endPosition() >= last.position();
                         events += run.events().count();
-                        var part =
-                                new SavedCopies.Part(name, run.firstPosition(), run.events(), position == from, isLast);
+                        // P11: an erasure that this copy does not know to be committed may have been answered too.
+                        EventBlock masked = replica.log().erasures().mask(run).events();
+                        var part = new SavedCopies.Part(name, run.firstPosition(), masked, position == from, isLast);
                         shard.host
                                 .savedCopies()
                                 .write(

@@ -170,8 +170,10 @@ public sealed interface Response {
      * @param ageMillis all that was erased, truncated or deleted longer ago than this has left them. It is {@link #NEVER} if nothing is known
      * @param withinMillis the age that the node keeps below
      * @param progress what the wipe under way is doing, or what kept the last from being complete; otherwise empty
+     * @param savedCopies with {@code setAside}, how many files and directories it keeps for its operator. No wipe touches those
      */
-    record Wiped(long id, long ageMillis, long withinMillis, String progress) implements Response {
+    record Wiped(long id, long ageMillis, long withinMillis, String progress, int savedCopies, int setAside)
+            implements Response {
         public static final long NEVER = Long.MAX_VALUE;
     }
 

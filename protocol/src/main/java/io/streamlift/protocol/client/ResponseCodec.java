@@ -116,6 +116,8 @@ final class ResponseCodec {
             out.varint(wiped.ageMillis());
             out.varint(wiped.withinMillis());
             out.string(wiped.progress());
+            out.varint(wiped.savedCopies());
+            out.varint(wiped.setAside());
         } else if (response instanceof Response.HeldEvents held) {
             writeHead(HELD_EVENTS, response, out);
             out.bytes(held.runs());
@@ -203,7 +205,7 @@ final class ResponseCodec {
                         in.bytes(),
                         EventBlock.read(in),
                         kind == COPY_PART ? new byte[0] : in.bytes());
-            case WIPED -> new Response.Wiped(id, in.varlong(), in.varlong(), in.string());
+            case WIPED -> new Response.Wiped(id, in.varlong(), in.varlong(), in.string(), in.varint(), in.varint());
             case HELD_EVENTS -> new Response.HeldEvents(id, in.bytes());
             case RETAINED -> new Response.Retained(id, StreamRecord.read(in), in.varlong(), in.varlong(), in.bool());
             case SURVEYED ->

@@ -36,6 +36,11 @@ final class SlowVolume implements Volume {
     }
 
     @Override
+    public int countSetAside() {
+        return volume.countSetAside();
+    }
+
+    @Override
     public long usedBytes() {
         return volume.usedBytes();
     }

@@ -98,6 +98,11 @@ final class DiskVolume implements Volume, AutoCloseable {
     }
 
     @Override
+    public int countSetAside() {
+        return setAsideIn(root).size();
+    }
+
+    @Override
     public long usedBytes() {
         return usedBytes;
     }

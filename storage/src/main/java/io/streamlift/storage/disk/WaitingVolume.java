@@ -48,6 +48,11 @@ final class WaitingVolume implements Volume {
     }
 
     @Override
+    public int countSetAside() {
+        return volume.countSetAside();
+    }
+
+    @Override
     public long usedBytes() {
         return volume.usedBytes();
     }

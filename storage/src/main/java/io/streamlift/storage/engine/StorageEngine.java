@@ -199,6 +199,11 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
     }
 
     @Override
+    public int countSetAside() {
+        return volume.countSetAside();
+    }
+
+    @Override
     public long usedBytes() {
         return volume.usedBytes();
     }

@@ -12,6 +12,9 @@ public interface Volume {
     /** Moves the files, none of which is open, out of the way in one atomic step. */
     void setAside();
 
+    /** How many of the directories that were set aside are still there. */
+    int countSetAside();
+
     long usedBytes();
 
     long freeBytes();

@@ -130,6 +130,11 @@ public final class MemoryDisk implements Volume {
     }
 
     @Override
+    public int countSetAside() {
+        return setAside.size();
+    }
+
+    @Override
     public long usedBytes() {
         return folder.sizeBytes();
     }

@@ -67,6 +67,11 @@ final class ModelledDisk {
         }
 
         @Override
+        public int countSetAside() {
+            return volume.countSetAside();
+        }
+
+        @Override
         public long usedBytes() {
             return volume.usedBytes();
         }

@@ -88,6 +88,17 @@ class WipeTest {
                             .filter(StoredEvent::erased)
                             .map(StoredEvent::position))
                     .isEqualTo(some);
+
+            Files.createDirectory(away.dataDir().resolve("set-aside-1"));
+            Files.writeString(
+                    Files.createDirectories(away.dataDir().resolve("saved-copies"))
+                            .resolve("a-1.jsonl"),
+                    "{}");
+            TestCluster.eventually(
+                    "the saved copy is counted",
+                    () -> cluster.cli("cluster wiped").out().contains("saved-copies/"));
+            cluster.cli("cluster wiped")
+                    .failedSaying("may still be in saved-copies/ of node-4, set-aside-*/ of node-4");
         }
     }
 

@@ -224,6 +224,21 @@ class ErasureTest {
         assertThat(Wiping.marksOn(a)).hasSize(1);
     }
 
+    @Test
+    void nodesThatStartTogetherWipeAtDifferentTimes() {
+        cluster.nodes().forEach(node -> {
+            node.wipeWithin(ofMinutes(60));
+            node.kill();
+        });
+        cluster.healAndVerify();
+
+        cluster.runFor(ofMinutes(12));
+
+        assertThat(cluster.nodes().stream().map(node -> wipedAgeOf(node).toSeconds() / 20))
+                .doesNotHaveDuplicates()
+                .allMatch(age -> age < 36);
+    }
+
     private void appendMarked(int count) {
         List<Event> events = new ArrayList<>();
         for (int i = 0; i < count; i++) {
