@@ -100,7 +100,7 @@ class Server(Host):
         super().__init__(name, number)
         self.cluster, self.kind, self.zone = cluster, "node" if name[0] == "n" else "registry", "abc"[number % 3]
         self.disk, self.log = f"{cluster.dir}/disks/{folder or name}", f"{cluster.dir}/{folder or name}.log"
-        self.memory, self.heap_mib = f"{self.disk}.shm", 600  # the first is its machine's /dev/shm
+        self.memory, self.heap_mib, self.log_start = f"{self.disk}.shm", 600, 0  # the first is its machine's /dev/shm
         self.data, self.child, self.may_exit, self.idle, self.absence = f"{self.disk}/data", None, False, [], None
 
     async def install(self):
@@ -142,6 +142,7 @@ class Server(Host):
         env = os.environ | {"STREAMLIFT_JAVA_OPTS": f"-Xmx{self.heap_mib}m {c.java_options}", "LD_PRELOAD": f"{c.dir}/disks/shim.so",
                             "SHIM_CONTROL": f"{self.disk}.control", "SHIM_DISK": self.disk, "SHIM_UNDO": f"{self.disk}.undo"}
         with open(self.log, "a") as log:
+            self.log_start = log.tell()
             self.child = subprocess.Popen([*self.enter, *machine, c.release, self.kind, "run", "--name", self.name, "--data-dir", self.data,
                                            "--listen", f"{self.ip}:{c.port}", "--http", f"{self.ip}:{c.port + 1}", "--registry", c.addresses(c.members), *flags],
                                           env=env, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
@@ -192,7 +193,8 @@ class Server(Host):
         return not self.running
 
     def last_words(self):
-        lines = open(self.log, errors="replace").read().splitlines()
+        """Of its latest process only."""
+        lines = open(self.log, "rb").read()[self.log_start:].decode(errors="replace").splitlines()
         return next((line for line in reversed(lines[-40:]) if "Stopping" in line), lines[-1] if lines else "")[:400]
 
     def lose_unflushed_writes(self, random):
