@@ -508,3 +508,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Half of a restored copy outranked a longer one](half-a-restored-copy-outranks-a-longer-one.md)
 - [An unfinished restore took appends, and a tail passed over them](unfinished-restore-takes-appends.md)
 - [A cut-off node could turn one client away three times in a row](gossip-turns-one-client-away.md)
+- [Tails resumed seconds after their streams did](tails-resume-late-after-an-outage.md)

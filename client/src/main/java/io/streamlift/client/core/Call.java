@@ -55,6 +55,10 @@ abstract class Call {
     /** Whether a node has refused some attempt. */
     boolean wasRefused;
 
+    /** Whether a node answered the last attempt with a failure. Only a tail goes by it, and clears it. */
+    boolean lastAttemptFailed;
+
+
     /** When the first was refused. */
     long refusedMillis;
 

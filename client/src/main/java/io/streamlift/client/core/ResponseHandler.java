@@ -119,6 +119,7 @@ final class ResponseHandler {
         }
         dispatcher.counters().count(unknown ? Counters.Of.UNKNOWN_ANSWERS : Counters.Of.REFUSALS);
         call.inDoubt |= unknown;
+        call.lastAttemptFailed = true;
         if (!unknown && !call.wasRefused) {
             call.wasRefused = true;
             call.refusedMillis = dispatcher.nowMillis();

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * that node lets go of it. Deliveries count only under the current attempt's id, so none is seen twice (P7).
  */
 public final class Tail extends StreamCall {
-    /** Tails come by the ten thousand. Those that have failed this often wait for a repair, and ask less often. */
+    /** Tails come by the ten thousand. Those that have failed this often ask less often, while they wait for a repair or for room. */
     private static final int SETBACKS_OF_A_LONG_OUTAGE = 16;
 
     private static final long LONG_OUTAGE_PAUSE_MILLIS = 2_000;
@@ -106,6 +106,7 @@ public final class Tail extends StreamCall {
     @Override
     Request attempt(Link on, long attemptId) {
         link = on;
+        lastAttemptFailed = false;
         id = attemptId;
         creditBytes = Math.max(0, windowBytes - heldBytes);
         return new Request.Subscribe(
@@ -193,9 +194,12 @@ public final class Tail extends StreamCall {
         return announced || super.hasRecentRoute();
     }
 
+    /** A node's return ends a long pause. Nothing would if a majority is up already, and the tail has only to find its leader. */
     @Override
     long maxPauseMillis() {
-        return setbacks < SETBACKS_OF_A_LONG_OUTAGE ? super.maxPauseMillis() : LONG_OUTAGE_PAUSE_MILLIS;
+        return setbacks >= SETBACKS_OF_A_LONG_OUTAGE && (foundUnavailable || lastAttemptFailed)
+                ? LONG_OUTAGE_PAUSE_MILLIS
+                : super.maxPauseMillis();
     }
 
     /**
