@@ -58,7 +58,6 @@ abstract class Call {
     /** Whether a node answered the last attempt with a failure. Only a tail goes by it, and clears it. */
     boolean lastAttemptFailed;
 
-
     /** When the first was refused. */
     long refusedMillis;
 

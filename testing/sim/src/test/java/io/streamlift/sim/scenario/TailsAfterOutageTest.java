@@ -62,7 +62,8 @@ class TailsAfterOutageTest {
                 if ((step + i) % 20 == 0) {
                     var _ = streams.get(i).append("later");
                 }
-                boolean isBehind = endOf(heard.get(i)) < streams.get(i).history().knownEnd();
+                boolean isBehind =
+                        endOf(heard.get(i)) < streams.get(i).history().knownEnd();
                 lateMillis.set(i, isBehind ? lateMillis.get(i) + STEP_MILLIS : 0);
                 worstMillis = Math.max(worstMillis, lateMillis.get(i));
             }
@@ -70,7 +71,8 @@ class TailsAfterOutageTest {
         }
 
         assertThat(streams).allMatch(stream -> stream.history().knownEnd() > 1);
-        // The limit of the promise check. A client may take two of these seconds to connect to a node that has returned.
+        // The limit of the promise check. A client may take two of these seconds to connect to a node that has
+        // returned.
         assertThat(worstMillis).isLessThan(3_000);
     }
 
