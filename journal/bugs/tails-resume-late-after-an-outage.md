@@ -6,7 +6,7 @@
 
 **Cause.** After 16 setbacks a tail paused for 1 to 2 s after every attempt, whatever the answer. A node's return ends such a pause, but the leader is then still to be found, and that can take several redirects. The suspected wait in `IdleTails` had no part in it.
 
-**Fix.** The long pause applies only while the client sees no majority of the stream's nodes, or after a refusal. Otherwise a tail pauses as any request does, for at most 250 ms, and the retry budgets still bound all attempts together.
+**Fix.** The long pause applies only while the client sees no majority of the stream's nodes, after a refusal, or after a node has opened the tail and ended it at once. Otherwise a tail pauses as any request does, for at most 250 ms, and the retry budgets still bound all attempts together.
 
 The first fix shortened the pause only after a redirect. One seed still took 1.9 s, because its attempt had been withdrawn with no answer.
 

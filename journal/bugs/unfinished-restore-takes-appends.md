@@ -30,4 +30,6 @@ No stream may freeze. A restore that meets damage lowers the cuts to the stream'
 
 **Cost.** A salvage changes each stream's record once more, and so does a later generation for each stream that has grown. `confirm-reset` asks each restored stream for its end. A salvaged stream that had been recovered begins one epoch later. None of this was timed.
 
-**What remains.** A stream that the restore has yet to create takes appends. After a backup it has its cut at 0, but after a complete salvage it has none, so only a checked position is safe there. A restore with `--as` is not guarded, and has no subscribers. Nor is a later generation on a stream that the new cluster has recovered by force and not reset; tails go by that recovery's lower cut.
+**Found in the fix.** An outside test showed that no status named such a stream, and that the hints led to the reset, which gave its events up without a word. `stream info`, the reset and the restore's last line now say so.
+
+**What remains.** The registry does not know where a stream ends, so an unfinished one is not counted as waiting. A stream that the restore has yet to create takes appends. After a backup it has its cut at 0, but after a complete salvage it has none, so only a checked position is safe there. A restore with `--as` is not guarded, and has no subscribers. Nor is a later generation on a stream that the new cluster has recovered by force and not reset; tails go by that recovery's lower cut.

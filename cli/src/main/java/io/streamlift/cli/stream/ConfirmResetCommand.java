@@ -51,7 +51,7 @@ final class ConfirmResetCommand implements Callable<Integer> {
     @Mixin
     Output output;
 
-    /** The note says why it is not confirmed, or is empty. */
+    /** The note says why it is not confirmed, or what was given up, or is empty. */
     record Confirmation(String stream, boolean confirmed, String note) {}
 
     @Override
@@ -94,7 +94,7 @@ final class ConfirmResetCommand implements Callable<Integer> {
                         result,
                         result.stream()
                                 + (result.confirmed()
-                                        ? " takes tails from any position again"
+                                        ? " takes tails from any position again" + (result.note().isEmpty() ? "" : "; " + result.note())
                                         : " is not confirmed: " + result.note()));
                 complete &= result.confirmed();
             }
@@ -104,22 +104,23 @@ final class ConfirmResetCommand implements Callable<Integer> {
 
     private static Confirmation confirm(Session session, StreamEntry stream) {
         try {
-            giveUpUnfinishedRestore(session, stream);
+            String note = giveUpUnfinishedRestore(session, stream);
             StreamRecord confirmed = session.ask(
                             new AdminRequest.ConfirmReset(
                                     stream.stream(), stream.record().recovery().epoch()),
                             RegistryReply.Records.class)
                     .records()
                     .getFirst();
-            return tellNodes(session, stream.stream(), confirmed);
+            return tellNodes(session, stream.stream(), confirmed, note);
         } catch (StreamliftException e) {
             return new Confirmation(stream.stream().toString(), false, String.valueOf(e.getMessage()));
         }
     }
 
-    /** The reset opens the stream to appends. A cut beyond its end would then let a tail pass over them. */
-    private static void giveUpUnfinishedRestore(Session session, StreamEntry stream) {
+    /** The reset opens the stream to appends. A cut beyond its end would then let a tail pass over them. Returns what to tell the operator. */
+    private static String giveUpUnfinishedRestore(Session session, StreamEntry stream) {
         StreamRecord record = stream.record();
+        String note = "";
         while (record.recovery().isRestore()
                 && record.recovery().cut() > 0
                 && record.recovery().cut() != ForcedRecovery.NO_CUT
@@ -128,21 +129,24 @@ final class ConfirmResetCommand implements Callable<Integer> {
                     session.client().transfer(stream.stream()).survey(record.epoch()));
             ForcedRecovery last = state.record().recovery();
             if (!last.isRestore() || last.cut() <= state.nextPosition()) {
-                return;
+                break;
             }
+            note = "its restore had not finished, and is given up at position " + state.nextPosition() + " of "
+                    + last.cut() + ". It can be run again until the stream is appended to";
             var request = new AdminRequest.RecordRestore(
                     stream.stream(), state.record().epoch(), last.givenUpAt(state.nextPosition()));
             record = session.ask(request, RegistryReply.Records.class).records().getFirst();
         }
+        return note;
     }
 
     /** They would otherwise need the registry for the next tail, and a salvage of their directories would lack the confirmation. */
-    private static Confirmation tellNodes(Session session, StreamName stream, StreamRecord confirmed) {
+    private static Confirmation tellNodes(Session session, StreamName stream, StreamRecord confirmed, String note) {
         try {
             if (!confirmed.retention().deleted()) {
                 BlockingClient.await(session.client().transfer(stream).survey(confirmed.epoch()));
             }
-            return new Confirmation(stream.toString(), true, "");
+            return new Confirmation(stream.toString(), true, note);
         } catch (StreamliftException e) {
             return new Confirmation(
                     stream.toString(),

@@ -45,7 +45,7 @@ public final class StreamCommand {
             StreamEntry entry = new StreamEntry(StreamName.of(stream), info.record());
             List<ReplicaReport> replicas = ReplicaReport.inspectAll(session.client(), session.status(), entry)
                     .join();
-            String why = ReplicaReport.explain(session.explain(List.of(entry)).getFirst(), replicas);
+            String why = ReplicaReport.explain(session.explain(List.of(entry)).getFirst(), info.record(), replicas);
             output.print(
                     new Description(stream, info.epoch(), info.factor(), info.nodes(), info.next(), why, replicas),
                     stream + ": epoch " + info.epoch() + ", factor " + info.factor() + "; " + why + "\n"

@@ -55,7 +55,7 @@ abstract class Call {
     /** Whether a node has refused some attempt. */
     boolean wasRefused;
 
-    /** Whether a node answered the last attempt with a failure. Only a tail goes by it, and clears it. */
+    /** Whether the last attempt was answered with a failure, or was opened and then ended. Only a tail goes by it, and clears it. */
     boolean lastAttemptFailed;
 
     /** When the first was refused. */

@@ -169,6 +169,7 @@ public final class Tail extends StreamCall {
 
     /** If the tail was being served, the time to find it another node starts now. An opening alone is no service. */
     void interrupted(long nowMillis) {
+        lastAttemptFailed |= open;
         if (open && !starved) {
             deadlineMillis = nowMillis + timeoutMillis;
             setbacks = nowMillis - sentMillis >= STEADY_MILLIS ? 0 : setbacks;

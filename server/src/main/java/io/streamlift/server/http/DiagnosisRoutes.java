@@ -145,7 +145,7 @@ record DiagnosisRoutes(StreamliftClient client, ApiRequest request, Caller calle
                 !ReplicaReport.awaited(status, stream.record(), replicas).isEmpty();
         return new Finding(
                 stream,
-                ReplicaReport.explain(reason, replicas),
+                ReplicaReport.explain(reason, stream.record(), replicas),
                 replicas,
                 waits ? ReplicaReport.waitingOrUnreachable(status, stream.record(), replicas) : "");
     }

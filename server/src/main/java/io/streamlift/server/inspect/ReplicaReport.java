@@ -1,5 +1,6 @@
 package io.streamlift.server.inspect;
 
+import java.util.stream.Stream;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.streamlift.client.StreamliftClient;
@@ -131,8 +132,16 @@ public record ReplicaReport(
     }
 
     /** Adds to the registry's explanation what only the nodes know. */
-    public static String explain(String fromRegistry, List<ReplicaReport> replicas) {
+    public static String explain(String fromRegistry, StreamRecord record, List<ReplicaReport> replicas) {
         List<String> reasons = new ArrayList<>(List.of(fromRegistry));
+        replicas.stream()
+                .flatMap(replica -> Stream.ofNullable(replica.end))
+                .reduce(Math::max)
+                .map(end -> Math.max(end, record.retention().firstPosition()))
+                .filter(record.recovery()::isUnfinishedAt)
+                .ifPresent(end -> reasons.addFirst("its restore has only reached position " + end
+                        + ", so it takes no appends: let `streamlift backup restore` end or run it again,"
+                        + " since a reset would give up the other events"));
         for (ReplicaReport replica : replicas) {
             if (replica.state.equals("unreachable")) {
                 reasons.add(replica.node + " does not answer");

@@ -79,9 +79,13 @@ class KilledRestoreTest {
         try (TestCluster fresh = new TestCluster("killed-restore-reset", 1)) {
             killRestoreAndSeeAppendsRefused(fresh, copyOf("backup"));
 
-            fresh.cli("stream confirm-reset --all").succeeded();
-
             long end = endOf(fresh);
+            assertThat(fresh.cli("stream info s").out()).contains("its restore has only reached position " + end);
+
+            assertThat(fresh.cli("stream confirm-reset --all").succeeded().out())
+                    .contains("given up at position " + end + " of " + ALL_EVENTS);
+
+            assertThat(fresh.cli("stream info s").out()).doesNotContain("its restore");
             assertThat(appendInHaste(fresh)).isEqualTo(new AppendResult.Appended(end, end + 1));
             assertThat(recoveryOf(fresh).source())
                     .as("the cut of tails that name an epoch")
