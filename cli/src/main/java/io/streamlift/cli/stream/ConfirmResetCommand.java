@@ -94,7 +94,8 @@ final class ConfirmResetCommand implements Callable<Integer> {
                         result,
                         result.stream()
                                 + (result.confirmed()
-                                        ? " takes tails from any position again" + (result.note().isEmpty() ? "" : "; " + result.note())
+                                        ? " takes tails from any position again"
+                                                + (result.note().isEmpty() ? "" : "; " + result.note())
                                         : " is not confirmed: " + result.note()));
                 complete &= result.confirmed();
             }

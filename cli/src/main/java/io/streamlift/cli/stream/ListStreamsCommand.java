@@ -169,7 +169,10 @@ final class ListStreamsCommand implements Runnable {
             List<String> reasons = streams.isEmpty() ? List.of() : session.explain(streams);
             for (int i = 0; i < streams.size(); i++) {
                 List<ReplicaReport> replicas = inspections.get(i).join();
-                action.accept(new Finding(streams.get(i), ReplicaReport.explain(reasons.get(i), streams.get(i).record(), replicas), replicas));
+                action.accept(new Finding(
+                        streams.get(i),
+                        ReplicaReport.explain(reasons.get(i), streams.get(i).record(), replicas),
+                        replicas));
             }
             after = page.resumeAfter();
             output.requireOpen();
