@@ -18,7 +18,7 @@
 
 A complete salvage had no cut. Each of its streams now has one until it is whole, and is then freed of the wait for a reset. That also ends the needless "lost" for a bare position after an early tail, an earlier backup and a salvage.
 
-No stream may freeze. A restore that meets damage lowers the cuts to the stream's end, and so does `stream confirm-reset`. A leader that refuses an append asks the registry for the record, in case the command died before it told the nodes.
+No stream may freeze. A restore that meets damage lowers the cuts to the stream's end, and so does `stream confirm-reset --give-up-restore`. A leader that refuses an append asks the registry for the record, in case the command died before it told the nodes.
 
 **Wrong guesses.**
 
@@ -30,6 +30,6 @@ No stream may freeze. A restore that meets damage lowers the cuts to the stream'
 
 **Cost.** A salvage changes each stream's record once more, and so does a later generation for each stream that has grown. `confirm-reset` asks each restored stream for its end. A salvaged stream that had been recovered begins one epoch later. None of this was timed.
 
-**Found in the fix.** An outside test showed that no status named such a stream, and that the hints led to the reset, which gave its events up without a word. `stream info`, the reset and the restore's last line now say so.
+**Found in the fix.** An outside test showed that no status named such a stream, and that the hints led to the reset, which gave its events up without a word. `stream info` and the restore's last line now say so, and the reset names such a stream and leaves it, unless it has `--give-up-restore`.
 
 **What remains.** The registry does not know where a stream ends, so an unfinished one is not counted as waiting. A stream that the restore has yet to create takes appends. After a backup it has its cut at 0, but after a complete salvage it has none, so only a checked position is safe there. A restore with `--as` is not guarded, and has no subscribers. Nor is a later generation on a stream that the new cluster has recovered by force and not reset; tails go by that recovery's lower cut.

@@ -201,7 +201,7 @@ public final class BackupCommand {
                     generations.forEach(restore::run);
                     if (restore.needsSubscribersReset()) {
                         output.warn(
-                                "Positions beyond the backup's end will be used again. Move each subscriber back to that end, or to 0 if the backup lacks its stream, and then run `streamlift stream confirm-reset --all`. Until then a tail that resumes from a later position is told \"lost\", also on a new stream. If a stream has failed here, restore it first: the reset gives up the events that it lacks.");
+                                "Positions beyond the backup's end will be used again. Move each subscriber back to that end, or to 0 if the backup lacks its stream, and then run `streamlift stream confirm-reset --all`. Until then a tail that resumes from a later position is told \"lost\", also on a new stream. If a stream has failed here, run this again first: a stream whose restore has not finished takes no appends and no reset.");
                     }
                 });
                 Progress.Counts counts = report.progress().counts();

@@ -29,7 +29,7 @@ import picocli.CommandLine.Parameters;
         description =
                 "A recovery may give positions to other events. Until this is run, a tail that starts at a bare position or"
                         + " revision beyond what the recovery kept is told \"lost\", since it might otherwise miss them."
-                        + " A stream whose restore has not finished gives up its other events, and takes appends again."
+                        + " A stream whose restore has not finished is named and left as it is."
                         + " Exits 1 if any stream could not be confirmed.")
 final class ConfirmResetCommand implements Callable<Integer> {
     private static final int PAGE_STREAMS = 64;
@@ -44,6 +44,13 @@ final class ConfirmResetCommand implements Callable<Integer> {
             names = "--all",
             description = "Every stream that has been recovered or restored since it was last confirmed.")
     boolean all;
+
+    // Opens a stream whose backup is gone. Off, because the first append then keeps its other events out for good.
+    // See journal/bugs/unfinished-restore-takes-appends.md.
+    @Option(
+            names = "--give-up-restore",
+            description = "Let a stream whose restore has not finished take appends from where it ends.")
+    boolean givesUp;
 
     @Mixin
     Target target;
@@ -103,42 +110,48 @@ final class ConfirmResetCommand implements Callable<Integer> {
         return complete;
     }
 
-    private static Confirmation confirm(Session session, StreamEntry stream) {
+    private Confirmation confirm(Session session, StreamEntry stream) {
         try {
-            String note = giveUpUnfinishedRestore(session, stream);
+            Response.Surveyed unfinished = surveyIfUnfinished(session, stream.stream(), stream.record());
+            String note = unfinished == null ? "" : "its restore has only reached position " + unfinished.nextPosition();
+            if (unfinished != null && !givesUp) {
+                return new Confirmation(
+                        stream.stream().toString(),
+                        false,
+                        note + ". Run `streamlift backup restore` again, or give up its other events with --give-up-restore");
+            }
+            while (unfinished != null) {
+                unfinished = surveyIfUnfinished(session, stream.stream(), lowerCuts(session, stream.stream(), unfinished));
+            }
             StreamRecord confirmed = session.ask(
                             new AdminRequest.ConfirmReset(
                                     stream.stream(), stream.record().recovery().epoch()),
                             RegistryReply.Records.class)
                     .records()
                     .getFirst();
-            return tellNodes(session, stream.stream(), confirmed, note);
+            return tellNodes(session, stream.stream(), confirmed, note.isEmpty() ? "" : note + ", and is given up");
         } catch (StreamliftException e) {
             return new Confirmation(stream.stream().toString(), false, String.valueOf(e.getMessage()));
         }
     }
 
-    /** The reset opens the stream to appends. A cut beyond its end would then let a tail pass over them. Returns what to tell the operator. */
-    private static String giveUpUnfinishedRestore(Session session, StreamEntry stream) {
-        StreamRecord record = stream.record();
-        String note = "";
-        while (record.recovery().isRestore()
-                && record.recovery().cut() > 0
-                && record.recovery().cut() != ForcedRecovery.NO_CUT
-                && !record.retention().deleted()) {
-            Response.Surveyed state = BlockingClient.await(
-                    session.client().transfer(stream.stream()).survey(record.epoch()));
-            ForcedRecovery last = state.record().recovery();
-            if (!last.isRestore() || last.cut() <= state.nextPosition()) {
-                break;
-            }
-            note = "its restore had not finished, and is given up at position " + state.nextPosition() + " of "
-                    + last.cut() + ". It can be run again until the stream is appended to";
-            var request = new AdminRequest.RecordRestore(
-                    stream.stream(), state.record().epoch(), last.givenUpAt(state.nextPosition()));
-            record = session.ask(request, RegistryReply.Records.class).records().getFirst();
+    /** Null if no restore owes the stream any events. A forced recovery's own cut is never beyond its end. */
+    private static Response.@Nullable Surveyed surveyIfUnfinished(Session session, StreamName stream, StreamRecord record) {
+        ForcedRecovery last = record.recovery();
+        if (record.retention().deleted() || !last.isUnfinishedAt(last.isRestore() ? 0 : last.cut())) {
+            return null;
         }
-        return note;
+        Response.Surveyed state =
+                BlockingClient.await(session.client().transfer(stream).survey(record.epoch()));
+        return state.record().recovery().isUnfinishedAt(state.nextPosition()) ? state : null;
+    }
+
+    /** The reset opens the stream to appends, and a cut beyond its end would let a tail pass over them. */
+    private static StreamRecord lowerCuts(Session session, StreamName stream, Response.Surveyed state) {
+        StreamRecord record = state.record();
+        var request = new AdminRequest.RecordRestore(
+                stream, record.epoch(), record.recovery().givenUpAt(state.nextPosition()));
+        return session.ask(request, RegistryReply.Records.class).records().getFirst();
     }
 
     /** They would otherwise need the registry for the next tail, and a salvage of their directories would lack the confirmation. */

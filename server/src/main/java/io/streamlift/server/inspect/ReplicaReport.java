@@ -141,7 +141,7 @@ public record ReplicaReport(
                 .filter(record.recovery()::isUnfinishedAt)
                 .ifPresent(end -> reasons.addFirst("its restore has only reached position " + end
                         + ", so it takes no appends: let `streamlift backup restore` end or run it again,"
-                        + " since a reset would give up the other events"));
+                        + " or give up its other events with `streamlift stream confirm-reset --give-up-restore`"));
         for (ReplicaReport replica : replicas) {
             if (replica.state.equals("unreachable")) {
                 reasons.add(replica.node + " does not answer");

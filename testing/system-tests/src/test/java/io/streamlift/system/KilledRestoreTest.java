@@ -75,15 +75,18 @@ class KilledRestoreTest {
     }
 
     @Test
-    void aResetGivesItUpAtItsRealEnd() throws Exception {
+    void aResetGivesItUpAtItsRealEndOnlyIfToldTo() throws Exception {
         try (TestCluster fresh = new TestCluster("killed-restore-reset", 1)) {
             killRestoreAndSeeAppendsRefused(fresh, copyOf("backup"));
 
             long end = endOf(fresh);
             assertThat(fresh.cli("stream info s").out()).contains("its restore has only reached position " + end);
 
-            assertThat(fresh.cli("stream confirm-reset --all").succeeded().out())
-                    .contains("given up at position " + end + " of " + ALL_EVENTS);
+            fresh.cli("stream confirm-reset --all").failedSaying("s is not confirmed: its restore has only reached");
+            assertThat(appendInHaste(fresh)).isNotInstanceOf(AppendResult.Appended.class);
+
+            assertThat(fresh.cli("stream confirm-reset --all --give-up-restore").succeeded().out())
+                    .contains("position " + end + ", and is given up");
 
             assertThat(fresh.cli("stream info s").out()).doesNotContain("its restore");
             assertThat(appendInHaste(fresh)).isEqualTo(new AppendResult.Appended(end, end + 1));
