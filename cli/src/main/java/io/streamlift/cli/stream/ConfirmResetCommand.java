@@ -113,15 +113,18 @@ final class ConfirmResetCommand implements Callable<Integer> {
     private Confirmation confirm(Session session, StreamEntry stream) {
         try {
             Response.Surveyed unfinished = surveyIfUnfinished(session, stream.stream(), stream.record());
-            String note = unfinished == null ? "" : "its restore has only reached position " + unfinished.nextPosition();
+            String note =
+                    unfinished == null ? "" : "its restore has only reached position " + unfinished.nextPosition();
             if (unfinished != null && !givesUp) {
                 return new Confirmation(
                         stream.stream().toString(),
                         false,
-                        note + ". Run `streamlift backup restore` again, or give up its other events with --give-up-restore");
+                        note
+                                + ". Run `streamlift backup restore` again, or give up its other events with --give-up-restore");
             }
             while (unfinished != null) {
-                unfinished = surveyIfUnfinished(session, stream.stream(), lowerCuts(session, stream.stream(), unfinished));
+                unfinished =
+                        surveyIfUnfinished(session, stream.stream(), lowerCuts(session, stream.stream(), unfinished));
             }
             StreamRecord confirmed = session.ask(
                             new AdminRequest.ConfirmReset(
@@ -136,7 +139,8 @@ final class ConfirmResetCommand implements Callable<Integer> {
     }
 
     /** Null if no restore owes the stream any events. A forced recovery's own cut is never beyond its end. */
-    private static Response.@Nullable Surveyed surveyIfUnfinished(Session session, StreamName stream, StreamRecord record) {
+    private static Response.@Nullable Surveyed surveyIfUnfinished(
+            Session session, StreamName stream, StreamRecord record) {
         ForcedRecovery last = record.recovery();
         if (record.retention().deleted() || !last.isUnfinishedAt(last.isRestore() ? 0 : last.cut())) {
             return null;

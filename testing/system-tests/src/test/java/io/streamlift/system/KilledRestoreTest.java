@@ -85,7 +85,9 @@ class KilledRestoreTest {
             fresh.cli("stream confirm-reset --all").failedSaying("s is not confirmed: its restore has only reached");
             assertThat(appendInHaste(fresh)).isNotInstanceOf(AppendResult.Appended.class);
 
-            assertThat(fresh.cli("stream confirm-reset --all --give-up-restore").succeeded().out())
+            assertThat(fresh.cli("stream confirm-reset --all --give-up-restore")
+                            .succeeded()
+                            .out())
                     .contains("position " + end + ", and is given up");
 
             assertThat(fresh.cli("stream info s").out()).doesNotContain("its restore");
