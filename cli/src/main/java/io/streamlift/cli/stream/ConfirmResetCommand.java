@@ -29,7 +29,7 @@ import picocli.CommandLine.Parameters;
         description =
                 "A recovery may give positions to other events. Until this is run, a tail that starts at a bare position or"
                         + " revision beyond what the recovery kept is told \"lost\", since it might otherwise miss them."
-                        + " A stream whose restore has not finished gives up its other events, and takes appends again."
+                        + " A stream whose restore has not finished is named and left as it is."
                         + " Exits 1 if any stream could not be confirmed.")
 final class ConfirmResetCommand implements Callable<Integer> {
     private static final int PAGE_STREAMS = 64;
@@ -45,13 +45,20 @@ final class ConfirmResetCommand implements Callable<Integer> {
             description = "Every stream that has been recovered or restored since it was last confirmed.")
     boolean all;
 
+    // Opens a stream whose backup is gone. Off, because the first append then keeps its other events out for good.
+    // See journal/bugs/unfinished-restore-takes-appends.md.
+    @Option(
+            names = "--give-up-restore",
+            description = "Let a stream whose restore has not finished take appends from where it ends.")
+    boolean givesUp;
+
     @Mixin
     Target target;
 
     @Mixin
     Output output;
 
-    /** The note says why it is not confirmed, or is empty. */
+    /** The note says why it is not confirmed, or what was given up, or is empty. */
     record Confirmation(String stream, boolean confirmed, String note) {}
 
     @Override
@@ -95,6 +102,7 @@ final class ConfirmResetCommand implements Callable<Integer> {
                         result.stream()
                                 + (result.confirmed()
                                         ? " takes tails from any position again"
+                                                + (result.note().isEmpty() ? "" : "; " + result.note())
                                         : " is not confirmed: " + result.note()));
                 complete &= result.confirmed();
             }
@@ -102,47 +110,61 @@ final class ConfirmResetCommand implements Callable<Integer> {
         return complete;
     }
 
-    private static Confirmation confirm(Session session, StreamEntry stream) {
+    private Confirmation confirm(Session session, StreamEntry stream) {
         try {
-            giveUpUnfinishedRestore(session, stream);
+            Response.Surveyed unfinished = surveyIfUnfinished(session, stream.stream(), stream.record());
+            String note =
+                    unfinished == null ? "" : "its restore has only reached position " + unfinished.nextPosition();
+            if (unfinished != null && !givesUp) {
+                return new Confirmation(
+                        stream.stream().toString(),
+                        false,
+                        note
+                                + ". Run `streamlift backup restore` again, or give up its other events with --give-up-restore");
+            }
+            while (unfinished != null) {
+                unfinished =
+                        surveyIfUnfinished(session, stream.stream(), lowerCuts(session, stream.stream(), unfinished));
+            }
             StreamRecord confirmed = session.ask(
                             new AdminRequest.ConfirmReset(
                                     stream.stream(), stream.record().recovery().epoch()),
                             RegistryReply.Records.class)
                     .records()
                     .getFirst();
-            return tellNodes(session, stream.stream(), confirmed);
+            return tellNodes(session, stream.stream(), confirmed, note.isEmpty() ? "" : note + ", and is given up");
         } catch (StreamliftException e) {
             return new Confirmation(stream.stream().toString(), false, String.valueOf(e.getMessage()));
         }
     }
 
-    /** The reset opens the stream to appends. A cut beyond its end would then let a tail pass over them. */
-    private static void giveUpUnfinishedRestore(Session session, StreamEntry stream) {
-        StreamRecord record = stream.record();
-        while (record.recovery().isRestore()
-                && record.recovery().cut() > 0
-                && record.recovery().cut() != ForcedRecovery.NO_CUT
-                && !record.retention().deleted()) {
-            Response.Surveyed state = BlockingClient.await(
-                    session.client().transfer(stream.stream()).survey(record.epoch()));
-            ForcedRecovery last = state.record().recovery();
-            if (!last.isRestore() || last.cut() <= state.nextPosition()) {
-                return;
-            }
-            var request = new AdminRequest.RecordRestore(
-                    stream.stream(), state.record().epoch(), last.givenUpAt(state.nextPosition()));
-            record = session.ask(request, RegistryReply.Records.class).records().getFirst();
+    /** Null if no restore owes the stream any events. A forced recovery's own cut is never beyond its end. */
+    private static Response.@Nullable Surveyed surveyIfUnfinished(
+            Session session, StreamName stream, StreamRecord record) {
+        ForcedRecovery last = record.recovery();
+        if (record.retention().deleted() || !last.isUnfinishedAt(last.isRestore() ? 0 : last.cut())) {
+            return null;
         }
+        Response.Surveyed state =
+                BlockingClient.await(session.client().transfer(stream).survey(record.epoch()));
+        return state.record().recovery().isUnfinishedAt(state.nextPosition()) ? state : null;
+    }
+
+    /** The reset opens the stream to appends, and a cut beyond its end would let a tail pass over them. */
+    private static StreamRecord lowerCuts(Session session, StreamName stream, Response.Surveyed state) {
+        StreamRecord record = state.record();
+        var request = new AdminRequest.RecordRestore(
+                stream, record.epoch(), record.recovery().givenUpAt(state.nextPosition()));
+        return session.ask(request, RegistryReply.Records.class).records().getFirst();
     }
 
     /** They would otherwise need the registry for the next tail, and a salvage of their directories would lack the confirmation. */
-    private static Confirmation tellNodes(Session session, StreamName stream, StreamRecord confirmed) {
+    private static Confirmation tellNodes(Session session, StreamName stream, StreamRecord confirmed, String note) {
         try {
             if (!confirmed.retention().deleted()) {
                 BlockingClient.await(session.client().transfer(stream).survey(confirmed.epoch()));
             }
-            return new Confirmation(stream.toString(), true, "");
+            return new Confirmation(stream.toString(), true, note);
         } catch (StreamliftException e) {
             return new Confirmation(
                     stream.toString(),

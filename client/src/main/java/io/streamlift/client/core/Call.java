@@ -55,6 +55,9 @@ abstract class Call {
     /** Whether a node has refused some attempt. */
     boolean wasRefused;
 
+    /** Whether the last attempt was answered with a failure, or was opened and then ended. Only a tail goes by it, and clears it. */
+    boolean lastAttemptFailed;
+
     /** When the first was refused. */
     long refusedMillis;
 
