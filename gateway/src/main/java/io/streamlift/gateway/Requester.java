@@ -81,7 +81,29 @@ public record Requester(
             }
             return alert ? Consent.Answer.GIVEN : Consent.Answer.NOT_KNOWN;
         });
-        return ClientHooks.withConsent(client, consent);
+        return ClientHooks.withConsent(client, new WithQuestions(consent, this::consentToQuestions));
+    }
+
+    /** A client that gives up its reads once the requester has gone. Each would otherwise take heap until its deadline. */
+    public StreamliftClient forQuestions(StreamliftClient client) {
+        Consent consent = this::consentToQuestions;
+        return ClientHooks.withConsent(client, new WithQuestions(consent, consent));
+    }
+
+    private Consent.Answer consentToQuestions() {
+        return hasHungUp.getAsBoolean() ? Consent.Answer.WITHDRAWN : Consent.Answer.GIVEN;
+    }
+
+    private record WithQuestions(Consent forChanges, Consent forQuestions) implements Consent {
+        @Override
+        public Answer ask() {
+            return forChanges.ask();
+        }
+
+        @Override
+        public void renew() {
+            forChanges.renew();
+        }
     }
 
     /** A deadline runs from the request's arrival, though a node that has just started may read it a second later. */

@@ -102,7 +102,10 @@ public final class KurrentApi {
             var _ = admitted.thenAccept(pass -> call.identify(pass.caller()::identity));
             return new Admission(call, maxMessageBytes, admitted, pass -> {
                 endOnLostAccess(call, pass.caller());
-                return method.apply(call, new Streams(pass.client(), pass.caller()).within(call.timeout()));
+                return method.apply(
+                        call,
+                        new Streams(call.requester(call.begunNanos()).forQuestions(pass.client()), pass.caller())
+                                .within(call.timeout()));
             });
         });
     }
@@ -131,7 +134,7 @@ public final class KurrentApi {
             throw Problem.unsupported(call.path());
         }
         try {
-            return method.start(call, Authenticator.tokenIn(call.header("authorization")));
+            return method.start(call, Authenticator.tokenIn(call.authorization()));
         } catch (Denial notServing) {
             throw new CallException(Status.UNAVAILABLE, notServing.reason());
         }

@@ -83,6 +83,7 @@ public final class ClientCore {
             Consumer<Response> to) {
         Call call = new ReadCall(stream, from, limit, backward, maxBytes, deadline(timeoutMillis), to);
         call.patient = patient;
+        call.consent = consent.forQuestions();
         dispatcher.dispatch(call);
     }
 
@@ -90,7 +91,7 @@ public final class ClientCore {
     public void retain(
             StreamName stream, long expected, RetentionChange change, long timeoutMillis, Consumer<Response> to) {
         Call call = new RetainCall(stream, expected, change, deadline(timeoutMillis), to);
-        call.consent = change.onlyAsks() ? Consent.ALWAYS : consent;
+        call.consent = change.onlyAsks() ? consent.forQuestions() : consent;
         dispatcher.dispatch(call);
     }
 

@@ -17,4 +17,9 @@ public interface Consent {
 
     /** The change has just been fitted to how things stand now. So consent must rest on nothing that was learnt before. */
     default void renew() {}
+
+    /** What a read asks, or any other request that changes nothing. */
+    default Consent forQuestions() {
+        return ALWAYS;
+    }
 }

@@ -23,8 +23,19 @@ import org.jspecify.annotations.Nullable;
 
 /** One call, as the method that serves it sees it. Once it has ended, whatever is sent to it is dropped. */
 public final class Call {
+    /** Netty's objects for a write that waits. Like all bytes of gRPC they are counted twice, which covers the 900 that were measured. */
+    private static final int WRITE_OVERHEAD_BYTES = 512;
+
+    /** The headers that an ordinary call keeps fit in this, and are paid for by the limit on calls. */
+    private static final int FREE_HEADER_BYTES = 256;
+
     private final Channel stream;
-    private final Http2Headers headers;
+
+    /** All that is kept of the headers, which as objects would take a third of the call's heap. */
+    private final String path;
+
+    private final String timeout;
+    private final String authorization;
     private final Shares shares;
     private final Outbox outbox;
     private Runnable onProgress = () -> {};
@@ -37,6 +48,11 @@ public final class Call {
     /** Changes that have been begun, and whose outcome the caller has not been sent. */
     private int changesInDoubt;
 
+    /** The waits for the cluster that are under way. Whatever they wait for keeps the call on the heap. */
+    private int waits;
+
+    private Runnable afterWaits = () -> {};
+
     private boolean beganAChange;
     private final InputWatch watch;
     private final long begunNanos;
@@ -47,12 +63,15 @@ public final class Call {
 
     Call(Channel stream, Http2Headers headers, Shares shares) {
         this.stream = stream;
-        this.headers = headers;
+        path = headers.get(":path", "").toString();
+        timeout = headers.get("grpc-timeout", "").toString();
+        authorization = headers.get("authorization", "").toString();
         this.shares = shares;
         outbox = new Outbox(stream, this::progressed);
         watch = InputWatch.of(stream.parent());
         noteInput();
         begunNanos = arrivedNanos;
+        hold(Math.max(0, path.length() + timeout.length() + authorization.length() - FREE_HEADER_BYTES));
     }
 
     public SocketAddress remoteAddress() {
@@ -61,19 +80,17 @@ public final class Call {
 
     /** {@code /service/method}. */
     public String path() {
-        return header(":path");
+        return path;
     }
 
     /** Empty if the caller did not send it. */
-    public String header(String name) {
-        return headers.get(name, "").toString();
+    public String authorization() {
+        return authorization;
     }
 
     /** How long the caller said that it would wait, when the call began. */
     public Optional<Duration> timeout() {
-        return Optional.of(header("grpc-timeout"))
-                .filter(value -> !value.isEmpty())
-                .map(Headers::timeout);
+        return Optional.of(timeout).filter(value -> !value.isEmpty()).map(Headers::timeout);
     }
 
     /** When the call's headers reached this machine, by {@link System#nanoTime}. */
@@ -111,6 +128,7 @@ public final class Call {
         shares.connection().identify(identity);
         shares.slot().identify(identity);
         shares.memory().identify(identity);
+        AnonymousPacer.of(stream.parent()).ifPresent(AnonymousPacer::exempt);
     }
 
     /** The call's thread. Others may use only this method, {@link #identify} and {@link #hold}. */
@@ -137,7 +155,7 @@ public final class Call {
     }
 
     public void sendFramed(byte[] framed, Runnable sent) {
-        sendFramed(framed, framed.length, sent);
+        sendFramed(framed, WRITE_OVERHEAD_BYTES + framed.length, sent);
     }
 
     /** Sends bytes that several calls share, and that the method has therefore counted elsewhere. */
@@ -157,7 +175,7 @@ public final class Call {
             return;
         }
         outbox.send(framed, write -> {
-            release(bytes);
+            shares.memory().release(bytes);
             if (write.isSuccess()) {
                 // Later, because this is inside a flush, and what it runs may send.
                 thread().execute(sent);
@@ -226,7 +244,29 @@ public final class Call {
 
     /** Notes that the call waits for the cluster, until the result is run on the call's thread. See {@link CutOffWatch}. */
     public Runnable beginWait() {
-        return CutOffWatch.of(stream.parent()).beginWait();
+        waits++;
+        Runnable watched = CutOffWatch.of(stream.parent()).beginWait();
+        return new Runnable() {
+            private boolean isOver;
+
+            @Override
+            public void run() {
+                if (!isOver) {
+                    isOver = true;
+                    watched.run();
+                    waits--;
+                    afterWaits(afterWaits);
+                }
+            }
+        };
+    }
+
+    /** Runs the action once, as soon as the call waits for nothing. */
+    void afterWaits(Runnable action) {
+        afterWaits = waits == 0 ? () -> {} : action;
+        if (waits == 0) {
+            action.run();
+        }
     }
 
     /** For a call by which a client chooses its node. Throws if it had better try another. */

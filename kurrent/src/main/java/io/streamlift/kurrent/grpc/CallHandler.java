@@ -14,27 +14,23 @@ import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2HeadersFrame;
 import io.netty.handler.codec.http2.Http2StreamFrame;
-import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one HTTP/2 stream into a call. What the caller sends after the call has ended is read and dropped. */
 final class CallHandler extends SimpleChannelInboundHandler<Http2StreamFrame> {
-    /** The headers of an ordinary call fit in this, and are paid for by the limit on calls. */
-    private static final int FREE_HEADER_BYTES = 2 << 10;
-
-    /** Roughly what the heap spends on a header beside its text. */
-    private static final int HEADER_OVERHEAD_BYTES = 96;
-
     private final Channel stream;
     private final Function<Call, Receiver> methods;
     private final Call.Shares shares;
+    private final Runnable freed;
     private final Deframer deframer;
     private boolean begun;
     private @Nullable Call call;
     private @Nullable Receiver receiver;
 
-    CallHandler(Channel stream, Function<Call, Receiver> methods, Call.Shares shares) {
+    /** {@code freed} is run when the call has gone, and nothing keeps it on the heap. */
+    CallHandler(Channel stream, Function<Call, Receiver> methods, Call.Shares shares, Runnable freed) {
+        this.freed = freed;
         this.stream = stream;
         this.methods = methods;
         this.shares = shares;
@@ -61,8 +57,12 @@ final class CallHandler extends SimpleChannelInboundHandler<Http2StreamFrame> {
 
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
-        shares.slot().close();
         shares.memory().close();
+        if (call == null) {
+            freed.run();
+        } else {
+            call.afterWaits(freed);
+        }
     }
 
     @Override
@@ -85,7 +85,6 @@ final class CallHandler extends SimpleChannelInboundHandler<Http2StreamFrame> {
         begun = true;
         if (headers.get("content-type", "").toString().startsWith(Headers.CONTENT_TYPE)) {
             call = new Call(stream, headers, shares);
-            call.hold(Math.max(0, heapBytes(headers) - FREE_HEADER_BYTES));
             receiver = methods.apply(call);
         } else {
             // Only gRPC is served over HTTP/2, and a plain client would take the 200 of a failed call for success.
@@ -111,15 +110,5 @@ final class CallHandler extends SimpleChannelInboundHandler<Http2StreamFrame> {
         } else if (last) {
             receiver.sentAll();
         }
-    }
-
-    private static long heapBytes(Http2Headers headers) {
-        long bytes = 0;
-        for (Map.Entry<CharSequence, CharSequence> header : headers) {
-            bytes += HEADER_OVERHEAD_BYTES
-                    + header.getKey().length()
-                    + header.getValue().length();
-        }
-        return bytes;
     }
 }

@@ -40,6 +40,9 @@ public final class GrpcServer {
     /** Beyond the node's own limit, since a client keeps all its subscriptions on one connection, and at this limit waits without a word. */
     private static final int MAX_CALLS_A_CONNECTION = 2 * MAX_CALLS;
 
+    /** See {@link AnonymousPacer}. */
+    private static final int ANONYMOUS_CALLS_A_SECOND = 4_000;
+
     /** A connection is closed once this many of its calls in a row have been turned away. */
     private static final int MAX_TURNED_AWAY = 1_000;
 
@@ -64,15 +67,22 @@ public final class GrpcServer {
     private final Budget slots;
     private final Budget memory;
 
-    /** Counts evicted calls too, until they are gone. */
+    private final AnonymousPacer.Allowance anonymous;
+
+    /** Counts calls that have been evicted or cancelled too, until they are freed. */
     private final AtomicInteger calls = new AtomicInteger();
 
     /** {@code methods} starts serving a call, or throws {@link CallException}. */
     public GrpcServer(Function<Call, Receiver> methods, HeapPlan heap) {
-        this(methods, heap.grpcCalls(MAX_CALLS), heap.bodyBytes());
+        this(methods, heap.grpcCalls(MAX_CALLS), heap.bodyBytes(), ANONYMOUS_CALLS_A_SECOND);
     }
 
     GrpcServer(Function<Call, Receiver> methods, Budget slots, Budget memory) {
+        this(methods, slots, memory, Integer.MAX_VALUE);
+    }
+
+    GrpcServer(Function<Call, Receiver> methods, Budget slots, Budget memory, int anonymousCallsASecond) {
+        anonymous = new AnonymousPacer.Allowance(anonymousCallsASecond);
         this.methods = methods;
         this.slots = slots;
         this.memory = memory;
@@ -90,14 +100,17 @@ public final class GrpcServer {
                 .gracefulShutdownTimeoutMillis(0)
                 .build();
         AtomicInteger turnedAway = new AtomicInteger();
+        AnonymousPacer pacer = new AnonymousPacer(connection.channel(), anonymous, memory);
         connection.addLast(
                 new LateFlush(),
                 new OutputWatch(),
                 new IdleStateHandler(SILENCE_SECONDS, 0, 0),
+                pacer,
                 codec,
                 new Http2MultiplexHandler(new ChannelInitializer<Http2StreamChannel>() {
                     @Override
                     protected void initChannel(Http2StreamChannel stream) {
+                        pacer.noteCall();
                         accept(stream, connectionSlot, turnedAway);
                     }
                 }),
@@ -120,15 +133,14 @@ public final class GrpcServer {
     }
 
     private void accept(Http2StreamChannel stream, Budget.Share connectionSlot, AtomicInteger turnedAway) {
-        boolean evictionsLag = calls.incrementAndGet() > slots.capacity() + slots.capacity() / 4;
-        var _ = stream.closeFuture().addListener(_ -> calls.decrementAndGet());
         if (!stream.parent().isActive()) {
             // The codec goes on with the input that it has read, which may open thousands of calls more.
             var _ = stream.close();
             return;
         }
-        if (evictionsLag) {
-            // Evictions run only after this turn's input, which may open thousands of calls more.
+        if (calls.get() - slots.used() >= Math.max(1, slots.capacity() / 4)) {
+            // So many have lost their place, and are still on the heap. Evictions run only after this turn's input,
+            // which may open thousands more.
             evict(stream);
             if (turnedAway.incrementAndGet() > MAX_TURNED_AWAY) {
                 disconnect(stream.parent());
@@ -138,8 +150,12 @@ public final class GrpcServer {
         turnedAway.set(0);
         Runnable evict = () -> stream.eventLoop().execute(() -> evict(stream));
         Call.Shares shares = new Call.Shares(connectionSlot, slots.open(evict), memory.open(evict));
-        stream.pipeline().addLast(new CallHandler(stream, methods, shares));
+        stream.pipeline().addLast(new CallHandler(stream, methods, shares, () -> {
+            calls.decrementAndGet();
+            shares.slot().close();
+        }));
         shares.slot().hold(1);
+        calls.incrementAndGet();
     }
 
     /** Trailers would wait behind what the caller has not read. A reset does not, and as a rule reads as RESOURCE_EXHAUSTED. */

@@ -126,6 +126,61 @@ class GrpcServerTest {
     }
 
     @Test
+    void strangersCallsWaitUnreadBeyondTheirAllowanceAndAKnownCallersDoNot() {
+        List<Call> calls = new ArrayList<>();
+        GrpcServer paced = new GrpcServer(
+                call -> {
+                    calls.add(call);
+                    return new OneMessage<>(Empty.parser(), _ -> {});
+                },
+                new Budget(10_000),
+                new Budget(1 << 20),
+                1);
+        EmbeddedChannel connection = connect(paced, new EmbeddedChannel());
+        openGrpcCall(connection);
+        ByteBuf burst = Unpooled.buffer();
+        for (int call = 1; call < 2_000; call++) {
+            burst.writeBytes(frame(Http2FrameTypes.HEADERS, Http2Flags.END_HEADERS, 2 * call + 3, HEADERS));
+        }
+
+        connection.writeInbound(burst);
+
+        assertThat(paced.openCalls()).isBetween(9, 100);
+        assertThat(paced.heldBytes()).isGreaterThan(20_000);
+        assertThat(connection.config().isAutoRead()).isFalse();
+
+        calls.getFirst().identify(_ -> "a token");
+        connection.runPendingTasks();
+
+        assertThat(paced.openCalls()).isEqualTo(2_000);
+        assertThat(paced.heldBytes()).isZero();
+        assertThat(connection.config().isAutoRead()).isTrue();
+        connection.finishAndReleaseAll();
+    }
+
+    @Test
+    void aCancelledCallCountsUntilItWaitsForNothing() {
+        List<Runnable> waits = new ArrayList<>();
+        Budget slots = new Budget(100);
+        GrpcServer waiting = new GrpcServer(
+                call -> {
+                    waits.add(call.beginWait());
+                    return new OneMessage<>(Empty.parser(), _ -> {});
+                },
+                slots,
+                new Budget(1 << 20));
+        EmbeddedChannel connection = connect(waiting, new EmbeddedChannel());
+        openGrpcCall(connection);
+
+        connection.finishAndReleaseAll();
+
+        assertThat(slots.used()).isOne();
+        waits.forEach(Runnable::run);
+        assertThat(slots.used()).isZero();
+        assertThat(waiting.openCalls()).isZero();
+    }
+
+    @Test
     void answersToPingsCannotPileUp() {
         GrpcServer small =
                 new GrpcServer(_ -> new OneMessage<>(Empty.parser(), _ -> {}), new Budget(100), new Budget(256 << 10));
