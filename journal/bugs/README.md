@@ -507,3 +507,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [An export lost the measured ages](export-loses-measured-ages.md)
 - [Half of a restored copy outranked a longer one](half-a-restored-copy-outranks-a-longer-one.md)
 - [A cut-off node could turn one client away three times in a row](gossip-turns-one-client-away.md)
+- [Unread gRPC calls filled the heap](unread-calls-fill-the-heap.md)
