@@ -33,6 +33,8 @@ A subscription that is alone on its stream takes 6,516, which includes the part 
 **What failed.** The pacer first only turned the connection's reading off, and a bystander still waited 10.8 s. Netty's HTTP/2 codec asks for more input after every read, whatever that setting is. One read can also hold thousands of calls.
 The pacer now stands ahead of the codec, holds back its requests for input, and passes a stranger's bytes on in slices of 256. What it keeps is charged.
 
+The metric of open calls at first also counted those that had gone but still kept their place, and two older tests failed on it. It has its old meaning again.
+
 **Result.** Under the same flood, a bystander's append took under 0.05 s on each of three nodes of 256 MiB, and so it did with 60 connections at 512 MiB. No event loop waited for memory.
 
 **Tests.** `GrpcFloodTest` on real processes, and cases in `GrpcServerTest` and `OutboxTest`.

@@ -69,8 +69,11 @@ public final class GrpcServer {
 
     private final AnonymousPacer.Allowance anonymous;
 
-    /** Counts calls that have been evicted or cancelled too, until they are freed. */
+    /** Counts evicted calls too, until they are gone. */
     private final AtomicInteger calls = new AtomicInteger();
+
+    /** Those, and the calls that have gone but still wait for the cluster. */
+    private final AtomicInteger callsOnHeap = new AtomicInteger();
 
     /** {@code methods} starts serving a call, or throws {@link CallException}. */
     public GrpcServer(Function<Call, Receiver> methods, HeapPlan heap) {
@@ -138,7 +141,7 @@ public final class GrpcServer {
             var _ = stream.close();
             return;
         }
-        if (calls.get() - slots.used() >= Math.max(1, slots.capacity() / 4)) {
+        if (callsOnHeap.get() - slots.used() >= Math.max(1, slots.capacity() / 4)) {
             // So many have lost their place, and are still on the heap. Evictions run only after this turn's input,
             // which may open thousands more.
             evict(stream);
@@ -151,11 +154,13 @@ public final class GrpcServer {
         Runnable evict = () -> stream.eventLoop().execute(() -> evict(stream));
         Call.Shares shares = new Call.Shares(connectionSlot, slots.open(evict), memory.open(evict));
         stream.pipeline().addLast(new CallHandler(stream, methods, shares, () -> {
-            calls.decrementAndGet();
+            callsOnHeap.decrementAndGet();
             shares.slot().close();
         }));
         shares.slot().hold(1);
+        callsOnHeap.incrementAndGet();
         calls.incrementAndGet();
+        var _ = stream.closeFuture().addListener(_ -> calls.decrementAndGet());
     }
 
     /** Trailers would wait behind what the caller has not read. A reset does not, and as a rule reads as RESOURCE_EXHAUSTED. */
