@@ -72,7 +72,11 @@ paths:
           schema: { type: string, format: date-time }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, default: 1000 } }
         - { name: direction, in: query, schema: { enum: [forward, backward], default: forward } }
-        - { name: Last-Event-ID, in: header, description: Resumes a tail after the message with this id., schema: { type: string, pattern: "^[-+]?[0-9]+(@[0-9]+)?$" } }
+        - name: ids
+          in: query
+          description: With "checked", the id of each event of a tail also names that event, so that a tail which resumes from it is told "lost" exactly if the stream no longer has it.
+          schema: { enum: [position, checked], default: position }
+        - { name: Last-Event-ID, in: header, description: Resumes a tail after the message with this id., schema: { type: string, pattern: "^[-+]?[0-9]+(@[0-9]+)?(~[-_0-9A-Za-z]{32})?$" } }
       responses:
         "200":
           description: The events. Going backward, the newest is first.
@@ -123,6 +127,36 @@ paths:
           schema: { $ref: "#/components/schemas/Count" }
       responses:
         "200": { $ref: "#/components/responses/Kept" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/streams/{name}/erase:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: erase
+      tags: [streams]
+      summary: Erase the data and metadata of single events, which keep their positions, ids, types and times.
+      description: >-
+        Needs the erase right. It appends an event of the type $erased, which lists the positions. If one of them is not
+        committed, the answer is 400 and nothing is erased. After any other error it may be sent again.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [positions]
+              properties:
+                positions: { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/Count" } }
+      responses:
+        "200":
+          description: No read or tail that begins from now on shows their content.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [position]
+                properties:
+                  position: { $ref: "#/components/schemas/Count", description: That of the event which records the erasure. }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/streams/{name}/truncate:
@@ -342,6 +376,11 @@ paths:
       tags: [streams]
       summary: Follow many streams in one answer, for as long as the connection lasts.
       description: Each stream needs the read right, and its tail fails alone. A tail creates its stream if the caller may append to it.
+      parameters:
+        - name: ids
+          in: query
+          description: With "checked", the id of each event in the set also names that event, so that a tail which resumes from it is told "lost" exactly if the stream no longer has it.
+          schema: { enum: [position, checked], default: position }
       requestBody:
         required: true
         content:
@@ -619,7 +658,7 @@ components:
         properties:
           stream: { type: string }
           from: { anyOf: [{ $ref: "#/components/schemas/Count" }, { const: end }] }
-          after: { type: string, pattern: "^[-+]?[0-9]+(@[0-9]+)?$", description: The last id that the stream's earlier tail was sent. }
+          after: { type: string, pattern: "^[-+]?[0-9]+(@[0-9]+)?(~[-_0-9A-Za-z]{32})?$", description: The last id that the stream's earlier tail was sent. }
 
     NewEvent:
       type: object
@@ -640,6 +679,8 @@ components:
         id: { $ref: "#/components/schemas/Id" }
         type: { type: string }
         time: { $ref: "#/components/schemas/Time", description: By the leader's clock. }
+        erased: { const: true, description: "If it has been erased. It then has no metadata, and data_base64 is empty." }
+        erasure: { const: true, description: "If it has erased the events whose positions its data lists. An append cannot set this." }
         data: { description: If it is JSON. }
         data_base64: { type: string, contentEncoding: base64, description: "If it is not, or if data differs from the bytes that were stored, as by a space." }
         metadata: { description: If there is any and it is JSON. }

@@ -8,6 +8,7 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +46,11 @@ public final class BlockingClient {
         return await(client.append(stream, expected, events));
     }
 
+    public long erase(String stream, Collection<Long> positions) {
+        requireThreadThatMayWait();
+        return await(client.erase(stream, positions));
+    }
+
     public List<StoredEvent> read(String stream, long from, int limit) {
         return await(client.read(stream, from, limit));
     }
@@ -56,14 +62,20 @@ public final class BlockingClient {
     /** Returns once the subscription is open, so that no later append can be missed by one that starts at the end. */
     public EventCursor subscribe(String stream, long from) {
         requireThreadThatMayWait();
-        return new EventCursor(listener -> client.subscribe(stream, from, listener));
+        return new EventCursor(listener -> client.subscribe(stream, from, listener), null);
     }
 
     /** The same, from the {@link #positionAt} that time. */
     public EventCursor subscribe(String stream, Instant time) {
         Place place = await(client.placeAt(stream, time));
         return new EventCursor(
-                listener -> client.resume(stream, place.position(), place.recoveryEpoch(), true, listener));
+                listener -> client.resume(stream, place.position(), place.recoveryEpoch(), true, listener), null);
+    }
+
+    /** The same, from a stored checkpoint. Throws {@link StreamliftException} as lost if the stream has another history by now. */
+    public EventCursor resume(String stream, Checkpoint from) {
+        requireThreadThatMayWait();
+        return new EventCursor(listener -> client.resume(stream, from, true, listener), from);
     }
 
     /** Every stream that {@link StreamliftClient#list} finds. Pages are fetched as they are needed. */

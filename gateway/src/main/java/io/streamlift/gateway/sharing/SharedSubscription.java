@@ -2,10 +2,12 @@ package io.streamlift.gateway.sharing;
 
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.client.Checkpoint;
 import io.streamlift.client.EventBatch;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.client.Subscription;
 import io.streamlift.client.SubscriptionListener;
+import io.streamlift.protocol.client.LastEvent;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -55,6 +57,10 @@ final class SharedSubscription implements SubscriptionListener {
     private @Nullable ArrayDeque<Hold> holds;
     private @Nullable Subscription subscription;
     private @Nullable Place place;
+
+    /** After the last batch, for a tail that leaves at the next one. */
+    private @Nullable Checkpoint reached;
+
     private int recoveryEpoch;
     private long endAtOpening;
 
@@ -90,7 +96,7 @@ final class SharedSubscription implements SubscriptionListener {
             SharedTail tail = tails.get(0);
             if (!tail.opened) {
                 tail.opened = true;
-                tail.listener.onOpen(from > end ? TailStart.at(from) : TailStart.resuming(from, recoveryEpoch));
+                tail.listener.onOpen(from > end ? TailStart.at(from) : resumingAt(from, tail.start));
                 tail.reader.arrived(tail);
             } else if (from > tail.start.from()) {
                 tail.listener.onSkip(from);
@@ -120,11 +126,16 @@ final class SharedSubscription implements SubscriptionListener {
                 SharedTail tail = tails.get(i);
                 if (!tail.reader.offer(tail, batch)) {
                     remove(tail);
-                    tail.start =
-                            TailStart.resuming(events.firstPosition(), Math.max(BEFORE_ANY_RECOVERY, recoveryEpoch));
+                    long from = events.firstPosition();
+                    tail.start = new TailStart(
+                            from,
+                            true,
+                            Math.max(BEFORE_ANY_RECOVERY, recoveryEpoch),
+                            lastEventBefore(from, tail.start));
                     tail.reader.pause(tail, batch.backlogBytes());
                 }
             }
+            reached = events.checkpoint();
             moveTo(events.nextPosition());
         }
     }
@@ -137,6 +148,21 @@ final class SharedSubscription implements SubscriptionListener {
                 tail.listener.onError(error);
             }
         }
+    }
+
+    /** A caller stores this in place of the start that it gave, so it must name the same event. */
+    private TailStart resumingAt(long from, TailStart asked) {
+        LastEvent last = lastEventBefore(from, asked);
+        return last == null
+                ? TailStart.resuming(from, recoveryEpoch)
+                : new TailStart(from, true, Math.max(BEFORE_ANY_RECOVERY, recoveryEpoch), last);
+    }
+
+    private @Nullable LastEvent lastEventBefore(long position, TailStart asked) {
+        if (reached != null && reached.nextPosition() == position) {
+            return reached.lastEvent();
+        }
+        return asked.from() == position ? asked.lastEvent() : null;
     }
 
     void remove(SharedTail tail) {
@@ -177,7 +203,7 @@ final class SharedSubscription implements SubscriptionListener {
         SharedTail any = tails.get(0);
         Place next = new Place(any.stream, position, recoveryEpoch, any.create, any.reader.terms);
         SharedSubscription other = all.subscriptions.get(next);
-        if (other != null && other.tails.size() >= tails.size()) {
+        if (other != null && other.outlasts(this, position)) {
             other.absorb(this);
             return;
         }
@@ -186,6 +212,16 @@ final class SharedSubscription implements SubscriptionListener {
         }
         place = next;
         all.subscriptions.put(next, this);
+    }
+
+    /**
+     * Whether this one goes on, and not the other. P11: the one that opened first may have events on their way that were erased before the
+     * other opened. It knew of an earlier end then, since an erasure is an event.
+     */
+    private boolean outlasts(SharedSubscription other, long position) {
+        return (endAtOpening != other.endAtOpening && position < Math.max(endAtOpening, other.endAtOpening))
+                ? endAtOpening > other.endAtOpening
+                : tails.size() >= other.tails.size();
     }
 
     private void absorb(SharedSubscription other) {

@@ -59,13 +59,13 @@ public final class Availability {
         });
     }
 
-    /** As {@link #of}, for a node that has not been ready since it started. */
+    /** As {@link #of}, for a node that has not been ready since it started. One that has been vouched for serves, and so need not be proven. */
     public Readiness ofStarting(int node) {
         return of(node, laggedBehindDownPeer);
     }
 
     public Readiness of(int node) {
-        return of(node, startedBehindDownPeer);
+        return nodes.get(node).health.isProven() ? of(node, startedBehindDownPeer) : Readiness.UNPROVEN;
     }
 
     /** How a starting node can become ready without the leaders that it lagged behind. Null if that would not be enough, or cannot be done. */
@@ -102,7 +102,7 @@ public final class Availability {
 
     private Readiness of(int node, BitSet behindDownPeer) {
         NodeHealth health = nodes.get(node).health;
-        if (!health.isProven() || nodes.get(node).awaitsTestimony()) {
+        if (!nodes.isProvenOrVouchedFor(node) || nodes.get(node).awaitsTestimony()) {
             return Readiness.UNPROVEN;
         }
         if (unreachable.get(node) || nodes.get(node).isUnanswered() || health.cut() == PeerCut.ISOLATED) {
@@ -199,13 +199,13 @@ public final class Availability {
         return Quorums.canServe(
                 shape.quorum(),
                 runs,
-                member -> nodes.get(member).health.unreachable(),
+                member -> nodes.get(member).health.cutOff(),
                 member -> needs(member, shape, withUnprovenReplicas));
     }
 
     private NodeList needs(int member, Shape shape, boolean withUnprovenReplicas) {
         NodeHealth health = nodes.get(member).health;
-        if (health.isProven()) {
+        if (health.isProven() || nodes.mayExclude(member)) {
             return NodeList.EMPTY;
         }
         NodeList peers = shape.nodes().filter(peer -> !nodes.get(peer).isRetired());

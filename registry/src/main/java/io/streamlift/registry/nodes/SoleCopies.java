@@ -48,6 +48,9 @@ public final class SoleCopies {
     /** Other streams that have left it, and whose copies it has not freed, of which fewer than two sound ones may remain. */
     public long unconfirmed;
 
+    /** Streams that have gone on without it, or would, only because the operator has vouched for their other members. */
+    public long vouchedAway;
+
     /** Whether {@link #unproven}, {@link #unasked} and {@link #unconfirmed} cannot be told until the peers have reported on the probe. */
     public boolean pending;
 
@@ -80,6 +83,7 @@ public final class SoleCopies {
         nodes = tables.nodes;
         this.probe = probe;
         tables.census.forEach(this::add);
+        vouchedAway += tables.drops.countExcluded(node.id());
         leftOver = countLeft(tables, lostElsewhere::contains);
         Predicate<NodeList> looksHeld = quorum -> !lostElsewhere.contains(quorum) && isHeldBy(quorum, this::mayBeSound);
         unconfirmed = countLeft(tables, looksHeld.negate()) - leftOver;
@@ -177,7 +181,10 @@ public final class SoleCopies {
             lost += streams;
         } else if (nodes.wouldBeLostWith(quorum, node.id())) {
             doomed += streams;
-            doomedReplicated += quorum.majority(id -> id != node.id()) ? streams : 0;
+            doomedReplicated +=
+                    quorum.majority(id -> id != node.id()) || (nodes.hasFourthVersion() && shape.isOwedAThirdMember())
+                            ? streams
+                            : 0;
         } else if (nodes.needsRecoveryWithout(quorum, node.id())) {
             stranded += streams;
         } else if (quorum.contains(node.id())) {
@@ -185,6 +192,9 @@ public final class SoleCopies {
                     quorum.filter(id -> id != node.id() && !nodes.get(id).isRetired());
             NodeList independent = others.filter(id -> !isNeededBy(nodes.get(id)));
             if (quorum.majority(independent::contains)) {
+                vouchedAway += others.count(id -> nodes.mayExclude(id) && needsWordOf(node.id(), nodes.get(id))) > 0
+                        ? streams
+                        : 0;
                 pending |= !quorum.majority(id -> independent.contains(id) && hasReported(nodes.get(id)));
                 unfenced += quorum.majority(id -> independent.contains(id) && !isPartner(nodes.get(id))) ? 0 : streams;
             } else {
@@ -208,13 +218,12 @@ public final class SoleCopies {
 
     /** A peer that has yet to compare with this node cannot report in full while the node is away, so it is not waited for. */
     private boolean mayBeSound(NodeEntry peer) {
-        boolean awaitsNode =
-                peer.health.probe() >= probe && peer.health.uncompared().contains(node.id());
-        return peer.isUp() && !awaitsNode && (!hasReported(peer) || peer.health.isProven());
+        boolean awaitsNode = peer.health.probe() >= probe && awaitsComparison(peer);
+        return peer.isUp() && !awaitsNode && (!hasReported(peer) || nodes.isProvenOrVouchedFor(peer.id()));
     }
 
     private boolean isShownSound(NodeEntry peer) {
-        return peer.isUp() && hasReported(peer) && peer.health.isProven();
+        return peer.isUp() && hasReported(peer) && nodes.isProvenOrVouchedFor(peer.id());
     }
 
     /** An owner that runs replaces a witness that is leaving, and its heartbeat shows when it has changed over. */
@@ -237,8 +246,9 @@ public final class SoleCopies {
 
     /** The last report of a peer that has just been vouched for may be from before that. */
     private static boolean isNeededBy(NodeTable nodes, int node, NodeEntry peer) {
-        boolean isVouchedFor =
-                !nodes.replays(OldRule.VOUCHES_BY_ATTEMPT) && peer.isUp() && peer.disk.vouchedBoot == peer.boot;
+        boolean isVouchedFor = nodes.hasFourthVersion()
+                ? nodes.mayExclude(peer.id())
+                : !nodes.replays(OldRule.VOUCHES_BY_ATTEMPT) && peer.isUp() && peer.disk.vouchedBoot == peer.boot;
         return !isVouchedFor && needsWordOf(node, peer);
     }
 
@@ -285,6 +295,10 @@ public final class SoleCopies {
         return !peer.isUp()
                 || ((peer.health.probe() >= probe || isPassedOver(peer))
                         && peer.health.audited()
-                        && !peer.health.uncompared().contains(node.id()));
+                        && !awaitsComparison(peer));
+    }
+
+    private boolean awaitsComparison(NodeEntry peer) {
+        return peer.health.uncompared().contains(node.id()) && !nodes.mayExclude(peer.id());
     }
 }

@@ -28,6 +28,9 @@ public final class NodeTable {
     /** A burst fills a small disk for as long as it takes to spill. */
     private static final long FULL_GRACE_MILLIS = 3_000;
 
+    /** A node that is only slow to start keeps its idle streams. But until they have excluded one, its peers stay unproven. */
+    private static final long EXCLUSION_GRACE_MILLIS = 30_000;
+
     private final Meta meta;
     private final Globals globals;
     private final List<NodeEntry> entries = new ArrayList<>();
@@ -113,6 +116,33 @@ public final class NodeTable {
     /** See {@link Globals#replays}. */
     public boolean replays(OldRule rule) {
         return globals.replays(rule);
+    }
+
+    public boolean hasFourthVersion() {
+        return globals.hasFourthVersion();
+    }
+
+    /**
+     * Whether the operator's vouch lets the node's streams go on without the peers that it has yet to hear from. It does not while an
+     * exclusion makes a stream need all members that have stayed, since one of those may be the only one with an event.
+     */
+    public boolean mayExclude(int id) {
+        NodeEntry node = get(id);
+        return globals.hasFourthVersion()
+                && node.isUp()
+                && node.disk.vouchedBoot == node.boot
+                && !node.health.witnesses().contains(id);
+    }
+
+    public boolean isDueForExclusion(int id) {
+        NodeEntry node = get(id);
+        return !node.isUp()
+                && !node.isRetired()
+                && globals.nowMillis - node.downMillis >= Math.min(EXCLUSION_GRACE_MILLIS, globals.graceMillis);
+    }
+
+    public boolean isProvenOrVouchedFor(int id) {
+        return get(id).health.isProven() || (mayExclude(id) && get(id).health.audited());
     }
 
     /** Whether its disk has room for appends, for every rule that gives it a stream or a duty. */

@@ -71,11 +71,14 @@ final class Targets {
     }
 
     boolean needsRepair(Shape shape) {
-        return shape.owedFactor() != 0 || hasOverdue(shape.quorum()) || zones.canSpread(shape, anywhere);
+        return shape.owedFactor() != 0
+                || hasOverdue(shape.quorum())
+                || needsExclusion(shape.quorum())
+                || zones.canSpread(shape, anywhere);
     }
 
     boolean canRepair(Shape shape) {
-        if (shape.owedFactor() != 0 && canRegrow(shape)) {
+        if (needsExclusion(shape.quorum()) || (shape.owedFactor() != 0 && canRegrow(shape))) {
             return true;
         }
         return hasOverdue(shape.quorum())
@@ -85,6 +88,9 @@ final class Targets {
 
     /** Empty if there is none for now. */
     NodeList forRepair(StreamName stream, Shape shape) {
+        if (needsExclusion(shape.quorum())) {
+            return shape.quorum().filter(nodes::isUp);
+        }
         if (shape.owedFactor() != 0 && canRegrow(shape)) {
             return regrow(stream, shape);
         }
@@ -103,6 +109,15 @@ final class Targets {
                 id -> quorum.first(member -> nodes.get(member).seat == nodes.get(id).seat) != NodeList.NOBODY);
         return poolFor(quorum)
                 .extendWidely(settled, quorum.size(), nodes.slot(stream.slot()), stream.slot(), stream.hashCode());
+    }
+
+    /** Whether a member that has been vouched for has yet to compare with one that has been down for a while. */
+    private boolean needsExclusion(NodeList quorum) {
+        return quorum.count(peer -> nodes.isDueForExclusion(peer)
+                        && quorum.count(id -> nodes.mayExclude(id)
+                                        && nodes.get(id).health.uncompared().contains(peer))
+                                > 0)
+                > 0;
     }
 
     private boolean hasOverdue(NodeList quorum) {

@@ -47,6 +47,7 @@ public final class SimulatedCluster {
     private final Statuses statuses = new Statuses(this);
     private final Vouching vouching = new Vouching(this);
     private final Durability durability;
+    private final Exclusions exclusions = new Exclusions(this);
     private final OtherCopies otherCopies = new OtherCopies(this);
     private final Dice dice;
     private final Map<String, SimNode> nodes = new LinkedHashMap<>();
@@ -349,6 +350,10 @@ public final class SimulatedCluster {
 
     TimeFaults timeFaults() {
         return timeFaults;
+    }
+
+    Exclusions exclusions() {
+        return exclusions;
     }
 
     OtherCopies otherCopies() {
