@@ -37,7 +37,7 @@ The metric of open calls at first also counted those that had gone but still kep
 
 **Result.** Under the same flood, a bystander's append took under 0.05 s on each of three nodes of 256 MiB, and so it did with 60 connections at 512 MiB. No event loop waited for memory.
 
-**Tests.** `GrpcFloodTest` on real processes, and cases in `GrpcServerTest` and `OutboxTest`.
+**Tests.** `GrpcFloodTest` on real processes, in both of whose cases the old node died, and cases in `GrpcServerTest` and `OutboxTest`. Floods of unread reads and of 15,000 stalled subscriptions did not kill the old node, so they were not kept as tests.
 
 **Cost.** `bench interfaces --seconds 4 --subscribers 2000` ran in turn with the build before the gateway, on four cores of a crowded machine. The figures are for each second of the servers' processors.
 

@@ -76,19 +76,6 @@ class GrpcFloodTest {
         assertServesABystander();
     }
 
-    @Test
-    void subscriptionsOfSmallEventsThatAreNeverRead() throws Exception {
-        String stream = streamOn("node-1");
-        sendInBackground(flooder.grpc(NO_WINDOW), calls(15_000, id -> flooder.read(id, stream, true)));
-        Thread.sleep(4_000);
-        for (int event = 0; event < 200; event++) {
-            cluster.appendToEach(List.of(stream));
-            Thread.sleep(10);
-        }
-
-        assertServesABystander();
-    }
-
     private void assertServesABystander() throws Exception {
         String path = "POST /v1/streams/" + streamOn("node-1") + "/events";
         long endNanos = System.nanoTime() + FLOOD.toNanos();
