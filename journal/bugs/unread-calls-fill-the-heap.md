@@ -22,7 +22,7 @@ A subscription that is alone on its stream takes 6,516, which includes the part 
 - An answer that waits is charged 512 bytes more. A call has one write in Netty at a time, and small messages that wait behind it leave together (`Outbox`).
 - A call keeps its place until nothing waits on its behalf, and the client gives up a read whose caller has gone.
 - New calls are turned away by how many evicted ones are still on the heap. The old test compared all calls with their own limit, which allowed far more when other budgets held the ports' memory.
-- Connections that have shown no token share 4,000 calls a second, beyond eight each (`AnonymousPacer`). Right charges alone would leave a stranger the API's whole thread.
+- Connections that have shown no token share at most 4,000 calls a second, beyond eight each (`AnonymousPacer`). Right charges alone would leave a stranger the API's whole thread.
 
 | other options | why not |
 |---|---|
@@ -32,6 +32,8 @@ A subscription that is alone on its stream takes 6,516, which includes the part 
 
 **What failed.** The pacer first only turned the connection's reading off, and a bystander still waited 10.8 s. Netty's HTTP/2 codec asks for more input after every read, whatever that setting is. One read can also hold thousands of calls.
 The pacer now stands ahead of the codec, holds back its requests for input, and passes a stranger's bytes on in slices of 256. What it keeps is charged.
+
+Its second version counted only calls. On two cores of a crowded machine the bystander waited 22.7 s: a node that cannot open 4,000 calls a second never overdraws such an allowance. Calls now cost ten times the time that it took to open them, if that is more.
 
 The metric of open calls at first also counted those that had gone but still kept their place, and two older tests failed on it. It has its old meaning again.
 

@@ -31,20 +31,31 @@ final class AnonymousPacer extends ChannelDuplexHandler {
     /** So that the connections that wait do not all go on in one turn. */
     private static final long JITTER_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    /** What all anonymous connections of a node share. It can be saved up for a second. Any thread may use it. */
+    /** Time that all anonymous connections of a node share. It passes as the clock's does, and a second can be saved up. Any thread may use it. */
     static final class Allowance {
-        private final int callsASecond;
+        /** Opening a few calls takes longer only if the process was paused. */
+        private static final long MAX_WORK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+        private final long nanosACall;
+        private final int workFactor;
         private long paidUntilNanos = System.nanoTime() - SECOND_NANOS;
 
-        Allowance(int callsASecond) {
-            this.callsASecond = callsASecond;
+        /** Calls cost that much each, or so many times the time that it took to open them, whichever is more. */
+        Allowance(long nanosACall, int workFactor) {
+            this.nanosACall = nanosACall;
+            this.workFactor = workFactor;
+        }
+
+        /** 4,000 calls a second, and fewer on a slow or busy machine. Answering and ending a call take a few times as long as opening it. */
+        static Allowance standard() {
+            return new Allowance(SECOND_NANOS / 4_000, 10);
         }
 
         /** Returns for how long it is then overdrawn, which is not above zero if it is not. */
-        synchronized long draw(int calls) {
+        synchronized long draw(int calls, long workNanos) {
             long nowNanos = System.nanoTime();
-            long overdrawnNanos =
-                    Math.max(paidUntilNanos - nowNanos, -SECOND_NANOS) + calls * SECOND_NANOS / callsASecond;
+            long costNanos = Math.max(calls * nanosACall, workFactor * Math.min(workNanos, MAX_WORK_NANOS));
+            long overdrawnNanos = Math.max(paidUntilNanos - nowNanos, -SECOND_NANOS) + costNanos;
             paidUntilNanos = nowNanos + overdrawnNanos;
             return overdrawnNanos;
         }
@@ -62,6 +73,7 @@ final class AnonymousPacer extends ChannelDuplexHandler {
     private boolean paused;
     private long secondBegunNanos = System.nanoTime();
     private int callsThisSecond;
+    private int unpaidCalls;
 
     AnonymousPacer(Channel connection, Allowance allowance, Budget memory) {
         this.connection = connection;
@@ -83,12 +95,7 @@ final class AnonymousPacer extends ChannelDuplexHandler {
             secondBegunNanos = nowNanos;
             callsThisSecond = 0;
         }
-        long overdrawnNanos = ++callsThisSecond > FREE_CALLS_A_SECOND ? allowance.draw(1) : 0;
-        if (overdrawnNanos > 0 && !paused) {
-            paused = true;
-            connection.config().setAutoRead(false);
-            goOnAfter(overdrawnNanos);
-        }
+        unpaidCalls += ++callsThisSecond > FREE_CALLS_A_SECOND ? 1 : 0;
     }
 
     /** The connection has a known caller, whose hang-up must be seen at once. Any thread may say so. */
@@ -127,7 +134,11 @@ final class AnonymousPacer extends ChannelDuplexHandler {
     private void passOn(ChannelHandlerContext context) {
         while (!paused && !unread.isEmpty()) {
             boolean whole = exempt || unread.element().readableBytes() <= SLICE_BYTES;
+            long begunNanos = System.nanoTime();
             context.fireChannelRead(whole ? unread.remove() : unread.element().readRetainedSlice(SLICE_BYTES));
+            if (unpaidCalls > 0 && !exempt) {
+                pay(System.nanoTime() - begunNanos);
+            }
         }
         long bytes = unread.stream().mapToLong(ByteBuf::capacity).sum();
         if (bytes > chargedBytes) {
@@ -136,6 +147,16 @@ final class AnonymousPacer extends ChannelDuplexHandler {
             memory.release(chargedBytes - bytes);
         }
         chargedBytes = bytes;
+    }
+
+    private void pay(long workNanos) {
+        long overdrawnNanos = allowance.draw(unpaidCalls, workNanos);
+        unpaidCalls = 0;
+        if (overdrawnNanos > 0) {
+            paused = true;
+            connection.config().setAutoRead(false);
+            goOnAfter(overdrawnNanos);
+        }
     }
 
     private void goOnAfter(long nanos) {
@@ -148,7 +169,7 @@ final class AnonymousPacer extends ChannelDuplexHandler {
         if (!paused || context == null) {
             return;
         }
-        long overdrawnNanos = exempt ? 0 : allowance.draw(0);
+        long overdrawnNanos = exempt ? 0 : allowance.draw(0, 0);
         if (overdrawnNanos > 0) {
             goOnAfter(overdrawnNanos);
             return;

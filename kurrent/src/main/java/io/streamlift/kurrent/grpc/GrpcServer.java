@@ -40,9 +40,6 @@ public final class GrpcServer {
     /** Beyond the node's own limit, since a client keeps all its subscriptions on one connection, and at this limit waits without a word. */
     private static final int MAX_CALLS_A_CONNECTION = 2 * MAX_CALLS;
 
-    /** See {@link AnonymousPacer}. */
-    private static final int ANONYMOUS_CALLS_A_SECOND = 4_000;
-
     /** A connection is closed once this many of its calls in a row have been turned away. */
     private static final int MAX_TURNED_AWAY = 1_000;
 
@@ -77,15 +74,15 @@ public final class GrpcServer {
 
     /** {@code methods} starts serving a call, or throws {@link CallException}. */
     public GrpcServer(Function<Call, Receiver> methods, HeapPlan heap) {
-        this(methods, heap.grpcCalls(MAX_CALLS), heap.bodyBytes(), ANONYMOUS_CALLS_A_SECOND);
+        this(methods, heap.grpcCalls(MAX_CALLS), heap.bodyBytes(), AnonymousPacer.Allowance.standard());
     }
 
     GrpcServer(Function<Call, Receiver> methods, Budget slots, Budget memory) {
-        this(methods, slots, memory, Integer.MAX_VALUE);
+        this(methods, slots, memory, new AnonymousPacer.Allowance(0, 0));
     }
 
-    GrpcServer(Function<Call, Receiver> methods, Budget slots, Budget memory, int anonymousCallsASecond) {
-        anonymous = new AnonymousPacer.Allowance(anonymousCallsASecond);
+    GrpcServer(Function<Call, Receiver> methods, Budget slots, Budget memory, AnonymousPacer.Allowance anonymous) {
+        this.anonymous = anonymous;
         this.methods = methods;
         this.slots = slots;
         this.memory = memory;

@@ -135,7 +135,7 @@ class GrpcServerTest {
                 },
                 new Budget(10_000),
                 new Budget(1 << 20),
-                1);
+                new AnonymousPacer.Allowance(1_000_000_000, 0));
         EmbeddedChannel connection = connect(paced, new EmbeddedChannel());
         openGrpcCall(connection);
         ByteBuf burst = Unpooled.buffer();
