@@ -2,14 +2,13 @@ package io.streamlift.cli.backup;
 
 import io.streamlift.backup.Backup;
 import io.streamlift.backup.Restore;
+import io.streamlift.backup.SettingsRestore;
 import io.streamlift.backup.Verification;
 import io.streamlift.backup.format.BackupDirectory;
 import io.streamlift.backup.format.Generation;
 import io.streamlift.backup.format.Part;
 import io.streamlift.backup.run.Progress;
 import io.streamlift.cli.session.Output;
-import io.streamlift.storage.table.Zstd;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -19,28 +18,22 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(
         name = "backup",
-        header = "Back streams up while they serve, check a backup, or restore one.",
+        header = "Back streams up while they serve, or check, restore or prune a backup.",
         subcommands = {
             BackupCommand.Create.class,
             BackupCommand.Verify.class,
             BackupCommand.RestoreCommand.class,
+            PruneCommand.class,
             SalvageCommand.class
         })
 public final class BackupCommand {
-    /** Loads the installation's Zstandard library first, or that would be unpacked into a temporary directory that may be noexec. */
-    static BackupDirectory directoryAt(Path path) {
-        Zstd.load();
-        return new BackupDirectory(path);
-    }
-
     /** Gives a command the options that choose among a backup's parts and generations. */
     static final class Choice {
-        @Parameters(paramLabel = "PATH", description = "The backup's directory.")
-        Path path;
+        @Mixin
+        Location location;
 
         @Option(
                 names = "--part",
@@ -56,8 +49,7 @@ public final class BackupCommand {
         int generation;
 
         /** Says which they are, since the last run may not have finished. */
-        List<Generation> generations(Output output, Progress progress) {
-            BackupDirectory directory = directoryAt(path);
+        List<Generation> generations(BackupDirectory directory, Output output, Progress progress) {
             List<Generation> chosen =
                     directory.finished(part == null ? null : Part.parse(part), generation, progress::failed);
             for (Generation each : chosen) {
@@ -81,13 +73,17 @@ public final class BackupCommand {
 
     @Command(
             name = "create",
-            header = "Save streams to a directory.",
+            header = "Save streams to a directory or a bucket.",
             description =
-                    "It saves every event that was acknowledged before it began, with each stream's factor, retention and metadata. Each run adds a generation, and copies only what the directory lacks, so after an interruption run it again. Exits 1 if any stream could not be read.",
-            footer = {"%nExample:", "  streamlift backup create /backups/chat --prefix chat/ --dir /tmp/c"})
+                    "It saves every event that was acknowledged before it began, with each stream's factor, retention and metadata, and the cluster's tokens, settings and defaults. Each run adds a generation, and copies only what the backup lacks, so after an interruption run it again. Exits 1 if any stream could not be read.",
+            footer = {
+                "%nExamples:",
+                "  streamlift backup create /backups/chat --prefix chat/ --dir /tmp/c",
+                "  streamlift backup create s3://bucket/all --s3-endpoint URL --s3-credentials FILE --dir /tmp/c"
+            })
     static final class Create implements Callable<Integer> {
-        @Parameters(paramLabel = "PATH", description = "The backup's directory.")
-        Path path;
+        @Mixin
+        Location location;
 
         @Option(
                 names = "--prefix",
@@ -116,10 +112,11 @@ public final class BackupCommand {
         @Override
         public Integer call() {
             Part share = Part.parse(part);
-            try (ProgressReport report = new ProgressReport(output)) {
+            try (BackupDirectory directory = location.open();
+                    ProgressReport report = new ProgressReport(output)) {
                 bulk.run((client, pacer) -> {
                     Generation written =
-                            new Backup(client, pacer, report.progress()).create(directoryAt(path), prefix, share, full);
+                            new Backup(client, pacer, report.progress()).create(directory, prefix, share, full);
                     output.warn("Generation " + written.number() + " of part " + share + " is finished.");
                 });
                 return report.finish("Saved");
@@ -140,8 +137,9 @@ public final class BackupCommand {
 
         @Override
         public Integer call() {
-            try (ProgressReport report = new ProgressReport(output)) {
-                for (Generation generation : choice.generations(output, report.progress())) {
+            try (BackupDirectory directory = choice.location.open();
+                    ProgressReport report = new ProgressReport(output)) {
+                for (Generation generation : choice.generations(directory, output, report.progress())) {
                     long failedBefore = report.progress().counts().failed();
                     int oldest = Verification.run(generation, report.progress());
                     output.warn("Part " + generation.part()
@@ -158,7 +156,7 @@ public final class BackupCommand {
             name = "restore",
             header = "Create the streams of a backup in a cluster.",
             description =
-                    "Events keep their positions, ids and times. A stream that exists with another history is named and left as it is, and the command then exits 1. After an interruption run it again.",
+                    "Events keep their positions, ids and times. Another cluster also gets the tokens, settings and defaults that it lacks. A stream that exists with another history is named and left as it is, and the command then exits 1. After an interruption run it again.",
             footer = {
                 "%nExample:",
                 "  streamlift backup restore /backups/chat --prefix chat/ --as restored/ --dir /tmp/c"
@@ -183,6 +181,12 @@ public final class BackupCommand {
                 description = "How many copies each gets. Default: as many as it had.")
         int factor;
 
+        @Option(names = "--streams-only", description = "Leave out the backup's tokens, settings and defaults.")
+        boolean streamsOnly;
+
+        @Option(names = "--settings-only", description = "Restore only those, as after a salvage, which lacks them.")
+        boolean settingsOnly;
+
         @Mixin
         Bulk bulk;
 
@@ -191,21 +195,33 @@ public final class BackupCommand {
 
         @Override
         public Integer call() {
-
+            if (settingsOnly && (streamsOnly || newPrefix != null)) {
+                throw new IllegalArgumentException("--settings-only goes with neither --streams-only nor --as");
+            }
             Restore.Options options =
                     new Restore.Options(prefix, Objects.requireNonNullElse(newPrefix, prefix), factor);
-            try (ProgressReport report = new ProgressReport(output)) {
-                List<Generation> generations = choice.generations(output, report.progress());
+            try (BackupDirectory directory = choice.location.open();
+                    ProgressReport report = new ProgressReport(output)) {
+                List<Generation> generations = choice.generations(directory, output, report.progress());
                 bulk.run((client, pacer) -> {
                     Restore restore = new Restore(client, options, pacer, report.progress());
-                    generations.forEach(restore::run);
+                    if (!settingsOnly) {
+                        generations.forEach(restore::run);
+                    }
+                    // Last, so that no application's token works before the streams are there.
+                    if (!streamsOnly && options.newPrefix().equals(prefix)) {
+                        new SettingsRestore(client, report.progress()).run(generations, prefix);
+                    }
                     if (restore.needsSubscribersReset()) {
                         output.warn(
                                 "Positions beyond the backup's end will be used again. Move each subscriber back to that end, or to 0 if the backup lacks its stream, and then run `streamlift stream confirm-reset --all`. Until then a tail that resumes from a later position is told \"lost\", also on a new stream.");
                     }
                 });
                 Progress.Counts counts = report.progress().counts();
-                if (!prefix.isEmpty() && choice.part == null && counts.streams() + counts.failed() == 0) {
+                if (!settingsOnly
+                        && !prefix.isEmpty()
+                        && choice.part == null
+                        && counts.streams() + counts.failed() == 0) {
                     throw new IllegalArgumentException("the backup has no stream that begins with '" + prefix + "'");
                 }
                 return report.finish("Restored");
