@@ -104,7 +104,10 @@ async def restore_in_two_runs(first, given_up):
     ledger, saved = await back_up_and_go_on(first, folder)
     async with first.aside() as o, drivers(first, o):
         unfinished = await break_off_a_restore(o, ledger, saved, folder)
-        code, lines = await o.c.command(*(("stream", "confirm-reset", "--all") if given_up else ("backup", "restore", folder, "--unpaced")))
+        if given_up:
+            code, _ = await o.c.command("stream", "confirm-reset", "--all")
+            o.finding(153, code == 1 and not await ledger.write(unfinished[0]), f"a plain confirm-reset exits {code} beside an unfinished restore, or gives it up")
+        code, lines = await o.c.command(*(("stream", "confirm-reset", "--all", "--give-up-restore") if given_up else ("backup", "restore", folder, "--unpaced")))
         o.finding((90, 153), code == 0 and (given_up or await ledger.histories() == saved), f"a restore broke off, and the command that ends it exits {code}: {lines[-3:]}")
         await check_around_a_reset(o, ledger, "a restore that was given up" if given_up else "a restore")
         o.finding((31, 153), all(await gather(*(ledger.write(stream, 10) for stream in unfinished))), "a stream takes no append, though its restore has ended")
