@@ -35,3 +35,17 @@ Beyond the four parts that all share, `dedup` uses 5, `move` 9, `recovery` 10, `
 ## How it was checked
 
 The simulator's fingerprints were the same before and after each step, for seeds 1 to 100. The two planted bugs whose lines moved to `Admission` are still caught.
+
+## What it cost
+
+`bin/streamlift bench` ran three times on each of two commits, in turn, on a quiet machine of 32 cores. The second has this change, erasure's new condition and the new warm-up. The processors waited at most 0.3% of the time. The load generator's lag was not kept, so these runs compare two commits and show no target met.
+
+| | 8f5231ee | cdf4704a |
+|---|---|---|
+| Append p99 in the wave, ms | 7.26, 5.54, 6.56 | 5.76, 6.18, 8.06 |
+| Append p99 before it | 4.67, 3.58, 3.95 | 3.76, 3.44, 4.02 |
+| Append p99 after it | 3.74, 3.46, 3.41 | 3.10, 3.62, 3.63 |
+| Streams moved a second | 3,736, 3,959, 4,433 | 3,805, 3,623, 4,071 |
+| Appends for each second of processor | 2,599, 2,740, 2,783 | 2,798, 2,784, 2,728 |
+
+Every difference lies within the spread of the runs.

@@ -42,7 +42,7 @@ The script is the same. Both were played in a fresh JVM, once each, on a shared 
 | Appends, promotions and elections | 4,724, 471, 1,134 | 4,810, 436, 1,020 |
 | Seconds | 9.0 | 6.5 |
 
-Of the nodes' 46 counters that the old run raised, the new one misses only `leaders_deposed_total`, which was 1. A wave after the new warm-up was not timed again.
+Of the nodes' 46 counters that the old run raised, the new one misses only `leaders_deposed_total`, which was 1. A wave after the new warm-up [is no slower](one-admission.md#what-it-cost).
 
 ## Classes
 

@@ -91,6 +91,21 @@ test("streams", async () => {
   await call("GET /v1/streams/{name}/replicas", { subject });
 });
 
+test("erasing", async () => {
+  const subject = "described/erased";
+  const [events, erase] = ["/v1/streams/{name}/events", "POST /v1/streams/{name}/erase"];
+  await call(`POST ${events}`, { subject, body: { events: [{ data: "kept" }, { data: "secret", metadata: 1 }] } });
+  await call(erase, { subject: "chat/1", body: { positions: [0] }, token: READER_TOKEN, status: 403 });
+  await call(erase, { subject, body: { positions: [0, 2] }, status: 400 });
+
+  assert.deepEqual(await call(erase, { subject, body: { positions: [1] } }), { position: 2 });
+
+  const [kept, erased, erasure] = (await call(`GET ${events}`, { subject })).events;
+  assert.equal(kept.data, "kept");
+  assert.deepEqual([erased.erased, erased.data, erased.metadata], [true, undefined, undefined]);
+  assert.deepEqual([erasure.erasure, erasure.type], [true, "$erased"]);
+});
+
 test("deleting and retention", async () => {
   const subject = "described/2";
   const [events, stream] = ["/v1/streams/{name}/events", "/v1/streams/{name}"];

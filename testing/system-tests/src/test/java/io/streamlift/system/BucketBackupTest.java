@@ -58,7 +58,7 @@ class BucketBackupTest {
     void generationsAreSavedRestoredAndPruned() throws IOException {
         String backup = "s3://backups/runbook/a+b=1" + keys;
         fill(cluster, "runbook/long", 2_500, 10_000);
-        cluster.appendToMany(TestCluster.names("runbook/short-", 300));
+        cluster.appendToEach(TestCluster.names("runbook/short-", 300));
         create(backup, "runbook/");
         Map<String, List<String>> first = under(cluster, "runbook/");
         fill(cluster, "runbook/long", 3, 10);
@@ -121,7 +121,7 @@ class BucketBackupTest {
     @Test
     void cutConnectionsCostOnlyTime() throws IOException {
         fill(cluster, "cut/long", 3_000, 10_000);
-        cluster.appendToMany(TestCluster.names("cut/short-", 100));
+        cluster.appendToEach(TestCluster.names("cut/short-", 100));
         try (CuttingProxy proxy = new CuttingProxy(server.port, 1, 20 << 20)) {
             String backup = "s3://backups/cut" + server.options(proxy.port(), "writer", "secret");
 

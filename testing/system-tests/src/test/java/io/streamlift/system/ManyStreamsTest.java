@@ -126,7 +126,7 @@ class ManyStreamsTest {
     void aReaderThatStallsIsPausedAndMissesNothing() throws InterruptedException {
         Token token = reader("stalled/");
         List<String> streams = TestCluster.names("stalled/", 1_000);
-        cluster.appendToMany(streams);
+        cluster.appendToEach(streams);
         String body = streams.stream()
                 .map(stream -> "{'stream': '" + stream + "', 'from': 1}")
                 .collect(Collectors.joining(",", "{'add': [", "]}"));
@@ -223,8 +223,8 @@ class ManyStreamsTest {
     @Test
     void oneChangeLimitsEveryStreamOfAPrefix() {
         List<String> streams = TestCluster.names("aging/", 1_000);
-        cluster.appendToMany(streams);
-        cluster.appendToMany(streams);
+        cluster.appendToEach(streams);
+        cluster.appendToEach(streams);
 
         cluster.cli("stream defaults --prefix aging/ --max-count 1 --existing").succeeded();
 

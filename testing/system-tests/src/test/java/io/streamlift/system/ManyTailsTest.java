@@ -56,7 +56,7 @@ class ManyTailsTest {
             Set<String> written = IntStream.range(0, OVER_HTTP / 100)
                     .mapToObj(n -> "many/" + 100 * n)
                     .collect(Collectors.toSet());
-            cluster.appendToMany(List.copyOf(written));
+            cluster.appendToEach(List.copyOf(written));
             while (!written.isEmpty()) {
                 SseReader.Message message = set.next();
                 assertThat(message).hasToString("message " + message.stream() + " 0");

@@ -97,19 +97,11 @@ final class TestCluster implements AutoCloseable {
                 ClientOptions.of(local.addresses()).withDeadline(PATIENCE).withCredentials(local.operator()));
     }
 
-    /** Appends one event to each stream, all at once. */
+    /** Appends one event to each stream, all at once. It waits for room, since a starved machine would refuse some unsent. */
     void appendToEach(List<String> streams) {
-        appendToEach(client, streams);
-    }
-
-    /** The same, for more than a starved machine does in a second. An ordinary client would refuse some of them unsent. */
-    void appendToMany(List<String> streams) {
-        appendToEach(client.waitingForRoom(), streams);
-    }
-
-    private static void appendToEach(StreamliftClient client, List<String> streams) {
+        StreamliftClient patient = client.waitingForRoom();
         List<CompletableFuture<AppendResult>> results = streams.stream()
-                .map(stream -> client.append(stream, oneEvent()))
+                .map(stream -> patient.append(stream, oneEvent()))
                 .toList();
         results.forEach(result -> assertThat(result.join()).isInstanceOf(AppendResult.Appended.class));
     }
