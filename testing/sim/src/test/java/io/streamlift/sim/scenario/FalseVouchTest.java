@@ -118,8 +118,10 @@ class FalseVouchTest {
         }
 
         c.start();
-        cluster.runFor(ofSeconds(90));
+        long endNanos = cluster.world().nowNanos() + ofSeconds(50).toNanos();
+        cluster.runUntil(() -> cluster.world().nowNanos() > endNanos || mends() > 0);
 
+        assertThat(mends()).isZero();
         assertThat(cluster.counters().get("history_damaged_total")).isPositive();
         assertThat(List.of(a, b)).noneMatch(member -> member.canRead(stream, 1));
         assertThat(c.canRead(stream, 5)).isTrue();
@@ -211,6 +213,12 @@ class FalseVouchTest {
         cluster.runFor(ofSeconds(10));
         var _ = cluster.vouching().vouch();
         cluster.runFor(ofSeconds(1));
+    }
+
+    private long mends() {
+        return Stream.of(a, b)
+                .mapToLong(member -> member.stats().getOrDefault("history_mended_total", 0L))
+                .sum();
     }
 
     private List<String> saved() {

@@ -158,7 +158,7 @@ class VouchTest {
         cluster.statuses().requireServingWithout(c, ofSeconds(3));
     }
 
-    /** The last event is on c, d and e. Of the three that stay, a and b would be a majority without it. */
+    /** The last event is on c, d and e. Of the three that stay, a and b are proven, and would be a majority without it. */
     @Test
     void atFactorFiveTheFirstLeaderNeedsEveryMemberThatStays() {
         SimNode d = cluster.node("d");
@@ -166,10 +166,12 @@ class VouchTest {
         cluster.startAll();
         stream.moveAndAwaitSettled("a", "b", "c", "d", "e");
         cluster.runFor(ofSeconds(3));
-        List.of(a, b).forEach(SimNode::crash);
+        cluster.isolate("a");
+        cluster.isolate("b");
         stream.appendAndAwaitAck("on three");
         List.of(c, d, e).forEach(SimNode::crash);
-        List.of(a, b, c).forEach(SimNode::start);
+        cluster.network().heal();
+        c.start();
         cluster.runFor(ofSeconds(10));
         int epoch = stream.record().epoch();
         cluster.registry().onChange((_, record) -> {
