@@ -142,6 +142,24 @@ class VouchTest {
         assertThat(c.savedCopies().count()).isZero();
     }
 
+    /** Neither can exclude the dead node, and neither can go on without it when it is back. */
+    @Test
+    void aStreamAtFactorTwoOrOneThatWasBeingCopiedFromTheDeadNodeKeepsNoNodeUnproven() {
+        stream.moveAndAwaitSettled("b", "c");
+        SimStream sole = cluster.createStreamOn("c");
+        sole.appendAndAwaitAck(Move.TOO_LONG_TO_SKIP_SYNC);
+        new Move(cluster, sole, "b").runTo(Move.Step.SYNC);
+        cutThePower();
+        cluster.runFor(ofSeconds(10));
+
+        var _ = cluster.vouching().vouch();
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(cluster.registry().status().nodes().get(b.id() - 1).proven()).isTrue();
+        assertThat(cluster.registry().status().waiting()).isEqualTo(2);
+        cluster.healAndVerify();
+    }
+
     @Test
     void itOutlastsACleanRestartBeforeTheStreamIsUsed() {
         replicateAndRest();
