@@ -32,6 +32,10 @@ Ten runs hold, in 0.3 to 10 million states, and eight weakenings fail. Four of t
 
 **What a check on real processes found.** `node safe-to-restart --allow-unreplicated` said yes for one of the two members that stayed, since it took the stream for one at factor 2. It now goes by the owed factor. `node retire` of the excluded node did not say that its disk might matter, and a node that could not write its files logged 556 KB in 90 s.
 
+**What the fault run found.** A vouched node never became proven. It shared streams at factor 2 with the dead node, which can exclude nobody, and the comparison stayed owed for as long as any record listed both. It is now not owed for a quorum of two, or by a sync node.
+
+**Measured.** Three nodes held 20,000 streams at factor 3, on three cores of a machine with a load of 140. In one run, the first read after the vouch took 0.64 s and the next four 50 to 80 ms each. Repair excluded the dead node from all the rest in under 11 s, and they had three members again within 15 s of its return.
+
 **When idle streams exclude.** Doing it at the vouch would make a node that is only slow to start copy everything afresh, and would lose events in streams that nobody had touched. Waiting for the grace period leaves the survivors unproven for as long as an operator has set that, and the fault run sets an hour. So they wait 30 s, and a stream that is used excludes at once.
 
 **Costs.**

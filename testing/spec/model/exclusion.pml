@@ -34,8 +34,8 @@ inline exclude() {
   forgetSurvey()
 }
 
-/* The comparison with a peer stays owed for as long as some record lists both. */
-#define sharers(n) (has(nodes(epoch), n) -> nodes(epoch) : 0)
+/* The comparison with a peer stays owed for as long as the record lists it, but not by a sync node or in a quorum of two. */
+#define sharers(n) (has(quorum[epoch], n) && size(quorum[epoch]) != 2 && !broken(VOUCH_ENDS_COMPARISON) -> nodes(epoch) : 0)
 #define mayEndComparison(n) (has(vouched, n) && (boot[n].toCompare & ~sharers(n)))
 
 /* A farewell shows that the disk has all that it had when it was vouched for. */

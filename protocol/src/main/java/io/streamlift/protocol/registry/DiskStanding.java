@@ -11,7 +11,7 @@ public enum DiskStanding {
      * cluster version, nothing is left to prove.
      */
     VOUCHED,
-    /** It has been vouched for, and no record lists it any more beside a peer that it has yet to compare with. Needs the fourth cluster version. */
+    /** It has been vouched for, and no stream depends any more on the comparisons that it still owes. Needs the fourth cluster version. */
     RELEASED;
 
     public boolean isVouchedFor() {

@@ -13,6 +13,7 @@ import io.streamlift.registry.table.DiskEvidence;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.OwedTestimony;
+import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
 import io.streamlift.registry.table.UnverifiedDisk;
 import java.util.ArrayList;
@@ -88,8 +89,8 @@ final class DiskVerification {
     }
 
     /**
-     * A comparison stays owed while some record lists both nodes, since the stream could otherwise elect a leader with the absent one
-     * still a member. After that, a start would not ask for it either.
+     * A comparison stays owed while some stream could elect a leader with this node's vote and the absent one still a member. After
+     * that it could show nothing that matters.
      */
     DiskStanding standingAfter(Heartbeat beat) {
         int id = beat.disk().node();
@@ -98,9 +99,15 @@ final class DiskVerification {
         return standing == DiskStanding.VOUCHED
                         && tables.globals.hasFourthVersion()
                         && !owed.isEmpty()
-                        && tables.census.sum(shape -> shape.lists(id) && owed.count(shape::lists) > 0) == 0
+                        && tables.census.sum(shape -> mayGoOnWithoutAPeer(shape, id) && owed.count(shape::lists) > 0)
+                                == 0
                 ? DiskStanding.RELEASED
                 : standing;
+    }
+
+    /** A quorum of two does nothing without both, and a sync node is promoted only once it has caught up in its present boot. */
+    private static boolean mayGoOnWithoutAPeer(Shape shape, int member) {
+        return shape.quorum().contains(member) && shape.quorum().size() != 2;
     }
 
     /** What shows that the disk which asks to start is old, or null if nothing does. */
