@@ -22,7 +22,7 @@ Within that design, three things had to be known somewhere.
 No file of a node changes its format.
 
 **What the model found.** The first version had the members that stay promise the lowest closed ballot, as a conditional deletion does. `stream.pml` failed after 2.2 million states. The absent member, which was alive, won a higher closed ballot and committed its mark with B. The exclusion then went through, B came back on an older disk, and the mark was gone, with whatever it had committed. So the promise is now above every ballot of the epoch (`Ballot.finalOf`). That also made a second rule needless, by which each member had to go on waiting for the absent ones.
-Ten runs hold, in 0.3 to 10 million states, and eight weakenings fail. Four of the ten needed fewer candidates to fit in 4.5 GiB.
+Twelve runs hold, in 0.3 to 10 million states, and nine weakenings fail. Four of the twelve needed fewer candidates to fit in 4.5 GiB.
 
 **What the simulator found.**
 
