@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,8 +132,16 @@ public record ReplicaReport(
     }
 
     /** Adds to the registry's explanation what only the nodes know. */
-    public static String explain(String fromRegistry, List<ReplicaReport> replicas) {
+    public static String explain(String fromRegistry, StreamRecord record, List<ReplicaReport> replicas) {
         List<String> reasons = new ArrayList<>(List.of(fromRegistry));
+        replicas.stream()
+                .flatMap(replica -> Stream.ofNullable(replica.end))
+                .reduce(Math::max)
+                .map(end -> Math.max(end, record.retention().firstPosition()))
+                .filter(record.recovery()::isUnfinishedAt)
+                .ifPresent(end -> reasons.addFirst("its restore has only reached position " + end
+                        + ", so it takes no appends: let `streamlift backup restore` end or run it again,"
+                        + " or give up its other events with `streamlift stream confirm-reset --give-up-restore`"));
         for (ReplicaReport replica : replicas) {
             if (replica.state.equals("unreachable")) {
                 reasons.add(replica.node + " does not answer");
