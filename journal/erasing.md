@@ -33,6 +33,7 @@ The setting is an option of the node, and the command asks each node. A cluster-
 
 - **Blanking below a floor that was not durable.** The first version took the floor from the newest state, which may be in a memtable. A rewrite is durable at once, and a crash takes the floor back. `StoreModelTest` found it at seed 1. The wipe now reads only spilled states.
 - **A copy that arrives after the survey.** Deleted events stay for four minutes, for their ids, and a move copies them. In 4 of the first 1,300 seeds a node was sent such events after it had looked through its replicas, and then said that they were gone. Sending them blank would have made a new event with a reused id pass for a retry. So a node that is sent any takes its time back by 15 minutes, which assumes that the sender frees deleted events within that. The same thought showed that a mend can bring back the start of a chunk, so that is blanked as it is stored.
+- **A follower with an uncommitted erasure** was first made unsettled, so that it would ask for the commit. The planted bug that removed this survived, because the survey before a wipe asks anyway. The rule went.
 - **Shared tails.** A new tail joined any subscription at its position, which could have older, unmasked events on their way. Reading the code found this, since the simulator has no gateway. Of two subscriptions in the history, the one that opened at the later end now goes on.
 - **A read before the new leader's mark.** Beside a full member, a leader serves a page that no uncommitted event could change. An uncommitted erasure can change any page.
 - **A resumed full backup** copied the old extents first, and only then met the erasure. It now copies them last. An incremental run reads again only the extents that an erasure touches, since reading the whole stream would make every nightly run of a busy chat a full one.

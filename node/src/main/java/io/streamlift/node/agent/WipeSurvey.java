@@ -96,6 +96,7 @@ final class WipeSurvey {
         }
     }
 
+    /** Trimming also has a follower ask whether its last entries were committed, which nobody tells it of an idle stream. */
     private void look(List<StreamName> streams, Runnable done) {
 
         shards.share(
