@@ -8,6 +8,7 @@ import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.stream.EventBlock;
+import java.util.Arrays;
 
 /** Answers a conditional append that is not stored now. The stored events tell whether an earlier attempt of it was. */
 final class Conflicts {
@@ -52,7 +53,9 @@ final class Conflicts {
 
     private void answer() {
         Creations creations = replica.state().creations();
-        if (suspect > end - own.count()) {
+        if (call.request() instanceof Request.Append erasure && erasure.isErasure() && suspect == end) {
+            ErasureRule.refuse(call, erasure, end);
+        } else if (suspect > end - own.count()) {
             conflict();
         } else if (suspect >= replica.log().floor()) {
             compare(suspect, 0);
@@ -83,6 +86,12 @@ final class Conflicts {
                 }
                 if (stored.idHigh(theirs) != own.idHigh(at) || stored.idLow(theirs) != own.idLow(at)) {
                     conflict();
+                    return;
+                }
+                // P11: its id alone does not show that an erasure was stored.
+                if (((Request.Append) call.request()).isErasure()
+                        && !Arrays.equals(own.erasedBy(at, Long.MAX_VALUE), stored.erasedBy(theirs, position))) {
+                    refuseReusedIds();
                     return;
                 }
                 // A true retry expects no stream too, and tracing may have changed its metadata.

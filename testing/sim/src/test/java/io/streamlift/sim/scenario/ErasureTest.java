@@ -5,11 +5,14 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.stream.Erasure;
 import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.sim.check.Append;
 import io.streamlift.sim.check.Erasing;
@@ -115,6 +118,24 @@ class ErasureTest {
 
         assertThat(answer).isNotInstanceOf(Response.Appended.class);
         assertThat(stream.readAll()).isEmpty();
+    }
+
+    @Test
+    void anErasureIsARetryOnlyOfTheSameErasure() {
+        stream.appendAndAwaitAck("first", "second");
+        Event lookAlike = Erasure.of(new UUID(SEED, 1), 0);
+        Event erasure = Erasure.of(new UUID(SEED, 2), 0);
+        assertThat(send(EventBlock.of(List.of(lookAlike)))).isInstanceOf(Response.Appended.class);
+        assertThat(send(EventBlock.erasing(erasure))).isInstanceOf(Response.Appended.class);
+
+        assertThat(((Response.Appended) send(EventBlock.erasing(erasure))).firstPosition())
+                .isEqualTo(3);
+        for (Event other : List.of(lookAlike, Erasure.of(erasure.id(), 1), Erasure.of(lookAlike.id(), 99))) {
+            assertThat(send(EventBlock.erasing(other)))
+                    .isInstanceOfSatisfying(
+                            Response.Failure.class,
+                            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.INVALID));
+        }
     }
 
     @Test
@@ -248,6 +269,11 @@ class ErasureTest {
         }
         assertThat(cluster.await(stream.send(stream.history().prepare(events, Request.ANY_POSITION))))
                 .isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    private Response send(EventBlock events) {
+        return cluster.client()
+                .callUnchecked((core, to) -> core.append(stream.name(), Request.ANY_POSITION, events, 10_000, to));
     }
 
     private Duration wipedAgeOf(SimNode node) {
