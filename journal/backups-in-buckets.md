@@ -31,3 +31,15 @@ Pieces have 8 MiB and not the 64 of the first design, because about twenty are i
 A token's text holds its id. Creating the token again under a new id needed no change of the registry, but nodes would have had to look tokens up by their hashes, and an operator who revoked the id in the text would have hit another token. Replaying creations and revocations until the ids fit works only in a table that is empty. So cluster version 4 has `RestoreToken`.
 
 The danger is a token that was revoked after the backup. Revoked ones are restored as revoked, later generations are consulted, and nothing in the target is overwritten. The rest cannot be known, so each token is printed.
+
+## Speed
+
+The backup had 20,000 streams, the longest of 45,000 events and most of three, with 905 MiB that compress to 446. SeaweedFS, a node, the registry and the command shared six cores with other work, so the runs are noisy. They alternated, and the times are in seconds, with the JVM's start.
+
+| | directory | bucket | share of the directory's speed |
+|---|---|---|---|
+| `create` | 16.0, 14.8, 16.7 | 18.6, 18.4, 16.7 | 0.86, 0.81, 1.00 |
+| `restore` | 21.6, 22.4, 27.6 | 26.6, 31.5, 32.4 | 0.81, 0.71, 0.85 |
+| `verify` | 3.7, 4.3 | 11.0, 8.3 | 0.33, 0.51 |
+
+One restore of three missed the aim. From a bucket the command used about 11 s more of processor time, and the server 4 s on the same cores. A restore reads each stream twice, once to find where damage would cut it. Nothing was measured over a real network, so the gain of reading ahead is unknown.

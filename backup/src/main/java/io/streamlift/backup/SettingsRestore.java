@@ -45,14 +45,14 @@ public final class SettingsRestore {
         admin = client.admin();
     }
 
-    /** Takes a generation of each part. With a prefix, only the defaults under it are restored. */
-    public void run(List<Generation> generations, String prefix) {
+    /** Takes a generation of each part. With a prefix, only the defaults under it are restored. Returns false if the backup has no settings, or is of this very cluster. */
+    public boolean run(List<Generation> generations, String prefix) {
         Manifest chosen = manifestsOf(generations.stream()).findFirst().orElse(null);
         if (chosen == null
                 || Objects.requireNonNull(chosen.source())
                         .cluster()
                         .equals(await(client.view()).cluster())) {
-            return;
+            return false;
         }
         SavedSettings saved = chosen.settings();
         attempt("the defaults for retention", () -> restoreDefaults(saved.defaults(), prefix));
@@ -65,6 +65,7 @@ public final class SettingsRestore {
                 attempt("the tokens", () -> restoreTokens(withLaterRevocations(tokens, generations)));
             }
         }
+        return true;
     }
 
     /** Those with settings: first those with tokens too, and of these the newest first. */

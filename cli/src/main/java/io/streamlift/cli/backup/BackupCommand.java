@@ -210,7 +210,11 @@ public final class BackupCommand {
                     }
                     // Last, so that no application's token works before the streams are there.
                     if (!streamsOnly && options.newPrefix().equals(prefix)) {
-                        new SettingsRestore(client, report.progress()).run(generations, prefix);
+                        boolean applied = new SettingsRestore(client, report.progress()).run(generations, prefix);
+                        if (settingsOnly && !applied) {
+                            throw new IllegalArgumentException(
+                                    "the backup has no tokens, settings or defaults, or is of this very cluster");
+                        }
                     }
                     if (restore.needsSubscribersReset()) {
                         output.warn(

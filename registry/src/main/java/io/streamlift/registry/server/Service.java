@@ -1,5 +1,6 @@
 package io.streamlift.registry.server;
 
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.NodeRequest;
@@ -127,6 +128,11 @@ final class Service {
         String problem = RequestLimits.problemWith(request);
         if (problem != null) {
             return CompletableFuture.completedFuture(new RegistryReply.Rejected(problem));
+        }
+        // A member of the third release could not read it in the log.
+        if (request instanceof AdminRequest.RestoreToken && run.registry().clusterVersion() < ClusterVersion.FOURTH) {
+            return CompletableFuture.completedFuture(
+                    new RegistryReply.Rejected("tokens can be restored only after 'cluster finalize'"));
         }
         if (request instanceof AdminRequest admin && admin.unwrapped() instanceof AdminRequest.RemoveMember remove) {
             if (!run.registry().history().holds(seen)) {

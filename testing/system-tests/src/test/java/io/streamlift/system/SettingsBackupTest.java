@@ -106,6 +106,11 @@ class SettingsBackupTest {
     }
 
     @Test
+    void theBackupsOwnClusterIsGivenNone() {
+        old.cli("backup restore --settings-only " + dir.resolve("all")).failedSaying("is of this very cluster");
+    }
+
+    @Test
     void aTokenThatMayOnlyReadStillMakesABackupAndIsToldWhatThatLacks() throws IOException {
         Cli create = old.cli("backup create " + dir.resolve("streams") + " --unpaced" + with(app));
 
