@@ -32,6 +32,8 @@ A token's text holds its id. Creating the token again under a new id needed no c
 
 The danger is a token that was revoked after the backup. Revoked ones are restored as revoked, later generations are consulted, and nothing in the target is overwritten. The rest cannot be known, so each token is printed.
 
+I first let a run that may not list the tokens save none. A reviewer then made a full backup with such a token, and `prune` deleted the only generation that had them. Making the prune refuse would have kept all old events for the sake of a few rows. So each generation carries forward what its run could not read, with the time at which the tokens were read, as it does for a stream that it cannot read. A prune also skipped its verification when it had nothing to delete, and so exited with 0 on a damaged backup. It now always verifies.
+
 ## Speed
 
 The backup had 20,000 streams, the longest of 45,000 events and most of three, with 905 MiB that compress to 446. SeaweedFS, a node, the registry and the command shared six cores with other work, so the runs are noisy. They alternated, and the times are in seconds, with the JVM's start.

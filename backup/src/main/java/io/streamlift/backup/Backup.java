@@ -77,7 +77,7 @@ public final class Backup {
                         });
             }
             // Last, so that it knows of as many revocations as it can.
-            writer.setSettings(SettingsBackup.read(client.admin(), prefix, progress));
+            writer.setSettings(SettingsBackup.read(client.admin(), prefix, writer.earlierSettings(), progress));
             return writer.finish(begunMillis, false, List.of());
         }
     }

@@ -37,9 +37,7 @@ public final class Prune {
                 .filter(each -> each.number() < oldestNeeded)
                 .toList();
         long failedBefore = progress.counts().failed();
-        if (!unneeded.isEmpty()) {
-            var _ = Verification.run(last, progress);
-        }
+        var _ = Verification.run(last, progress);
         if (progress.counts().failed() > failedBefore) {
             throw notWhole(last, "see above");
         }

@@ -8,41 +8,80 @@ import io.streamlift.client.Admin;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RetentionDefault;
+import io.streamlift.protocol.stream.StreamName;
+import java.time.Instant;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
-/** Reads what a backup saves besides streams. One of a prefix has only the defaults under it, since the rest is the whole cluster's. */
+/**
+ * Reads what a backup saves besides streams. One of a prefix has only the defaults under it, since the rest is the whole cluster's. What a
+ * run cannot read is carried forward from the generation before.
+ */
 final class SettingsBackup {
     private SettingsBackup() {}
 
-    static SavedSettings read(Admin admin, String prefix, Progress progress) {
+    static SavedSettings read(Admin admin, String prefix, SavedSettings earlier, Progress progress) {
         try {
-            List<RetentionDefault> defaults = await(admin.retentionDefaults().list()).stream()
-                    .filter(each -> each.prefix().startsWith(prefix))
-                    .toList();
+            List<RetentionDefault> defaults = defaultsOf(admin, prefix, earlier.defaults());
             if (!prefix.isEmpty()) {
-                return new SavedSettings(0, 0, defaults, null);
+                return new SavedSettings(0, 0, defaults, null, 0);
             }
             ClusterStatus status = await(admin.status());
-            return new SavedSettings(status.defaultFactor(), status.graceMillis(), defaults, tokensOf(admin, progress));
+            long nowMillis = System.currentTimeMillis();
+            Optional<List<TokenInfo>> tokens = unlessDenied(admin.tokens());
+            if (tokens.isEmpty()) {
+                progress.note(
+                        "Tokens are not saved, nor defaults that this token cannot change. That needs the cluster's admin."
+                                + (earlier.tokens() == null
+                                        ? ""
+                                        : " The backup keeps the tokens of "
+                                                + Instant.ofEpochMilli(earlier.tokensMillis())
+                                                + ", and the defaults that it had."));
+            }
+            return new SavedSettings(
+                    status.defaultFactor(),
+                    status.graceMillis(),
+                    defaults,
+                    tokens.orElse(earlier.tokens()),
+                    tokens.isPresent() ? nowMillis : earlier.tokensMillis());
         } catch (StreamliftException e) {
-            progress.failed("tokens, settings and defaults are not saved: " + e.getMessage());
-            return SavedSettings.NONE;
+            progress.failed("tokens, settings and defaults stay as the last run saved them: " + e.getMessage());
+            return earlier;
         }
     }
 
-    private static @Nullable List<TokenInfo> tokensOf(Admin admin, Progress progress) {
+    /** A listing leaves out the defaults that the caller may not change. A query that needs the same right tells those from the removed. */
+    private static List<RetentionDefault> defaultsOf(Admin admin, String prefix, List<RetentionDefault> earlier) {
+        Map<String, RetentionDefault> byPrefix = new TreeMap<>();
+        await(admin.retentionDefaults().list()).stream()
+                .filter(each -> each.prefix().startsWith(prefix))
+                .forEach(each -> byPrefix.put(each.prefix(), each));
+        for (RetentionDefault saved : earlier) {
+            var query = new AdminRequest.Explain(List.of(StreamName.of(saved.prefix())));
+            if (!byPrefix.containsKey(saved.prefix())
+                    && unlessDenied(admin.send(query, RegistryReply.Explanations.class))
+                            .isEmpty()) {
+                byPrefix.put(saved.prefix(), saved);
+            }
+        }
+        return List.copyOf(byPrefix.values());
+    }
+
+    private static <T> Optional<T> unlessDenied(CompletableFuture<T> answer) {
         try {
-            return await(admin.tokens());
+            return Optional.of(await(answer));
         } catch (StreamliftException e) {
             if (e.code() != ErrorCode.DENIED) {
                 throw e;
             }
-            progress.note(
-                    "Tokens are not saved, nor defaults that this token cannot change. That needs the cluster's admin.");
-            return null;
+            return Optional.empty();
         }
     }
 }

@@ -16,6 +16,7 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RetentionDefault;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -62,19 +63,21 @@ public final class SettingsRestore {
             if (tokens == null) {
                 progress.note("The backup has no tokens, since it was not made by the cluster's admin.");
             } else if (!tokens.isEmpty()) {
-                attempt("the tokens", () -> restoreTokens(withLaterRevocations(tokens, generations)));
+                attempt(
+                        "the tokens",
+                        () -> restoreTokens(withLaterRevocations(tokens, generations), saved.tokensMillis()));
             }
         }
         return true;
     }
 
-    /** Those with settings: first those with tokens too, and of these the newest first. */
+    /** Those with settings: first those with the newest tokens, and of these the newest. */
     private static Stream<Manifest> manifestsOf(Stream<Generation> generations) {
         return generations
                 .flatMap(generation -> generation.soundManifest().stream())
                 .filter(manifest -> !manifest.settings().equals(SavedSettings.NONE))
-                .sorted(Comparator.comparing(
-                                (Manifest manifest) -> manifest.settings().tokens() != null)
+                .sorted(Comparator.comparingLong(
+                                (Manifest manifest) -> manifest.settings().tokensMillis())
                         .thenComparingLong(Manifest::begunMillis)
                         .reversed());
     }
@@ -144,18 +147,24 @@ public final class SettingsRestore {
     }
 
     /** The revoked are restored too, so that their ids are not used again, and no older backup can bring them back. */
-    private void restoreTokens(List<TokenInfo> saved) {
+    private void restoreTokens(List<TokenInfo> saved, long savedMillis) {
         if (await(admin.versions()).cluster() < ClusterVersion.FOURTH) {
             leave("the tokens", "run this again after 'cluster finalize'");
             return;
         }
         Map<String, TokenInfo> present =
                 await(admin.tokens()).stream().collect(Collectors.toMap(TokenInfo::digest, token -> token));
+        Set<Long> takenIds = present.values().stream().map(TokenInfo::id).collect(Collectors.toSet());
         for (TokenInfo token : saved) {
             String what =
                     (token.revoked() ? "the revocation of token " : "token ") + token.id() + " (" + token.name() + ")";
             TokenInfo own = present.get(token.digest());
-            if (own == null) {
+            if (own == null && takenIds.contains(token.id())) {
+                // One that was revoked cannot come back under a taken id either.
+                if (!token.revoked()) {
+                    leave(what, "another token has that id, so make a new one for its holder");
+                }
+            } else if (own == null) {
                 change(what, () -> await(admin.send(new AdminRequest.RestoreToken(token), RegistryReply.Tokens.class)));
             } else if (token.revoked() && !own.revoked()) {
                 change(what, () -> await(admin.revokeToken(own.id())));
@@ -164,7 +173,8 @@ public final class SettingsRestore {
             }
         }
         if (saved.stream().anyMatch(token -> !token.revoked() && !present.containsKey(token.digest()))) {
-            progress.note("A token that was revoked after the last backup works again. Check `streamlift token list`.");
+            progress.note("These tokens were saved at " + Instant.ofEpochMilli(savedMillis)
+                    + ". One that has been revoked since may work again, so check `streamlift token list`.");
         }
     }
 

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A generation that is being written. In a bucket, other runs may be writing theirs meanwhile. Each claims a number of its own, and builds
@@ -23,7 +24,7 @@ public final class GenerationWriter implements AutoCloseable {
     private final Source source;
     private final Map<Integer, Integer> indexChecksums = new ConcurrentSkipListMap<>();
     private final AtomicLong streams = new AtomicLong();
-    private SavedSettings settings = SavedSettings.NONE;
+    private @Nullable SavedSettings settings;
 
     /** Takes over the part's lock. */
     GenerationWriter(Closeable lock, BackupDirectory directory, Part part, Source source) throws IOException {
@@ -59,19 +60,34 @@ public final class GenerationWriter implements AutoCloseable {
         }
     }
 
+    /** The last that an earlier generation has. This one has them too unless it is given others, since a prune may delete that one. */
+    public SavedSettings earlierSettings() {
+        for (Generation other : others().toList().reversed()) {
+            if (other.number() < generation.number()) {
+                SavedSettings saved =
+                        other.soundManifest().map(Manifest::settings).orElse(SavedSettings.NONE);
+                if (!saved.equals(SavedSettings.NONE)) {
+                    return saved;
+                }
+            }
+        }
+        return SavedSettings.NONE;
+    }
+
     public void setSettings(SavedSettings saved) {
         settings = saved;
     }
 
     /** The arguments are those of the {@link Manifest}. */
     public Generation finish(long begunMillis, boolean salvaged, List<String> gaps) {
+        SavedSettings kept = settings == null ? earlierSettings() : settings;
         // A prune may since have deleted what this one builds on.
         if (others().anyMatch(other -> other.number() > generation.number() && other.isFinished())) {
             throw new BackupException(
                     "a run that began later has finished first, so generation " + generation.number() + " is given up");
         }
         generation.finish(new Manifest(
-                begunMillis, streams.get(), List.copyOf(indexChecksums.values()), source, salvaged, gaps, settings));
+                begunMillis, streams.get(), List.copyOf(indexChecksums.values()), source, salvaged, gaps, kept));
         return generation;
     }
 

@@ -11,21 +11,24 @@ import org.jspecify.annotations.Nullable;
  * What a generation has besides its streams.
  *
  * @param defaultFactor 0 if the cluster's settings were not saved, and then the grace period means nothing
- * @param tokens with their secrets' hashes, and with those that were revoked. Null if they were not saved
+ * @param tokens with their secrets' hashes, and with those that were revoked. Null if no run has saved them
+ * @param tokensMillis the time of day at which those were read, perhaps by an earlier run, or 0
  */
 public record SavedSettings(
         int defaultFactor,
         long graceMillis,
         List<RetentionDefault> defaults,
-        @Nullable List<TokenInfo> tokens) {
-    public static final SavedSettings NONE = new SavedSettings(0, 0, List.of(), null);
+        @Nullable List<TokenInfo> tokens,
+        long tokensMillis) {
+    public static final SavedSettings NONE = new SavedSettings(0, 0, List.of(), null, 0);
 
     static SavedSettings read(WireReader in) {
         return new SavedSettings(
                 in.varint(),
                 in.varlong(),
                 in.list(RetentionDefault::read),
-                in.bool() ? in.list(TokenInfo::read) : null);
+                in.bool() ? in.list(TokenInfo::read) : null,
+                in.varlong());
     }
 
     void write(WireWriter out) {
@@ -36,5 +39,6 @@ public record SavedSettings(
         if (tokens != null) {
             out.list(tokens, TokenInfo::write);
         }
+        out.varint(tokensMillis);
     }
 }

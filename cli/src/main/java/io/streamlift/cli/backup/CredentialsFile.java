@@ -66,7 +66,8 @@ final class CredentialsFile {
                 text.lines().map(String::strip).filter(line -> !line.isEmpty()).toList();
         if (text.startsWith("{")) {
             file.readJson(text);
-        } else if (!lines.isEmpty() && lines.getFirst().matches("(?i)[\\w\"' ,;]*secret access key[\\w\"' ,;]*")) {
+        } else if (!lines.isEmpty()
+                && lines.getFirst().matches("(?i)[\\w\"' ,;\\t]*secret access key[\\w\"' ,;\\t]*")) {
             file.readTable(lines);
         } else {
             file.readSettings(lines);
@@ -96,7 +97,13 @@ final class CredentialsFile {
     }
 
     private Optional<String> get(Field field) {
-        return Optional.ofNullable(chosen.get(field));
+        String value = chosen.get(field);
+        if (value != null && !value.matches("\\p{Graph}+")) {
+            throw problem("has a character other than printable ASCII in its "
+                    + field.name().toLowerCase(Locale.ROOT).replace('_', ' ')
+                    + ", such as a curly quote or a no-break space; type that value again");
+        }
+        return Optional.ofNullable(value);
     }
 
     private String text() {
@@ -127,8 +134,8 @@ final class CredentialsFile {
         if (lines.size() != 2) {
             throw problem("must have one row of keys under its header");
         }
-        String[] names = lines.getFirst().split("[,;]", -1);
-        String[] values = lines.getLast().replace("\"", "").split("[,;]", -1);
+        String[] names = lines.getFirst().split("[,;\\t]", -1);
+        String[] values = lines.getLast().replace("\"", "").split("[,;\\t]", -1);
         if (values.length != names.length) {
             throw problem("has another number of values than its header has names");
         }

@@ -31,6 +31,7 @@ class CredentialsFileTest {
                 "access_key = ID\nsecret_key = %s",
                 "Access key ID: ID\nSecret access key: %s",
                 "Access key ID,Secret access key\nID,%s",
+                "Access key ID\tSecret access key\nID\t%s",
                 "\"Access key ID\";\"Secret access key\"\n\"ID\";\"%s\"",
                 "User name,Password,Access key ID,Secret access key,Console login link\nme,,ID,%s,https://console.invalid/",
                 "{\n  \"AccessKey\": {\n    \"AccessKeyId\": \"ID\",\n    \"SecretAccessKey\": \"%s\"\n  }\n}",
@@ -66,6 +67,16 @@ class CredentialsFileTest {
         assertThat(file.endpoint()).hasValue("http://127.0.0.1:9000");
         assertThatThrownBy(file::secret).hasMessageContaining("needs a line such as 'aws_secret_access_key");
         assertThatThrownBy(() -> CredentialsFile.read(path, null)).hasMessageContaining("choose one of [a, b]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\u201chush\u201d", "hush\u00a0", "\u001b[0mhush"})
+    void aStrayCharacterIsNamed(String secret) throws IOException {
+        Path path = Files.writeString(dir.resolve("keys"), "secret_key = " + secret);
+
+        assertThatThrownBy(() -> CredentialsFile.read(path, null).secret())
+                .hasMessageContaining("other than printable ASCII in its secret")
+                .hasMessageNotContaining("hush");
     }
 
     @Test

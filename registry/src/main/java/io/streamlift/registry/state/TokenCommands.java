@@ -44,9 +44,7 @@ final class TokenCommands {
         require(saved.id() > 0 && saved.id() <= MAX_RESTORED_ID, "no cluster has given out the id " + saved.id());
         TokenInfo present = tokens.get(saved.id());
         if (present != null) {
-            require(
-                    present.digest().equals(saved.digest()),
-                    "another token has that id, so make a new one for its holder");
+            require(present.digest().equals(saved.digest()), "another token has that id");
             return new Tokens(tokens.version(), List.of(present));
         }
         List<TokenInfo> all = tokens.all();

@@ -115,6 +115,7 @@ class BucketBackupTest {
 
         Cli.run("backup verify " + backup).failedSaying("s3://backups/lost/part-1-of-1/000002/000000.data is missing");
         Cli.run("backup prune " + backup).failedSaying("nothing is deleted");
+        Cli.run("backup prune --keep 2 " + backup).failedSaying("is not whole");
         Cli.run("backup verify --generation 1 " + backup).succeeded();
     }
 

@@ -94,7 +94,8 @@ class SettingsBackupTest {
                             "Did NOT restore the grace period",
                             "Did NOT restore the default factor of 2",
                             "Did NOT restore the default for retention under 'chat/'",
-                            "Did NOT restore token " + app.id() + " (app)");
+                            "Did NOT restore token " + app.id() + " (app)")
+                    .doesNotContain("(gone)");
 
             assertThat(used.blocking.list("")).isEmpty();
             assertThat(used.status().graceMillis()).isEqualTo(10_000);
@@ -115,6 +116,28 @@ class SettingsBackupTest {
         Cli create = old.cli("backup create " + dir.resolve("streams") + " --unpaced" + with(app));
 
         assertThat(create.succeeded().err()).contains("Tokens are not saved");
+    }
+
+    @Test
+    void whatARunMayNotReadIsCarriedForwardPastAPrune() throws IOException {
+        Path backup = dir.resolve("carried");
+        await(old.client.admin().retentionDefaults().set("own/", 0, 1));
+        old.cli("backup create " + backup).succeeded();
+        await(old.client.admin().retentionDefaults().remove("own/"));
+        Token job = await(old.client
+                .admin()
+                .createToken("job", List.of(new Grant(Right.READ, ""), new Grant(Right.ADMIN, "own/"))));
+
+        Cli create = old.cli("backup create " + backup + " --full --unpaced" + with(job));
+        assertThat(create.succeeded().err()).contains("The backup keeps the tokens of 2");
+        assertThat(Cli.run("backup prune " + backup).succeeded().out()).contains("Deleted generation 1");
+
+        try (TestCluster fresh = new TestCluster("settings-carried", 1, true)) {
+            assertThat(fresh.cli("backup restore " + backup).succeeded().err())
+                    .contains("These tokens were saved at 2");
+            read(fresh, app).succeeded();
+            assertThat(defaultsOf(fresh)).extracting(RetentionDefault::prefix).containsExactly("chat/", "presence/");
+        }
     }
 
     private static Token tokenIn(TestCluster cluster, String name) {
