@@ -21,9 +21,11 @@ def position_of(event_id):
 
 
 def seen(stored):
-    key = int(stored["id"][-12:], 16)
-    same = all(stored.get(field) == value for field, value in event(key).items())
-    return [stored["position"], key if same else -1, round(datetime.datetime.fromisoformat(stored["time"].replace("Z", "+00:00")).timestamp() * 1000)]
+    """Its position, key and time. The key is negated if the event is erased, -2 for an erasure, and -1 for bytes that nobody sent."""
+    key, erased = int(stored["id"][-12:], 16), stored.get("erased")
+    blank = {"metadata": None, "data": None, "metadata_base64": None, "data_base64": ""} if erased else {}
+    same = all(stored.get(field) == value for field, value in (event(key) | blank).items())
+    return [stored["position"], (-key if erased else key) if same else -2 if stored.get("erasure") else -1, round(datetime.datetime.fromisoformat(stored["time"].replace("Z", "+00:00")).timestamp() * 1000)]
 
 
 def iso(millis):
