@@ -2,13 +2,13 @@
 import asyncio, collections, ctypes, datetime, itertools, json, os, re, shutil, time
 from asyncio import gather, sleep
 from chaos import after, faults, repeated
-from cluster import now
+from cluster import SetUpFailed, now
 from episodes import episode
 from load import GRPC, outcome, path, seen
 
 ERASURE, FOREIGN = -2, -1  # as load.seen gives them
 FIRST_APPEND, KEY_IN_A_FILE = 77_700_000_000_000 // 64, re.compile(rb"77700\d{9}")  # an event's data and metadata begin with its key
-FACTORS = {"fixed": 3, "moving": 1, "single": 1}
+GROUPS = ("fixed", "moving", "single")  # at factor 3, in one wave after another, and at factor 1
 
 
 @episode
@@ -33,14 +33,14 @@ async def harm(o, run, seconds):
     await faults(o, after(seconds), 2)
     await o.settle()
     run.factors = (3,)
-    await run.between_waves.acquire()
-    if await c.until(lambda: o.wave("erase", 3), 90):
+    async with run.between_waves:
+        if not await c.until(lambda: o.wave("erase", 3), 90):
+            raise SetUpFailed("the streams did not all reach factor 3")
         run.put_back = node
         await node.stop()
         node.reboot()
         shutil.rmtree(await node.swap_disk(copy))
         await o.new_id(node, "an old disk")
-    run.between_waves.release()
     await sleep(8)
     await o.settle()
 
@@ -48,10 +48,11 @@ async def harm(o, run, seconds):
 class Erasing:
     def __init__(self, o):
         self.o, self.c, self.load, self.random = o, o.c, o.load, o.load.random
-        self.streams = [f"erase/{group}/{i}" for group in FACTORS for i in range(6)]
+        self.streams = [f"erase/{group}/{i}" for group in GROUPS for i in range(6)]
         self.load.numbers, self.load.streams = itertools.count(FIRST_APPEND), {}
         self.keys, self.sent = collections.defaultdict(dict), collections.deque(maxlen=2000)  # by stream and position; recent appends
         self.erased_at, self.going, self.factors, self.between_waves = {}, True, (1, 1, 2, 3, 3), asyncio.Lock()
+        self.named = set()  # the streams and positions that any erasure has named
         self.put_back = None  # the node whose files may be older than its last answer
 
     async def set_up(self):
@@ -111,6 +112,7 @@ class Erasing:
         random, end, via, began = self.random, self.load.end[stream], self.load.anyone(), now()
         positions = sorted({max(0, end - 1 - int(random.choice((5, 30, end)) * random.random())) for _ in range(random.choice((1, 1, 3, 8)))})
         positions += [end + 10**6] * (random.random() < 0.05)
+        self.named |= {(stream, position) for position in positions}
         if via == "java":
             word, rest = await self.load.call("erase", stream, ",".join(map(str, positions)))
             answer = {"r": word, "at": int(rest)} if word == "ok" else {"r": word, "why": rest}
@@ -166,7 +168,7 @@ class Erasing:
         began, _, code, lines = await repeated(self.o, "backup", "create", folder, "--prefix", "erase/", "--unpaced")
         if code == 0:
             code, lines = await self.c.command("backup", "restore", folder, "--prefix", "erase/", "--as", "restored/", "--unpaced")
-        if self.c.finding(160, code == 0, f"a backup or a restore of streams with erasures exited with {code}: {lines[-3:]}"):
+        if self.c.finding(154, code == 0, f"a backup or a restore of streams with erasures exited with {code}: {lines[-3:]}"):
             for stream in self.streams:
                 await self.read_as(stream, stream.replace("erase/", "restored/"), "restore", began)
 
@@ -178,7 +180,7 @@ class Erasing:
         """Whatever time the command gives for a node, its files must hold nothing that was erased before then."""
         code, lines = await self.c.command("cluster", "wiped", "--now", "--wait", "6m" if must_end else "30s", seconds=400)
         if must_end:
-            self.c.finding(161, code == 0, f"a wipe of a healthy cluster exited with {code}: {lines}")
+            self.c.finding(155, code == 0, f"a wipe of a healthy cluster exited with {code}: {lines}")
         found = set()
         for line in [line for report in lines if isinstance(report, dict) for line in report["nodes"] if line["wiped_before"]]:
             node, before = self.c.named[line["name"]], datetime.datetime.fromisoformat(line["wiped_before"]).timestamp()
@@ -186,11 +188,11 @@ class Erasing:
             files = await asyncio.to_thread(keys_in_files, f"{node.data}/node", node.memory)
             left = {file: sorted(keys & gone)[:3] for file, keys in files.items() if keys & gone}
             if gone and (must_end or node is not self.put_back):
-                self.c.finding(161, not left, f"{node} is wiped before {line['wiped_before']}, and holds events that were erased earlier: {left}")
+                self.c.finding(155, not left, f"{node} is wiped before {line['wiped_before']}, and holds events that were erased earlier: {left}")
             found = found.union(*files.values())
         if must_end and code == 0:
-            kept = {key for stream, keys in self.keys.items() for position, key in keys.items()}
-            self.c.finding(161, len(found & kept) > len(kept) / 4, f"the search is blind: it found {len(found & kept)} of {len(kept)} events")
+            kept = {key for stream, keys in self.keys.items() for position, key in keys.items() if (stream, position) not in self.named}
+            self.c.finding(155, kept <= found, f"the files hold only {len(found & kept)} of the {len(kept)} events that nobody erased")
 
 
 def keys_in_files(*folders):
@@ -231,7 +233,7 @@ def judge(record, first):
         first.record(**failure)
     for entry in kinds["erase"]:
         beyond = entry["positions"][-1] >= 10**6
-        check(160, entry["r"] in ("invalid" if beyond else "ok", "refused", "unknown"), "an erasure got the wrong answer", entry)
+        check(154, entry["r"] in ("invalid" if beyond else "ok", "refused", "unknown"), "an erasure got the wrong answer", entry)
         for spot in [(entry["s"], position) for position in entry["positions"] if not beyond and entry["r"] in ("ok", "unknown")]:
             asked[spot] = min(asked.get(spot, entry["t0"]), entry["t0"])
             if entry["r"] == "ok":
@@ -267,8 +269,8 @@ def judge(record, first):
             place(entry, position, key if key == ERASURE else abs(key))
             check(18, millis is None or times.setdefault(spot, millis) == millis, f"the time of position {position} has changed", entry)
             if key < ERASURE:
-                check(160, asked.get(spot, entry["t1"]) < entry["t1"], f"position {position} is erased, and nobody had asked for that", entry)
+                check(154, asked.get(spot, entry["t1"]) < entry["t1"], f"position {position} is erased, and nobody had asked for that", entry)
             elif key != ERASURE and spot in answered:
-                check(160, entry["t0"] < answered[spot], f"position {position} is shown {entry['t0'] - answered[spot]:.3f} s after its erasure was answered", entry)
+                check(154, entry["t0"] < answered[spot], f"position {position} is shown {entry['t0'] - answered[spot]:.3f} s after its erasure was answered", entry)
     first.record(t="tested", counts=tested)
     first.say("erasures:", dict(collections.Counter(entry["r"] for entry in kinds["erase"])), "comparisons:", dict(tested), loud=True)
