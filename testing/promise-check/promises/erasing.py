@@ -20,6 +20,7 @@ async def erasures_through_faults(first, seconds=60):
             await run.set_up()
             await run.with_clients(lambda: harm(o, run, seconds))
             await run.read_everything()
+            o.finding(95, await run.export(), "an export of a healthy cluster failed")
             await run.save_and_restore()
             await run.wipe_and_search(must_end=True)
         finally:
@@ -153,15 +154,19 @@ class Erasing:
 
     async def keep_saving(self):
         """Each generation builds on those that still hold the content."""
-        c, file, folder = self.c, f"{self.c.dir}/export.jsonl", f"{self.c.dir}/backup"
         while self.going:
-            began = now()
-            if (await c.command("export", file, "--prefix", "erase/", "--unpaced"))[0] == 0:
-                for stream, lines in itertools.groupby(sorted(map(json.loads, open(file)), key=lambda line: line["stream"]), lambda line: line["stream"]):
-                    c.record(t="read", s=stream, via="export", whole=True, t0=began, t1=now(), r="ok", ev=[*map(seen, lines)], back=False, **{"from": 0})
-                os.remove(file)
-            await c.command("backup", "create", folder, "--prefix", "erase/", "--unpaced")
+            await self.export()
+            await self.c.command("backup", "create", f"{self.c.dir}/backup", "--prefix", "erase/", "--unpaced")
             await sleep(5)
+
+    async def export(self):
+        file, began = f"{self.c.dir}/export-{next(self.load.calls)}.jsonl", now()
+        if (await self.c.command("export", file, "--prefix", "erase/", "--unpaced"))[0] != 0:
+            return False
+        for stream, lines in itertools.groupby(sorted(map(json.loads, open(file)), key=lambda line: line["stream"]), lambda line: line["stream"]):
+            self.c.record(t="read", s=stream, via="export", whole=True, t0=began, t1=now(), r="ok", ev=[*map(seen, lines)], back=False, **{"from": 0})
+        os.remove(file)
+        return True
 
     async def save_and_restore(self):
         folder = f"{self.c.dir}/backup"
