@@ -118,6 +118,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [The last check of the bug round](last-check-of-the-bug-round.md)
 - [Checking the promises from outside](fault-runs.md)
 - [The last check, on real processes](last-check.md)
+- [Trying to break erasing and backups in buckets](breaking-erasure-and-buckets.md)
 - [An operator in the fault runs](fault-run-operator.md)
 - [The last check: models, seeds, planted bugs and reproductions](last-check-models-and-scripts.md)
 - [The workload runner](workload-runner.md)
