@@ -39,3 +39,13 @@ The setting is an option of the node, and the command asks each node. A cluster-
 - **A resumed full backup** copied the old extents first, and only then met the erasure. It now copies them last. An incremental run reads again only the extents that an erasure touches, since reading the whole stream would make every nightly run of a busy chat a full one.
 - **A restore's comparison** used one offset for both blocks. An erased event that has been through an export is shorter.
 - **An id for the erasure** was left out of the API. A caller who gave the id of the event to be erased would have been answered as a retry, with nothing erased.
+
+## The first erasure after an upgrade
+
+A check on real processes erased an event as soon as `cluster finalize` had exited, and was told to run that command. A node hears of the version with its next heartbeat.
+
+| option | |
+|---|---|
+| The node answers "refused", which clients retry | A cluster that is not finalized would say so only at the deadline. |
+| The node asks the registry before it refuses | That holds back one request of a connection, and lets later ones overtake it. |
+| **The command asks each node until it has heard** | It covers every rule that goes by the version. A node that is down hears at its start. |

@@ -389,6 +389,14 @@ public final class StreamliftClient implements AutoCloseable {
                         answer -> Answers.expect(Response.Wiped.class, answer)));
     }
 
+    /** Asks the node of that id which cluster version it follows. It hears of a new one with its next heartbeat. */
+    public CompletableFuture<Integer> askVersion(int node) {
+        return viewThat(view -> view.node(node) != null)
+                .thenCompose(view -> call(
+                        (core, timeout, to) -> core.askVersion(node, timeout, to),
+                        answer -> Answers.expect(Response.Version.class, answer).cluster()));
+    }
+
     /** Gives the node of that id part of a lost stream, for an operator's recovery. See {@link Request.Restore}. */
     public CompletableFuture<Response.Inspected> restore(
             int node,

@@ -132,6 +132,8 @@ public final class ClientSession {
                         id, Objects.requireNonNull(node.get()).agent().heldEventsOf(owner)));
             case Request.AskWiped ask ->
                 caller.send(Objects.requireNonNull(node.get()).agent().answer(ask));
+            case Request.AskVersion(long id) ->
+                caller.send(new Response.Version(id, context.membership.clusterVersion()));
             case Request.Deadline _ -> caller.send(new Response.Clock(clockMillis));
             case Request.FetchView fetch -> caller.send(answer(fetch, context.membership.views()));
             // The registry's members of the third release could not read it in their log.

@@ -165,6 +165,11 @@ public final class ClientCore {
                 new NodeCall(node, id -> new Request.AskWiped(id, maxAgeMillis), deadline(timeoutMillis), to));
     }
 
+    /** Answers that node's {@code Version}, or {@code Failure}. */
+    public void askVersion(int node, long timeoutMillis, Consumer<Response> to) {
+        dispatcher.dispatch(new NodeCall(node, Request.AskVersion::new, deadline(timeoutMillis), to));
+    }
+
     /** Answers that witness's {@code HeldEvents}, or {@code Failure}. */
     public void readHeldEvents(int witness, int owner, long timeoutMillis, Consumer<Response> to) {
         dispatcher.dispatch(

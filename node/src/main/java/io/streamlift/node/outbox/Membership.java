@@ -45,6 +45,10 @@ public final class Membership {
         return clusterVersion >= ClusterVersion.FOURTH;
     }
 
+    public int clusterVersion() {
+        return clusterVersion;
+    }
+
     public void offerClusterVersion(int version) {
         clusterVersion = Math.max(clusterVersion, version);
     }

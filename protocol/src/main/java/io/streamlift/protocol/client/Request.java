@@ -296,6 +296,9 @@ public sealed interface Request {
      */
     record AskWiped(long id, long maxAgeMillis) implements Request {}
 
+    /** Asks this very node which cluster version it has heard of. Answered at once by {@code Version}. */
+    record AskVersion(long id) implements Request {}
+
     /** Answered by {@code Pong}; shows that the node is alive. */
     record Ping(long id) implements Request {}
 

@@ -44,6 +44,7 @@ final class RequestCodec {
     private static final int MARKED = 62;
 
     private static final int ASK_WIPED = 63;
+    private static final int ASK_VERSION = 64;
 
     private static final int INSIST = 1;
     private static final int HAS_POSITION = 2;
@@ -145,6 +146,8 @@ final class RequestCodec {
         } else if (request instanceof Request.AskWiped ask) {
             writeHead(ASK_WIPED, ask, out);
             out.varint(ask.maxAgeMillis());
+        } else if (request instanceof Request.AskVersion ask) {
+            writeHead(ASK_VERSION, ask, out);
         } else if (request instanceof Request.Credit credit) {
             writeHead(CREDIT, credit, out);
             out.varint(credit.bytes());
@@ -198,6 +201,7 @@ final class RequestCodec {
             case READ_HELD_EVENTS -> new Request.ReadHeldEvents(id, in.varint());
             case SYNC_TOKENS -> new Request.SyncTokens(id, in.varint(), in.varlong(), in.varint());
             case ASK_WIPED -> new Request.AskWiped(id, in.varlong());
+            case ASK_VERSION -> new Request.AskVersion(id);
             case PING -> new Request.Ping(id);
             case DEADLINE -> new Request.Deadline(in.varlong());
             case FETCH_VIEW_SINCE -> new Request.FetchView(id, in.varlong());

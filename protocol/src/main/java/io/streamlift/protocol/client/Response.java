@@ -164,6 +164,9 @@ public sealed interface Response {
     /** The last events at factor 1 that a node gave this witness, which only nodes and recoveries decode. */
     record HeldEvents(long id, byte[] runs) implements Response {}
 
+    /** The cluster version that a node has heard of. */
+    record Version(long id, int cluster) implements Response {}
+
     /**
      * How far a node has wiped its files (P11).
      *

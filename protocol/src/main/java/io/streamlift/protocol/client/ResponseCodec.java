@@ -40,6 +40,7 @@ final class ResponseCodec {
     private static final int SURVEYED = 44;
     private static final int TIMES = 48;
     private static final int WIPED = 63;
+    private static final int VERSION = 64;
 
     private static final ErrorCode[] CODES = ErrorCode.values();
 
@@ -118,6 +119,9 @@ final class ResponseCodec {
             out.string(wiped.progress());
             out.varint(wiped.savedCopies());
             out.varint(wiped.setAside());
+        } else if (response instanceof Response.Version version) {
+            writeHead(VERSION, response, out);
+            out.varint(version.cluster());
         } else if (response instanceof Response.HeldEvents held) {
             writeHead(HELD_EVENTS, response, out);
             out.bytes(held.runs());
@@ -206,6 +210,7 @@ final class ResponseCodec {
                         EventBlock.read(in),
                         kind == COPY_PART ? new byte[0] : in.bytes());
             case WIPED -> new Response.Wiped(id, in.varlong(), in.varlong(), in.string(), in.varint(), in.varint());
+            case VERSION -> new Response.Version(id, in.varint());
             case HELD_EVENTS -> new Response.HeldEvents(id, in.bytes());
             case RETAINED -> new Response.Retained(id, StreamRecord.read(in), in.varlong(), in.varlong(), in.bool());
             case SURVEYED ->

@@ -128,6 +128,9 @@ class RollingUpgradeTest {
     void onceItIsFinalizedThereIsNoWayBack() throws Exception {
         follow("cluster versions", node);
         follow("cluster finalize", node);
+        assertThat(cluster.client.view().join().nodes())
+                .allSatisfy(each ->
+                        assertThat(cluster.client.askVersion(each.id()).join()).isEqualTo(FROM + 1));
         finishWave();
 
         assertThat(cluster.json("cluster versions").get("cluster").asInt()).isEqualTo(FROM + 1);
