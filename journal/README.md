@@ -18,6 +18,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [How copied history reaches the disk](catch-up-path.md), and [its own channel](history-channel.md)
 - [Targets that are up but of no use](bad-targets.md)
 - [Deleting and retention](deleting.md)
+- [Erasing single events](erasing.md)
 - [Making a delayed deletion harmless](conditions-over-http.md)
 - [Getting streams back from a disk that was set aside](salvage.md)
 - [What a forced recovery leaves behind](recovering-streams.md)
@@ -72,6 +73,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Spreading the witnesses](spreading-witnesses.md)
 - [Starting without the witnesses](starting-without-witnesses.md)
 - [The operator vouches for the disks](vouching.md)
+- [A vouch excludes the absent members](vouch-excludes-absent-members.md)
 
 ## Clients and the process
 

@@ -203,7 +203,7 @@ final class SharedSubscription implements SubscriptionListener {
         SharedTail any = tails.get(0);
         Place next = new Place(any.stream, position, recoveryEpoch, any.create, any.reader.terms);
         SharedSubscription other = all.subscriptions.get(next);
-        if (other != null && other.tails.size() >= tails.size()) {
+        if (other != null && other.outlasts(this, position)) {
             other.absorb(this);
             return;
         }
@@ -212,6 +212,16 @@ final class SharedSubscription implements SubscriptionListener {
         }
         place = next;
         all.subscriptions.put(next, this);
+    }
+
+    /**
+     * Whether this one goes on, and not the other. P11: the one that opened first may have events on their way that were erased before the
+     * other opened. It knew of an earlier end then, since an erasure is an event.
+     */
+    private boolean outlasts(SharedSubscription other, long position) {
+        return (endAtOpening != other.endAtOpening && position < Math.max(endAtOpening, other.endAtOpening))
+                ? endAtOpening > other.endAtOpening
+                : tails.size() >= other.tails.size();
     }
 
     private void absorb(SharedSubscription other) {

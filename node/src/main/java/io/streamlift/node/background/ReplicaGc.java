@@ -5,15 +5,19 @@ import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.outbox.RegistryClient;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.node.recovery.CopyReader;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.Exclusion;
 import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.WorkItem;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * that anybody else can still read the events. So a copy that has left only stops voting, and is freed once a majority of
  * the present quorum has said that it holds a later epoch's log, durably, and has read its history back, and the
  * registry has said after that that the stream needs no recovery.
+ *
+ * <p>The registry also refuses a copy that outranks the log with which its stream went on after an {@linkplain Exclusions exclusion}. That
+ * copy mends no other, and is freed only once {@link CopySaver} has written its last events to a file.
  *
  * <p>The quorum is asked when the registry orders it, which is after some slack and never for a lost stream, or when a
  * new plan needs this node to copy the stream afresh.
@@ -44,6 +51,13 @@ public final class ReplicaGc {
 
         boolean askingRegistry;
 
+        /** Whether the registry has said that the copy outranks no exclusion. */
+        boolean continued;
+
+        /** What the copy holds beyond this rank is in a file. */
+        @Nullable
+        Rank savedBeyond;
+
         /** The leader that waits to send a new copy, if any. */
         int leader = NodeList.NOBODY;
 
@@ -62,11 +76,13 @@ public final class ReplicaGc {
 
     private final BackgroundContext shard;
     private final Leaders leaders;
+    private final CopySaver saver;
     private final LinkedHashMap<StreamName, Question> questions = new LinkedHashMap<>();
 
-    public ReplicaGc(BackgroundContext shard, Leaders leaders) {
+    public ReplicaGc(BackgroundContext shard, Leaders leaders, CopyReader reader) {
         this.shard = shard;
         this.leaders = leaders;
+        saver = new CopySaver(shard, reader);
     }
 
     /** Takes an item of the registry's list of copies to drop. See {@link WorkItem#target}. */
@@ -132,7 +148,7 @@ public final class ReplicaGc {
             return;
         }
         if (!shard.registryClient.isOverloaded()) {
-            askRegistry(replica.stream(), question);
+            askRegistry(replica, question);
         }
     }
 
@@ -142,9 +158,10 @@ public final class ReplicaGc {
     }
 
     /** A node that has been retired by force runs on until it hears of that, and this node's view may be as old as its own. */
-    private void askRegistry(StreamName stream, Question question) {
+    private void askRegistry(Replica copy, Question question) {
+        StreamName stream = copy.stream();
         question.askingRegistry = true;
-        shard.registryClient.changeInBatch(new RecordChange.MayFree(stream), new RegistryClient.Outcome() {
+        shard.registryClient.changeInBatch(mayFree(copy, question.savedBeyond), new RegistryClient.Outcome() {
             @Override
             public void accept(@Nullable StreamRecord record) {
                 question.askingRegistry = false;
@@ -161,8 +178,51 @@ public final class ReplicaGc {
             @Override
             public void unmade(StreamRecord record) {
                 question.askingRegistry = false;
+                if (question.savedBeyond == null && shard.membership.hasFourthVersion()) {
+                    saver.save(stream, exclusion -> saved(stream, question, exclusion));
+                }
             }
         });
+    }
+
+    private void saved(StreamName stream, Question question, Exclusion exclusion) {
+        question.savedBeyond = exclusion.last();
+        shard.cache.with(stream, replica -> {
+            if (questions.get(stream) == question && !question.askingRegistry && isHeld(replica, question)) {
+                askRegistry(replica, question);
+            }
+        });
+    }
+
+    private RecordChange mayFree(Replica copy, @Nullable Rank savedBeyond) {
+        Rank last =
+                savedBeyond != null ? savedBeyond : Rank.of(copy.log().last().rank());
+        return shard.membership.hasFourthVersion()
+                ? new RecordChange.MayFree(copy.stream(), copy.state().copyEpoch(), last)
+                : new RecordChange.MayFree(copy.stream(), 0, Rank.UNKNOWN);
+    }
+
+    /** Runs the task unless the replica is a copy that has left, and the stream may have gone on with other events after a false vouch. */
+    public void unlessForked(Replica replica, Consumer<Replica> task) {
+        Question question =
+                replica.state().hasLeft() && shard.membership.hasFourthVersion() ? questionAbout(replica) : null;
+        if (question == null || question.continued) {
+            task.accept(replica);
+        } else if (!shard.registryClient.isOverloaded()) {
+            StreamName stream = replica.stream();
+            shard.registryClient.change(mayFree(replica, null), new RegistryClient.Outcome() {
+                @Override
+                public void accept(@Nullable StreamRecord record) {
+                    if (record != null && questions.get(stream) == question) {
+                        question.continued = true;
+                        shard.cache.with(stream, task);
+                    }
+                }
+
+                @Override
+                public void unmade(StreamRecord record) {}
+            });
+        }
     }
 
     private boolean isHeld(Replica replica, Question question) {

@@ -12,10 +12,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** An operator who vouches, and only ever when no disk has been restored. No promise may suffer from that. */
+/** An operator who vouches. No promise may suffer from that while no disk has been restored, and {@link FalseVouch} says what holds otherwise. */
 final class Vouches {
     /** How long it may take from the vouch until every stream with a majority serves. */
     private static final Duration SERVING_WITHIN = Duration.ofSeconds(5);
+
+    private static final double SHARE_WITH_A_FALSE_VOUCH = 0.15;
 
     private final SimulatedCluster cluster;
     private final Mix mix;
@@ -79,5 +81,11 @@ final class Vouches {
             dead.restore(backup);
         }
         cluster.healAndVerify();
+    }
+
+    void vouchFalselySometimes() {
+        if (dice.chance(SHARE_WITH_A_FALSE_VOUCH) && mix.maxFactor() >= 3 && !cluster.hasLatentDamage()) {
+            new FalseVouch(cluster, mix, load, dice).play();
+        }
     }
 }

@@ -1,289 +1,225 @@
 package io.streamlift.sim.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.streamlift.protocol.client.Request;
-import io.streamlift.protocol.client.Response;
+import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
-import io.streamlift.protocol.stream.Event;
-import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.sim.cluster.Backup;
 import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
-import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Five events are on b and c alone. After a power cut the operator vouches for a and b, and then c returns. */
+/** Five events are on b and c alone. After a power cut b starts on a copy without them, the operator vouches, and later c returns. */
 class FalseVouchTest {
+    private static final List<String> LOST = numbered("event", 5);
+
     private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c");
     private final SimNode a = cluster.node("a");
     private final SimNode b = cluster.node("b");
     private final SimNode c = cluster.node("c");
     private final SimStream stream = cluster.createStreamOn("b");
-    private Consumer<String> store = stream::appendAndAwaitAck;
 
-    @Test
-    void aPeerThatKnowsTheVouchToBeFalseStopsTheOldDiskAndKeepsItsCopy() {
-        vouchAndReturn(true, ofSeconds(6));
-        requireBothCopiesKeptApart();
+    /** How long the stream has been idle when the copy is taken. After a short rest, its leader looks at it unasked when it starts. */
+    private Duration rest = ofSeconds(3);
 
-        b.retireKeepingDisk();
+    enum Absence {
+        CRASHED,
+        PAUSED,
+        CUT_OFF
+    }
+
+    @ParameterizedTest
+    @CsvSource({"CRASHED, 0", "CRASHED, 8", "PAUSED, 2", "PAUSED, 8", "CUT_OFF, 2", "CUT_OFF, 8"})
+    void thePeerSavesTheEventsAndTakesTheNewHistory(Absence absence, int appendsMeanwhile) {
+        vouchFalsely(absence, LOST);
+        assertThat(stream.readAll()).containsExactly("first");
+        assertThat(stream.quorum()).containsExactlyInAnyOrder("a", "b");
+        List<String> later = numbered("later", appendsMeanwhile);
+        later.forEach(stream::appendAndAwaitAck);
+
+        cluster.heal();
         cluster.runFor(ofSeconds(20));
 
-        assertThat(List.of(a, c)).allMatch(SimNode::isServing);
-        assertThat(cluster.registry().view().needsRecovery(stream.record())).isTrue();
-        assertThat(c.canRead(stream, 5)).isTrue();
+        assertThat(saved()).isEqualTo(LOST);
+        assertThat(cluster.registry().administer(new AdminRequest.CountSavedCopies()))
+                .isEqualTo(new RegistryReply.SavedCopies(cluster.registry().view().nodes().stream()
+                        .map(node -> node.id() == c.id() ? 1 : 0)
+                        .toList()));
+        assertThat(stream.isSettledOn("a", "b", "c")).isTrue();
+        assertThat(stream.readAll())
+                .isEqualTo(Stream.concat(Stream.of("first"), later.stream()).toList());
+        cluster.healAndVerify();
     }
 
     @Test
-    void aTrueVouchAfterThatDoesNotJoinTheTwoHistories() {
-        vouchAndReturn(true, ofSeconds(6));
+    void itSavesThemThoughRepairHasReplacedItAndTheOldDiskHasBeenRetired() {
+        vouchFalsely(Absence.CRASHED, LOST);
+        cluster.addNode("d", Hardware.ordinary("zone", 1)).start();
+        cluster.runUntil(() -> stream.isSettledOn("a", "b", "d"));
+        b.crash();
         b.retireKeepingDisk();
-        cluster.runFor(ofSeconds(20));
-
-        var _ = cluster.vouching().vouch();
-        cluster.runFor(ofSeconds(10));
-
-        assertThat(cluster.registry().view().needsRecovery(stream.record())).isTrue();
-        assertThat(List.of(a, c)).allMatch(SimNode::isServing);
-        assertThat(c.canRead(stream, 5)).isTrue();
-    }
-
-    @Test
-    void itStartsAtOnceIfNoStreamHadAMajorityWithoutIt() {
-        cutThePower(true, ofSeconds(6));
-        b.start();
-        cluster.runFor(ofSeconds(10));
-        var _ = cluster.vouching().vouch();
-        cluster.runFor(ofSeconds(3));
 
         c.start();
-        cluster.runFor(ofSeconds(10));
-        a.start();
-        cluster.runFor(ofSeconds(10));
-        c.killProcess();
-        c.start();
-        cluster.runFor(ofSeconds(10));
-
-        assertThat(c.isServing()).isTrue();
-        assertThat(b.isServing()).isFalse();
-        assertThat(c.canRead(stream, 5)).isTrue();
-    }
-
-    @Test
-    void soDoesASecondPeerThatKnowsIt() {
-        b.useDefaultOptions();
-        stream.moveAndAwaitSettled("b", "c", "a");
-        cluster.runFor(ofSeconds(3));
-        cluster.registry().stop();
-        Backup old = b.backUp();
-        stream.appendAndAwaitAck("on all three");
-        cluster.runFor(ofSeconds(6));
-        cluster.nodes().forEach(SimNode::crash);
-        b.restore(old);
-        cluster.registry().start();
-        startInTurn(b);
-        var _ = cluster.vouching().vouch();
-        cluster.runFor(ofSeconds(3));
-
-        startInTurn(a, c);
-
-        assertThat(b.isServing()).isFalse();
-        assertThat(List.of(a, c)).allMatch(SimNode::isServing);
-    }
-
-    @Test
-    void itIsKeptApartThoughTheOldDiskHasRestartedSinceItsPartnerStopped() {
-        vouchAndElect(true, ofSeconds(6));
-        List.of(a, b).forEach(SimNode::stop);
-        cluster.runFor(ofSeconds(5));
-        startInTurn(b, c, a);
-
-        requireBothCopiesKeptApart();
-    }
-
-    @Test
-    void orThoughThatPartnerNeededNoVouchAndHasRestartedSinceTheOldDiskStopped() {
-        cutThePower(true, ofSeconds(6), this::stopACleanly);
-        vouchAndElect();
-        List.of(a, b).forEach(SimNode::stop);
-        cluster.runFor(ofSeconds(5));
-        startInTurn(a, c);
-
-        requireBothCopiesKeptApart();
-    }
-
-    @Test
-    void orThoughTheOldDiskHasBeenVouchedForAgain() {
-        vouchAndElect(true, ofSeconds(6));
-        cutThePowerAndVouchAgain();
-        startInTurn(c);
-
-        requireBothCopiesKeptApart();
-    }
-
-    @Test
-    void orThoughRepairHasReplacedIt() {
-        vouchFalselyAndRepair();
-        startInTurn(c);
         cluster.runFor(ofSeconds(90));
 
-        requireBothCopiesKeptApart();
-    }
-
-    /** As under a supervisor. The old disk is set aside, and its machine asks to join as a new node. */
-    @Test
-    void onlyForceRetiresTheOldDiskWhileThatKeepsThePeerOut() {
-        vouchFalselyAndRepair();
-        startInTurn(c, b, c);
-        cluster.runFor(ofSeconds(90));
-        requireBothCopiesKeptApart();
-        assertThat(b.askToRetire(false)).isInstanceOf(RegistryReply.Rejected.class);
-
-        b.retireKeepingDisk();
-        cluster.runFor(ofSeconds(20));
-
-        assertThat(c.isServing()).isTrue();
-    }
-
-    @Test
-    void afterATrueVouchAndARepairItFreesItsCopy() {
-        vouchAndElect(false, ofSeconds(6));
-        replaceCByRepair();
-        startInTurn(c);
-        cluster.runFor(ofSeconds(90));
-
+        assertThat(saved()).isEqualTo(LOST);
         assertThat(cluster.registry().toDrop(c.id())).isEmpty();
-        cluster.healAndVerify();
     }
 
     @Test
-    void afterTwoTrueVouchesItRejoins() {
-        vouchAndElect(false, ofSeconds(6));
-        cutThePowerAndVouchAgain();
-        startInTurn(c);
+    void itSavesALongTailWhole() {
+        List<String> many = numbered("x".repeat(20_000), 40);
+        vouchFalsely(Absence.CRASHED, many);
+        stream.appendAndAwaitAck("later");
 
-        assertThat(cluster.nodes()).allMatch(SimNode::isServing);
         cluster.healAndVerify();
+
+        assertThat(saved()).isEqualTo(many);
     }
 
     @Test
-    void afterATrueVouchItRejoins() {
-        vouchAndReturn(false, ofSeconds(6));
+    void itKeepsItsCopyForAsLongAsItCannotSaveIt() {
+        vouchFalsely(Absence.CRASHED, LOST);
+        stream.appendAndAwaitAck("later");
+        c.savedCopies().setFailing(true);
 
-        assertThat(c.isServing()).isTrue();
-        cluster.healAndVerify();
-    }
+        c.start();
+        cluster.runFor(ofMinutes(3));
 
-    void requireBothCopiesKeptApart() {
-        assertThat(c.isServing()).as("c serves").isFalse();
         assertThat(c.canRead(stream, 5)).isTrue();
-        assertThat(b.isServing()).as("b serves").isFalse();
-        assertThat(a.isServing()).as("a serves").isTrue();
+        c.savedCopies().setFailing(false);
+        cluster.runFor(ofMinutes(2));
+        assertThat(saved()).isEqualTo(LOST);
+        cluster.healAndVerify();
     }
 
-    private void cutThePower(boolean onAnOldCopy, Duration untilThePowerCut) {
-        cutThePower(onAnOldCopy, untilThePowerCut, () -> {});
+    /** Both members that stayed have damage where the peer has other events. */
+    @Test
+    void itMendsNoMemberWithTheOtherHistory() {
+        vouchFalsely(Absence.CRASHED, numbered("x".repeat(40_000), 5));
+        stream.appendAndAwaitAck("y".repeat(40_000));
+        cluster.runFor(ofSeconds(40));
+        for (SimNode member : List.of(a, b)) {
+            for (int flips = 0; flips < 100 && member.canRead(stream, 1); flips++) {
+                member.rotHistory();
+            }
+        }
+
+        c.start();
+        cluster.runFor(ofSeconds(90));
+
+        assertThat(cluster.counters().get("history_damaged_total")).isPositive();
+        assertThat(List.of(a, b)).noneMatch(member -> member.canRead(stream, 1));
+        assertThat(c.canRead(stream, 5)).isTrue();
     }
 
-    private void cutThePower(boolean onAnOldCopy, Duration untilThePowerCut, Runnable beforeTheRegistryStops) {
+    @Test
+    void aTruncationOfTheNewHistoryTakesNoneOfThem() {
+        vouchFalsely(Absence.CRASHED, LOST);
+        numbered("later", 8).forEach(stream::appendAndAwaitAck);
+        stream.retainAndAwait(new RetentionChange(8, null, false));
+        c.savedCopies().setFailing(true);
+        c.start();
+        cluster.runFor(ofMinutes(8));
+
+        c.savedCopies().setFailing(false);
+        cluster.runFor(ofMinutes(2));
+
+        assertThat(saved()).isEqualTo(LOST);
+    }
+
+    @Test
+    void aStreamThatNobodyUsedMeanwhileLosesNothing() {
+        rest = ofSeconds(30);
+        vouchFalsely(Absence.CRASHED, LOST);
+        cluster.runFor(ofSeconds(10));
+
+        cluster.healAndVerify();
+
+        assertThat(stream.readAll()).containsAll(LOST);
+        assertThat(saved()).isEmpty();
+    }
+
+    /** No witness returns to expose the old disk before the sync node is told to free its copy. */
+    @Test
+    void aSyncNodeSavesWhatALoneOwnerHasForgotten() {
+        SimulatedCluster large = SimulatedCluster.of(1, "a", "b", "c", "d", "e");
+        SimNode owner = large.node("a");
+        owner.useDefaultOptions();
+        SimStream sole = large.createStreamOn("a");
+        sole.appendAndAwaitAck(Move.TOO_LONG_TO_SKIP_SYNC);
+        large.runFor(ofSeconds(3));
+        SimNode target = large.nodes().stream()
+                .filter(node -> !node.equals(owner)
+                        && !large.vouching().witnessesOf(owner).contains(node.id()))
+                .findFirst()
+                .orElseThrow();
+        new Move(large, sole, target.name()).runTo(Move.Step.SYNC);
+        large.registry().stop();
+        large.runFor(ofSeconds(1));
+        Backup old = owner.backUp();
+        LOST.forEach(sole::appendAndAwaitAck);
+        large.runFor(ofSeconds(1));
+        large.nodes().forEach(SimNode::crash);
+        owner.restore(old);
+        large.registry().start();
+        owner.start();
+        large.runFor(ofSeconds(10));
+        var _ = large.vouching().vouch();
+        large.runUntil(() -> !sole.isMoving());
+
+        target.start();
+        large.runFor(ofSeconds(60));
+
+        assertThat(target.savedCopies().of(sole.name()))
+                .map(stored -> new String(stored.event().data(), UTF_8))
+                .endsWith(LOST.toArray(String[]::new));
+    }
+
+    private void vouchFalsely(Absence absence, List<String> lost) {
         b.useDefaultOptions();
         stream.moveAndAwaitSettled("b", "c", "a");
         stream.appendAndAwaitAck("first");
-        cluster.runFor(ofSeconds(3));
-        beforeTheRegistryStops.run();
+        cluster.runFor(rest);
         cluster.registry().stop();
         a.crash();
         Backup old = b.backUp();
-        for (int event = 1; event <= 5; event++) {
-            store.accept("event " + event);
+        lost.forEach(stream::appendAndAwaitAck);
+        switch (absence) {
+            case CRASHED -> c.crash();
+            case PAUSED -> c.pause();
+            case CUT_OFF -> {
+                cluster.isolate("c");
+                cluster.cut(c.endpoint(), cluster.registry().endpoint());
+            }
         }
-        cluster.runFor(untilThePowerCut);
-        cluster.nodes().forEach(SimNode::crash);
-        if (onAnOldCopy) {
-            b.restore(old);
-        }
+        b.restore(old);
         cluster.registry().start();
-    }
-
-    boolean keepsItsCopyIfTheOldDiskIsRetiredFirst() {
-        vouchFalselyAndRepair();
-        b.crash();
-        b.retireKeepingDisk();
-        startInTurn(c);
-        cluster.runFor(ofSeconds(90));
-        return c.canRead(stream, 5);
-    }
-
-    /** The five events bypass the recorded history, whose check would rightly fail the repair for going on without them. */
-    private void vouchFalselyAndRepair() {
-        store = text -> {
-            byte[] data = text.getBytes(StandardCharsets.UTF_8);
-            var events = EventBlock.of(List.of(new Event(UUID.nameUUIDFromBytes(data), "", new byte[0], data, false)));
-            var answer = new CompletableFuture<Response>();
-            b.door()
-                    .connect(answer::complete)
-                    .accept(List.of(new Request.Append(1, stream.name(), 0, true, Request.ANY_POSITION, events)));
-            assertThat(cluster.await(answer)).isInstanceOf(Response.Appended.class);
-        };
-        vouchAndElect(true, ofSeconds(6));
-        replaceCByRepair();
-    }
-
-    private void replaceCByRepair() {
-        startInTurn(cluster.addNode("d", Hardware.ordinary("zone", 1)));
-        cluster.registry().administer(new AdminRequest.SetGracePeriod(15_000));
-        cluster.runUntil(() -> !stream.record().lists(c.id()));
-    }
-
-    private void stopACleanly() {
-        a.stop();
-        cluster.runUntil(() -> !a.isRunning());
-    }
-
-    private void cutThePowerAndVouchAgain() {
-        cluster.runFor(ofSeconds(5));
-        List.of(a, b).forEach(SimNode::crash);
-        startInTurn(b);
-        var _ = cluster.vouching().vouch();
-        startInTurn(a);
-    }
-
-    private void startInTurn(SimNode... nodes) {
-        for (SimNode node : nodes) {
-            node.start();
-            cluster.runFor(ofSeconds(10));
-        }
-    }
-
-    void vouchAndReturn(boolean onAnOldCopy, Duration untilThePowerCut) {
-        vouchAndElect(onAnOldCopy, untilThePowerCut);
-
-        c.start();
-        cluster.runFor(ofSeconds(20));
-    }
-
-    private void vouchAndElect(boolean onAnOldCopy, Duration untilThePowerCut) {
-        cutThePower(onAnOldCopy, untilThePowerCut);
-        vouchAndElect();
-    }
-
-    private void vouchAndElect() {
         List.of(a, b).forEach(SimNode::start);
         cluster.runFor(ofSeconds(10));
         var _ = cluster.vouching().vouch();
-        cluster.runFor(ofSeconds(3));
-        // It elects a leader. Its answer is not checked, since a false vouch makes that wrong.
-        b.door().connect(_ -> {}).accept(List.of(new Request.Read(1, stream.name(), 0, true, 0, 100, false)));
-        cluster.runFor(ofSeconds(3));
+        cluster.runFor(ofSeconds(1));
+    }
+
+    private List<String> saved() {
+        return c.savedCopies().of(stream.name()).stream()
+                .map(stored -> new String(stored.event().data(), UTF_8))
+                .toList();
+    }
+
+    private static List<String> numbered(String text, int count) {
+        return IntStream.rangeClosed(1, count).mapToObj(i -> text + " " + i).toList();
     }
 }
