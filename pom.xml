@@ -20,6 +20,7 @@
     <module>storage</module>
     <module>registry</module>
     <module>node</module>
+    <module>feed</module>
     <module>gateway</module>
     <module>kurrent</module>
     <module>server</module>

@@ -1,5 +1,7 @@
 package io.streamlift.node;
 
+import io.streamlift.node.shard.FeedCollection;
+
 import io.streamlift.node.call.Caller;
 import io.streamlift.node.host.ClientLink;
 import io.streamlift.node.replica.ShardContext;
@@ -132,6 +134,8 @@ public final class ClientSession {
                         id, Objects.requireNonNull(node.get()).agent().heldEventsOf(owner)));
             case Request.AskWiped ask ->
                 caller.send(Objects.requireNonNull(node.get()).agent().answer(ask));
+            case Request.Collect collect ->
+                FeedCollection.answer(Objects.requireNonNull(node.get()).shards(), collect, caller::send);
             case Request.Deadline _ -> caller.send(new Response.Clock(clockMillis));
             case Request.FetchView fetch -> caller.send(answer(fetch, context.membership.views()));
             // The registry's members of the third release could not read it in their log.
@@ -143,8 +147,17 @@ public final class ClientSession {
                                 id,
                                 new RegistryReply.Rejected(
                                         "the right to erase needs cluster version 4. Upgrade every server, and run `streamlift cluster finalize`")));
+            case Request.Administer(long id, AdminRequest admin) when !context.membership.hasFourthVersion() && isAboutTheFeed(admin) ->
+                caller.send(new Response.Administered(id, new RegistryReply.Rejected(
+                        "the feed needs cluster version 4. Upgrade every server, and run `streamlift cluster finalize`")));
             case Request.Administer administer -> shard.forward(administer, reply -> passOn(caller, administer, reply));
         }
+    }
+
+    private static boolean isAboutTheFeed(AdminRequest request) {
+        return request.unwrapped() instanceof AdminRequest.EnableFeed
+                || request.unwrapped() instanceof AdminRequest.DisableFeed
+                || request instanceof AdminRequest.GetFeed;
     }
 
     private void passOn(Caller caller, Request.Administer request, RegistryReply reply) {

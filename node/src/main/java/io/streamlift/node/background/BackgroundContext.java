@@ -1,5 +1,8 @@
 package io.streamlift.node.background;
 
+import io.streamlift.node.outbox.FeedOutbox;
+import io.streamlift.node.replica.Rows;
+
 import io.streamlift.node.clock.AgeClock;
 import io.streamlift.node.outbox.JournalWriter;
 import io.streamlift.node.outbox.Peers;
@@ -32,6 +35,8 @@ public final class BackgroundContext extends LoopContext {
     final ReplicaCache cache;
     final Sealer sealer;
     final Replicas replicas;
+    final Rows rows;
+    final FeedOutbox feedOutbox;
     final RetentionProposals proposals;
     final RecordRefresher records;
     final SoleMember soleMember;
@@ -54,6 +59,8 @@ public final class BackgroundContext extends LoopContext {
         cache = whole.cache;
         sealer = whole.sealer;
         replicas = whole.replicas;
+        rows = whole.rows;
+        feedOutbox = whole.feedOutbox;
         proposals = whole.proposals;
         records = whole.records;
         soleMember = whole.soleMember;

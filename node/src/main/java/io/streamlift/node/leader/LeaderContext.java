@@ -1,5 +1,7 @@
 package io.streamlift.node.leader;
 
+import io.streamlift.node.outbox.FeedOutbox;
+
 import io.streamlift.node.clock.AgeClock;
 import io.streamlift.node.clock.UpgradeDoubts;
 import io.streamlift.node.dedup.DedupContext;
@@ -47,6 +49,7 @@ public final class LeaderContext extends LoopContext {
     final ReplicaCache cache;
     final Sealer sealer;
     final Replicas replicas;
+    final FeedOutbox feedOutbox;
     final Rows rows;
     final Folder folder;
     final RetentionProposals proposals;
@@ -81,6 +84,7 @@ public final class LeaderContext extends LoopContext {
         cache = whole.cache;
         sealer = whole.sealer;
         replicas = whole.replicas;
+        feedOutbox = whole.feedOutbox;
         rows = whole.rows;
         folder = whole.folder;
         proposals = whole.proposals;

@@ -195,6 +195,8 @@ public final class Leaders {
     }
 
     public void nudged(Replica replica, int asker) {
+        // P10: the asker may owe a notice although this node does not, and only a confirmation ends that.
+        shard.feedOutbox.offer(replica.stream());
         attend(replica, true);
         Leader leader = of(replica);
         if (leader != null

@@ -202,6 +202,11 @@ final class OpenRow implements Commits.Log {
         shard.rows.commit(row, position);
     }
 
+    @Override
+    public void offerToFeed() {
+        shard.feedOutbox.offer(stream);
+    }
+
     private Entry entryOf(EventBlock events) {
         return new Entry(stream, group, shard.nextRound(), end, events, committed, shard.rows.expiredBelow(row));
     }

@@ -1,5 +1,7 @@
 package io.streamlift.node.log;
 
+import io.streamlift.protocol.wire.Bytes;
+
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
@@ -96,8 +98,12 @@ public final class StateSplicer {
         committed.write(out, ballot);
         out.varint(sealedTimeMillis);
         out.raw(bytes, rest, restBytes);
+        if (growth.announced() != Growth.NOT_ANNOUNCED) {
+            Bytes.putLong(out.array(), out.size() - Long.BYTES, growth.announced());
+        }
         boolean unsettled = ReplicaState.mayHaveLaggingMembers(group.record(), promiseIsOwn, growth.inSync());
-        return new Seal(stream, out.toByteArray(), Seal.KEEP_ALL, 0, chunks, unsettled);
+        boolean owesNotice = growth.announced() != Growth.NOT_ANNOUNCED && growth.announced() < end;
+        return new Seal(stream, out.toByteArray(), Seal.KEEP_ALL, 0, chunks, unsettled || owesNotice);
     }
 
     /** Reads the runs of a {@link LogSlice}, and gives the size of the first, or -1 if any has another ballot. */

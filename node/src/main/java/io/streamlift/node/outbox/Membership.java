@@ -1,5 +1,7 @@
 package io.streamlift.node.outbox;
 
+import io.streamlift.protocol.feed.FeedSetting;
+
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.protocol.cluster.ClusterVersion;
@@ -26,6 +28,7 @@ public final class Membership {
     private NodeList toCompare;
     private DiskStanding disk;
     private int clusterVersion;
+    private FeedSetting feed;
 
     public Membership(RegistryReply.Booted booted) {
         this.self = booted.node();
@@ -38,6 +41,7 @@ public final class Membership {
         this.toCompare = booted.toCompare();
         this.disk = booted.disk();
         this.clusterVersion = booted.clusterVersion();
+        this.feed = booted.feed();
     }
 
     /** Whether every server follows the rules that came after the third release. A file must also wait for the identity's flush. */
@@ -47,6 +51,17 @@ public final class Membership {
 
     public void offerClusterVersion(int version) {
         clusterVersion = Math.max(clusterVersion, version);
+    }
+
+    public FeedSetting feed() {
+        return feed;
+    }
+
+    /** Takes the setting if it is newer, and says whether it was. */
+    public boolean offer(FeedSetting other) {
+        boolean newer = other.id() > feed.id();
+        feed = newer ? other : feed;
+        return newer;
     }
 
     public int self() {

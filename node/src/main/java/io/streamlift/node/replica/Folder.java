@@ -1,5 +1,7 @@
 package io.streamlift.node.replica;
 
+import io.streamlift.node.row.OptionalColumn;
+
 import static io.streamlift.protocol.Invariants.check;
 
 import io.streamlift.node.log.Ballot;
@@ -161,6 +163,8 @@ public final class Folder {
         rows.set(row, Column.LAST_BATCH, replica.lastBatch);
         rows.set(row, Column.OPEN_SLOT, Rows.NOT_OPEN);
         rows.set(row, Column.USED_AT_MILLIS, replica.usedAtMillis);
+        boolean announces = state.announced().exists() && state.announced().feed() == shard.membership.feed().id();
+        rows.announced.set(row, announces ? state.announced().position() : OptionalColumn.ABSENT);
         shard.sealer.folded(replica, row);
         shard.cache.accountRowIds(0, idBytesOf(kept));
         shard.stats.count(Stat.REPLICAS_FOLDED);

@@ -1,5 +1,7 @@
 package io.streamlift.node.replica;
 
+import io.streamlift.node.row.Column;
+
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.node.log.Ballot;
@@ -134,6 +136,13 @@ public final class ReplicaCache {
     /** The replica, if it is in memory and not folded. This does not count as a use. */
     public @Nullable Replica peek(StreamName stream) {
         return replicas.get(stream);
+    }
+
+    /** Whether the stream is in memory, and has changed since it was last sealed. This does not count as a use. */
+    public boolean isDirty(StreamName stream) {
+        Replica replica = replicas.get(stream);
+        int row = rows.find(stream);
+        return replica != null ? replica.isDirty() : row != RowTable.NONE && rows.get(row, Column.DIRTY_PLACE) != DirtyQueue.CLEAN;
     }
 
     /** Notes that the replica may be about to come to rest. */

@@ -1,5 +1,9 @@
 package io.streamlift.node.replica;
 
+import io.streamlift.protocol.feed.Notice;
+import io.streamlift.node.row.OptionalColumn;
+import io.streamlift.protocol.cluster.StreamRecord;
+
 import io.streamlift.node.log.Births;
 import io.streamlift.node.log.Change;
 import io.streamlift.node.log.Group;
@@ -37,6 +41,11 @@ public final class Rows {
             table.set(row, Column.USED_AT_MILLIS, shard.cache.tickMillis());
         }
         return row;
+    }
+
+    /** The same, without counting as a use. */
+    public int peek(StreamName stream) {
+        return table.find(stream);
     }
 
     public Group group(int row) {
@@ -77,10 +86,12 @@ public final class Rows {
         shard.cache.accountRowIds(beforeBytes, afterBytes);
     }
 
-    /** Whether the row can take the events. One that holds too much is unfolded instead, and so comes to be sealed. Only a replica knows erasures. */
+    /** Whether the row can take the events. One that holds too much is unfolded instead, and so comes to be sealed. Only a replica knows erasures, and
+     * only it can begin to be announced. */
     public boolean hasRoomFor(int row, EventBlock events) {
         return events.sizeBytes() <= MAX_APPEND_BYTES
                 && !events.hasMarks()
+                && (!shard.membership.feed().isOn() || events.count() == 0 || hasAnnounced(row))
                 && table.get(row, Column.UNSEALED_BYTES) < Sealer.LARGE_BYTES;
     }
 
@@ -105,6 +116,37 @@ public final class Rows {
             table.set(row, Column.COMMITTED, position);
             shard.sealer.changed(row, 0);
         }
+    }
+
+    /** The row's news for the feed, or null if only a replica can tell. A row owes no truncation and no recovery. */
+    public @Nullable Notice noticeOf(int row, StreamName stream) {
+        if (!hasAnnounced(row)) {
+            return null;
+        }
+        StreamRecord record = group(row).record();
+        long from = table.announced.get(row);
+        long to = Math.max(from, table.get(row, Column.COMMITTED));
+        return new Notice(stream, record.recovery().epoch(), Notice.NO_CUT, Notice.firstKeptOf(record), false, from, to);
+    }
+
+    /** As {@link Replicas#confirm}. */
+    public void confirm(int row, Notice notice) {
+        long position = Math.min(notice.toExclusive(), end(row));
+        if (hasAnnounced(row)
+                && position > table.announced.get(row)
+                && notice.recoveryEpoch() == group(row).record().recovery().epoch()) {
+            table.announced.set(row, position);
+            shard.sealer.changed(row, 0);
+        }
+    }
+
+    /** For a change of the feed. What the rows' states have stays, under the id of the old one. */
+    public void forgetAnnounced() {
+        table.announced.clear();
+    }
+
+    private boolean hasAnnounced(int row) {
+        return table.announced.get(row) != OptionalColumn.ABSENT;
     }
 
     public void markInSync(int row) {

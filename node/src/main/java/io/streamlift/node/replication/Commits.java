@@ -19,6 +19,9 @@ public final class Commits {
 
         /** Only {@link Commits#raise} calls this. */
         void setCommitted(long position);
+
+        /** Puts the stream into the feed's outbox, if it may have news. */
+        void offerToFeed();
     }
 
     private Commits() {}
@@ -27,6 +30,7 @@ public final class Commits {
     public static void raise(Log log, long position) {
         if (position > log.committed()) {
             log.setCommitted(position);
+            log.offerToFeed();
         }
     }
 }

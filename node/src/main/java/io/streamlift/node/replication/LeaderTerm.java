@@ -303,6 +303,14 @@ public final class LeaderTerm implements Commits.Log {
         shard.replicas.commit(replica, new Point(ballot, position));
     }
 
+    /** A move or an election commits a mark, which is no news by itself. */
+    @Override
+    public void offerToFeed() {
+        if (replica.state().owesNotice()) {
+            shard.feedOutbox.offer(replica.stream());
+        }
+    }
+
     /** P5: proven on holding the whole log as of a round that everyone it needs accepted. */
     private void prove(Progress member) {
         if (member.proofRound == 0 || member.vouched || member.held < member.proofEnd) {

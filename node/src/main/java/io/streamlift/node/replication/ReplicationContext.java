@@ -1,5 +1,7 @@
 package io.streamlift.node.replication;
 
+import io.streamlift.node.outbox.FeedOutbox;
+
 import io.streamlift.node.dedup.DedupContext;
 import io.streamlift.node.outbox.JournalWriter;
 import io.streamlift.node.outbox.Peers;
@@ -30,6 +32,7 @@ public final class ReplicationContext extends LoopContext {
     final ReplicaCache cache;
     final Sealer sealer;
     final Replicas replicas;
+    final FeedOutbox feedOutbox;
     final Rows rows;
     final RecordRefresher records;
     final SoleMember soleMember;
@@ -53,6 +56,7 @@ public final class ReplicationContext extends LoopContext {
         cache = whole.cache;
         sealer = whole.sealer;
         replicas = whole.replicas;
+        feedOutbox = whole.feedOutbox;
         rows = whole.rows;
         records = whole.records;
         soleMember = whole.soleMember;

@@ -50,6 +50,10 @@ public final class RowTable {
     private static final int INDEX_PART_BITS = 8;
 
     private final Cells cells = new Cells(WIDTH);
+
+    /** How far each row has been announced to the present feed, if its state has that. A cluster with no feed pays nothing for it. */
+    public final OptionalColumn announced = new OptionalColumn();
+
     private final RowIndex[] indexParts = new RowIndex[1 << INDEX_PART_BITS];
     private final Groups groups = new Groups();
     private final Arena states;
@@ -121,7 +125,7 @@ public final class RowTable {
                 events,
                 get(row, Column.COMMITTED),
                 get(row, Column.IN_SYNC) != 0,
-                get(row, Column.VERSION));
+                get(row, Column.VERSION), announced.get(row) == OptionalColumn.ABSENT ? Growth.NOT_ANNOUNCED : announced.get(row));
     }
 
     /** Gives the row a state that has all that was {@linkplain #takeGrowth taken} from it. */
@@ -181,7 +185,7 @@ public final class RowTable {
 
     /** What the rows take, without their ids and additions, and with the waste that {@link #compact} allows. */
     public long sizeBytes() {
-        return (long) ROW_BYTES * size() + (long) GROUP_BYTES * groups.size() + states.liveBytes() * 3 / 2;
+        return (long) ROW_BYTES * size() + (long) GROUP_BYTES * groups.size() + states.liveBytes() * 3 / 2 + announced.sizeBytes();
     }
 
     /** The memory that additions have left unusable. It comes back as the oldest rows are taken. */

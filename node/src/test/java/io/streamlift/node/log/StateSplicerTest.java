@@ -51,6 +51,7 @@ class StateSplicerTest {
             case 7 ->
                 state.seal(
                         new WireWriter(), List.of(new Run(state.promised(), end, Logs.events(1, end, 9, 5)).toChunk()));
+            case 8 -> state.apply(new Change.Announce(new Announced(random.nextInt(1, 300), 0, 0, end)));
             default -> {}
         }
     }
@@ -99,6 +100,6 @@ class StateSplicerTest {
                 events,
                 List.of(stays, end, newEnd).get(random.nextInt(3)),
                 random.nextBoolean(),
-                state.version() + random.nextInt(2, 200));
+                state.version() + random.nextInt(2, 200), state.announced().exists() ? random.nextLong(end, newEnd + 1) : Growth.NOT_ANNOUNCED);
     }
 }

@@ -1,5 +1,8 @@
 package io.streamlift.protocol.client;
 
+import java.util.List;
+import io.streamlift.protocol.feed.Notice;
+
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
@@ -295,6 +298,16 @@ public sealed interface Request {
      * @param maxAgeMillis if it was longer ago than this, the node begins another
      */
     record AskWiped(long id, long maxAgeMillis) implements Request {}
+
+    /**
+     * The feed's collector asks this very node for its notices. Answered by {@code Collected}.
+     *
+     * @param feed the id of the feed that it collects for
+     * @param confirmed notices that their partitions have stored
+     */
+    record Collect(long id, long feed, List<Notice> confirmed) implements Request {
+        public static final int MAX_CONFIRMED = 16_384;
+    }
 
     /** Answered by {@code Pong}; shows that the node is alive. */
     record Ping(long id) implements Request {}

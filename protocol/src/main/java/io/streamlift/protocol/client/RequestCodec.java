@@ -1,5 +1,7 @@
 package io.streamlift.protocol.client;
 
+import io.streamlift.protocol.feed.Notice;
+
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Request.Retain.Intent;
 import io.streamlift.protocol.cluster.Retention;
@@ -44,6 +46,7 @@ final class RequestCodec {
     private static final int MARKED = 62;
 
     private static final int ASK_WIPED = 63;
+    private static final int COLLECT = 70;
 
     private static final int INSIST = 1;
     private static final int HAS_POSITION = 2;
@@ -145,6 +148,10 @@ final class RequestCodec {
         } else if (request instanceof Request.AskWiped ask) {
             writeHead(ASK_WIPED, ask, out);
             out.varint(ask.maxAgeMillis());
+        } else if (request instanceof Request.Collect collect) {
+            writeHead(COLLECT, collect, out);
+            out.varint(collect.feed());
+            out.list(collect.confirmed(), Notice::write);
         } else if (request instanceof Request.Credit credit) {
             writeHead(CREDIT, credit, out);
             out.varint(credit.bytes());
@@ -198,6 +205,7 @@ final class RequestCodec {
             case READ_HELD_EVENTS -> new Request.ReadHeldEvents(id, in.varint());
             case SYNC_TOKENS -> new Request.SyncTokens(id, in.varint(), in.varlong(), in.varint());
             case ASK_WIPED -> new Request.AskWiped(id, in.varlong());
+            case COLLECT -> new Request.Collect(id, in.varlong(), in.list(Notice::read));
             case PING -> new Request.Ping(id);
             case DEADLINE -> new Request.Deadline(in.varlong());
             case FETCH_VIEW_SINCE -> new Request.FetchView(id, in.varlong());

@@ -1,5 +1,7 @@
 package io.streamlift.protocol.client;
 
+import io.streamlift.protocol.feed.Notice;
+
 import io.streamlift.protocol.access.LeaseVoters;
 import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.ClusterView;
@@ -231,6 +233,10 @@ public sealed interface Response {
      */
     record TokensSynced(long id, long version, List<TokenInfo> tokens, LeaseVoters voters, byte[] ages)
             implements Response {}
+
+    record Collected(long id, List<Notice.Offer> offers) implements Response {
+        public static final int MAX_OFFERS = 4_096;
+    }
 
     record Pong(long id, long viewVersion) implements Response {}
 

@@ -1,5 +1,7 @@
 package io.streamlift.protocol.client;
 
+import io.streamlift.protocol.feed.Notice;
+
 import io.streamlift.protocol.access.LeaseVoters;
 import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.ClusterView;
@@ -40,6 +42,7 @@ final class ResponseCodec {
     private static final int SURVEYED = 44;
     private static final int TIMES = 48;
     private static final int WIPED = 63;
+    private static final int COLLECTED = 70;
 
     private static final ErrorCode[] CODES = ErrorCode.values();
 
@@ -116,6 +119,9 @@ final class ResponseCodec {
             out.varint(wiped.ageMillis());
             out.varint(wiped.withinMillis());
             out.string(wiped.progress());
+        } else if (response instanceof Response.Collected collected) {
+            writeHead(COLLECTED, response, out);
+            out.list(collected.offers(), Notice.Offer::write);
         } else if (response instanceof Response.HeldEvents held) {
             writeHead(HELD_EVENTS, response, out);
             out.bytes(held.runs());
@@ -204,6 +210,7 @@ final class ResponseCodec {
                         EventBlock.read(in),
                         kind == COPY_PART ? new byte[0] : in.bytes());
             case WIPED -> new Response.Wiped(id, in.varlong(), in.varlong(), in.string());
+            case COLLECTED -> new Response.Collected(id, in.list(Notice.Offer::read));
             case HELD_EVENTS -> new Response.HeldEvents(id, in.bytes());
             case RETAINED -> new Response.Retained(id, StreamRecord.read(in), in.varlong(), in.varlong(), in.bool());
             case SURVEYED ->

@@ -91,6 +91,15 @@ public sealed interface AdminRequest extends RegistryRequest {
         }
     }
 
+    /** Begins a feed of all streams, unless there is one with these settings. Answered {@code Feed}. */
+    record EnableFeed(int partitions, long keepMillis) implements Sequenced {}
+
+    /** Ends the feed, and with it every group. Answered {@code Feed}. */
+    record DisableFeed() implements Sequenced {}
+
+    /** Answered {@code Feed}. */
+    record GetFeed() implements AdminRequest {}
+
     /** Sets how long a node may be down before its streams are repaired. Answered {@code Done}. */
     record SetGracePeriod(long millis) implements Sequenced {}
 

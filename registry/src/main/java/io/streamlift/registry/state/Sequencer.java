@@ -1,5 +1,7 @@
 package io.streamlift.registry.state;
 
+import io.streamlift.protocol.registry.AdminRequest;
+
 import static io.streamlift.registry.command.Rejection.require;
 
 import io.streamlift.protocol.registry.AdminRequest.AddMember;
@@ -138,6 +140,7 @@ final class Sequencer {
         return switch (change) {
             case SetDefaultFactor _ -> "the default factor";
             case SetGracePeriod _ -> "the grace period";
+            case AdminRequest.EnableFeed _, AdminRequest.DisableFeed _ -> "the feed";
             case SetRetentionDefault set ->
                 "the default for retention under '" + set.wanted().prefix() + "'";
             case PauseWave(long id) -> "wave " + id;

@@ -40,7 +40,8 @@ public final class Meta {
         RETENTION_ROLLOUT,
         DIGEST,
         TOKENS_CHANGE,
-        RESTORED_PREFIXES
+        RESTORED_PREFIXES,
+        FEED
     }
 
     private final KeyValueStore store;

@@ -21,6 +21,7 @@ public final class Tables {
     public final MetadataTable metadata;
     public final RetentionDefaultTable retentionDefaults;
     public final RestoredPrefixes restoredPrefixes;
+    public final FeedTable feed;
 
     /** How many records there are of each shape. */
     public final RecordCounts census;
@@ -43,6 +44,7 @@ public final class Tables {
         metadata = new MetadataTable(meta, globals);
         retentionDefaults = new RetentionDefaultTable(meta);
         restoredPrefixes = new RestoredPrefixes(meta);
+        feed = new FeedTable(meta);
     }
 
     /** Ends a command: writes everything it changed. */

@@ -29,6 +29,7 @@ class ArchitectureTest {
     private static final String[] CORE = {
         "io.streamlift.node..",
         "io.streamlift.client.core..",
+        "io.streamlift.feed.core..",
         "io.streamlift.registry.activity..",
         "io.streamlift.registry.state..",
         "io.streamlift.registry.command..",
@@ -60,10 +61,11 @@ class ArchitectureTest {
         mayUse("storage", "protocol");
         mayUse("registry", "protocol", "storage");
         mayUse("node", "protocol", "storage");
+        mayUse("feed", "protocol", "client");
         mayUse("gateway", "protocol", "client");
         mayUse("kurrent", "gateway", "protocol", "client");
         mayUse("server", "kurrent", "gateway", "protocol", "client", "storage", "registry", "node");
-        mayUse("sim", "protocol", "client", "storage", "registry", "node");
+        mayUse("sim", "feed", "protocol", "client", "storage", "registry", "node");
         mayUse("backup", "protocol", "client");
         mayUse("authority", "protocol");
         mayUse("local", "protocol", "client", "authority");

@@ -35,6 +35,7 @@ final class Connection implements Transport.Channel, SessionWatch.Surroundings {
     private final Hops down;
     private final SessionWatch watch;
     private final Map<Long, Request.ForStream> subjects = new HashMap<>();
+    private final Map<Long, Request.Collect> collections = new HashMap<>();
     private @Nullable Life life;
     private boolean reachedRelay;
     private @Nullable ClientSession session;
@@ -171,6 +172,9 @@ final class Connection implements Transport.Channel, SessionWatch.Surroundings {
         });
         for (Request request : requests) {
             watch.received(request);
+            if (request instanceof Request.Collect collect) {
+                collections.put(collect.id(), collect);
+            }
             if (relay != null && request instanceof Request.Routed) {
                 cluster.count("relayed_requests");
             }
@@ -186,6 +190,10 @@ final class Connection implements Transport.Channel, SessionWatch.Surroundings {
         for (Response response : responses) {
             watch.answered(response);
             Request.ForStream request = subjects.get(response.id());
+            Request asked = request == null ? collections.remove(response.id()) : request;
+            if (asked != null) {
+                cluster.feed().ifPresent(feed -> feed.answered(machine, asked, response));
+            }
             if (request != null) {
                 Narrator.client(world, machine, "-> ", client, request.stream(), response);
                 requireDurable(request, response);

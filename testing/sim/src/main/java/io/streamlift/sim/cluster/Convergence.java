@@ -49,6 +49,11 @@ final class Convergence {
                         .or(this::unfinishedWork));
         cluster.world().note("checker", "the cluster is at rest");
         cluster.exclusions().requireLostEventsKept();
+        cluster.feed().ifPresent(feed -> {
+            cluster.runFor(SimFeed.TIME_TO_SEAL);
+            eventually("P10", feed::debt);
+            cluster.count(feed.isBroken() ? "feeds_broken" : "feed_checks");
+        });
         excuses.clusterIsAtRest();
         List<SimStream> streams = cluster.streams().stream()
                 .filter(stream -> stream.record().exists())
@@ -109,7 +114,7 @@ final class Convergence {
     private Optional<String> unfinishedWork() {
         ClusterView view = cluster.registry().view();
         boolean someAreStuck = false;
-        for (SimStream stream : cluster.streams()) {
+        for (SimStream stream : cluster.allStreams()) {
             StreamRecord record = stream.record();
             Optional<String> unmended = excuses.mayBeUnreadable(stream) && !stream.needsRecovery()
                     ? cluster.otherCopies().unmended(stream)

@@ -67,7 +67,7 @@ final class Excuses {
     void diskLost(int node) {
         lastHarmNanos = cluster.world().nowNanos();
         harmed.add(node);
-        cluster.streams().stream()
+        cluster.allStreams().stream()
                 .filter(stream -> stream.record().lists(node))
                 .forEach(stream -> heldWhenHarmed.add(new Replica(node, stream.name())));
     }
@@ -127,7 +127,7 @@ final class Excuses {
         harm.run();
         try {
             Autopsy after = machine.disk().autopsy();
-            cluster.streams().forEach(stream -> compare(new Replica(node, stream.name()), before, after));
+            cluster.allStreams().forEach(stream -> compare(new Replica(node, stream.name()), before, after));
         } catch (DamagedException fatal) {
             cluster.count("damage_that_retires");
         }
@@ -157,7 +157,7 @@ final class Excuses {
 
     /** No answer from before a rollback is on its way any more, so what came after it is held to every promise. */
     void clusterIsAtRest() {
-        cluster.streams().stream()
+        cluster.allStreams().stream()
                 .filter(stream -> stream.history().isForgiven())
                 .forEach(stream -> {
                     closeTailsPastLoss(stream);
@@ -213,10 +213,10 @@ final class Excuses {
      * exclusion or a recovery counts as the loss of a first disk, until repair has made up for it.
      */
     boolean hasLostASecondDisk(int node) {
-        List<SimStream> doomed = cluster.streams().stream()
+        List<SimStream> doomed = cluster.allStreams().stream()
                 .filter(stream -> wouldLoseSecondDisk(stream, node))
                 .toList();
-        boolean isOneOfTwo = cluster.streams().stream()
+        boolean isOneOfTwo = cluster.allStreams().stream()
                 .anyMatch(stream -> mayBeOwedAThirdMember(stream)
                         && stream.record().quorum().contains(node));
         return isHarmed(node)

@@ -1,5 +1,8 @@
 package io.streamlift.sim.cluster;
 
+import io.streamlift.feed.core.Driver;
+import java.util.SplittableRandom;
+
 import io.streamlift.client.Checkpoint;
 import io.streamlift.client.core.ClientCore;
 import io.streamlift.client.core.RetentionChange;
@@ -49,6 +52,7 @@ public final class SimClient {
     private final String name;
     private final Network.Endpoint endpoint;
     private final Clock clock;
+    private final SimProcess process;
     private final SimProcess.Loop loop;
     private final ClientCore core;
     private final int timeoutMillis;
@@ -64,10 +68,10 @@ public final class SimClient {
         this.name = name;
         this.endpoint = cluster.network().add(name);
         this.clock = new Clock(world, dice);
-        this.loop = new SimProcess(world, dice.fork(), failure -> {
-                    throw failure;
-                })
-                .newLoop();
+        this.process = new SimProcess(world, dice.fork(), failure -> {
+            throw failure;
+        });
+        this.loop = process.newLoop();
         this.timeoutMillis = patient ? TIMEOUTS_MILLIS.getLast() : dice.pick(TIMEOUTS_MILLIS);
         List<String> seeds = cluster.nodes().stream().map(SimNode::name).toList();
         this.core = new ClientCore(new Sockets(), seeds, patient || dice.chance(0.7) ? 1_000 : 2, dice.anyLong());
@@ -229,6 +233,19 @@ public final class SimClient {
     @Override
     public String toString() {
         return name;
+    }
+
+    /** For a collector or a worker, whose calls no history sees. */
+    Driver driver(long seed) {
+        return new Driver(core, this::nowMillis, new SplittableRandom(seed));
+    }
+
+    SimProcess process() {
+        return process;
+    }
+
+    void close() {
+        execute(core::close);
     }
 
     List<SimTail> tails() {

@@ -1,5 +1,7 @@
 package io.streamlift.sim.cluster;
 
+import io.streamlift.protocol.feed.FeedSetting;
+
 import io.streamlift.node.recovery.RecoveryCheck;
 import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.ClusterView;
@@ -433,6 +435,11 @@ public final class SimRegistry {
                 observe(cluster.stream(confirm.stream()), records.getFirst());
             } else if (request instanceof AdminRequest.RecordRestore restore) {
                 observe(cluster.stream(restore.stream()), records.getFirst());
+            }
+        } else if (reply instanceof RegistryReply.Feed(FeedSetting feed, var _)) {
+            for (int index = 0; index < feed.partitions(); index++) {
+                var described = (RegistryReply.Records) state.query(new AdminRequest.Describe(feed.partition(index)));
+                observe(cluster.stream(feed.partition(index)), described.records().getFirst());
             }
         } else if (request instanceof AdminRequest.CreateStreams(var streams)) {
             for (NewStream created : streams) {

@@ -1,5 +1,7 @@
 package io.streamlift.sim.cluster;
 
+import io.streamlift.protocol.feed.FeedSetting;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.node.log.Lineage;
@@ -390,6 +392,8 @@ public final class SimStream {
         changed.nodes().stream().mapToObj(cluster::machineOf).forEach(holders::add);
         if (existed) {
             history.keeping().recorded(changed.retention());
+        } else if (FeedSetting.owns(name)) {
+            history.keeping().restoredWith(changed.retention());
         } else {
             history.keeping().created(changed.retention());
         }

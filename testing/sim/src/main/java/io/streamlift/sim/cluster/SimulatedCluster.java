@@ -1,5 +1,9 @@
 package io.streamlift.sim.cluster;
 
+import io.streamlift.protocol.feed.FeedSetting;
+import java.util.Optional;
+import java.util.stream.Stream;
+
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.node.peer.PeerFrame;
@@ -52,11 +56,13 @@ public final class SimulatedCluster {
     private final Dice dice;
     private final Map<String, SimNode> nodes = new LinkedHashMap<>();
     private final Map<StreamName, SimStream> streams = new LinkedHashMap<>();
+    private final Map<StreamName, SimStream> feedStreams = new LinkedHashMap<>();
     private final List<SimClient> clients = new ArrayList<>();
     private final Map<String, Long> counters = new TreeMap<>();
     private final LongForms longForms = new LongForms();
     private final List<BiConsumer<SimNode, StreamMessage>> eavesdroppers = new ArrayList<>();
     private @Nullable SimClient patientClient;
+    private @Nullable SimFeed feed;
     private int heals;
     private boolean cachesAreFull;
     private boolean relaysRegistryTraffic;
@@ -71,6 +77,7 @@ public final class SimulatedCluster {
         this.durability = new Durability(this);
         onSentTo(durability::sent);
         onSentTo((_, message) -> otherCopies.sent(message));
+        onSentTo((_, message) -> feed().ifPresent(present -> present.sent(message)));
         world.every(PATROL_PERIOD, this::patrol);
     }
 
@@ -187,11 +194,29 @@ public final class SimulatedCluster {
     }
 
     public SimStream stream(StreamName name) {
-        return streams.computeIfAbsent(name, _ -> new SimStream(this, name));
+        return (FeedSetting.owns(name) ? feedStreams : streams).computeIfAbsent(name, _ -> new SimStream(this, name));
     }
 
+    /** Those of applications. */
     public List<SimStream> streams() {
         return List.copyOf(streams.values());
+    }
+
+    /** The partitions and leases of every feed that there has been. Their events are in no history. */
+    List<SimStream> feedStreams() {
+        return List.copyOf(feedStreams.values());
+    }
+
+    List<SimStream> allStreams() {
+        return Stream.concat(streams.values().stream(), feedStreams.values().stream()).toList();
+    }
+
+    Optional<SimFeed> feed() {
+        return Optional.ofNullable(feed);
+    }
+
+    void setFeed(@Nullable SimFeed present) {
+        feed = present;
     }
 
     /** Creates an empty stream, under a name that makes that node its home. */

@@ -170,11 +170,11 @@ public final class Statuses {
 
     /** {@link Convergence} has the same streams answer "lost", those that wait for a retired disk refuse, and all others serve. */
     void requireLostShown() {
-        Set<StreamName> lost = cluster.streams().stream()
+        Set<StreamName> lost = cluster.allStreams().stream()
                 .filter(SimStream::isLost)
                 .map(SimStream::name)
                 .collect(Collectors.toSet());
-        Set<StreamName> waiting = cluster.streams().stream()
+        Set<StreamName> waiting = cluster.allStreams().stream()
                 .filter(stream -> stream.needsRecovery() && !stream.isLost())
                 .map(SimStream::name)
                 .collect(Collectors.toSet());
@@ -202,7 +202,7 @@ public final class Statuses {
         }
         provenBoots.put(id, boot);
         SimNode machine = cluster.machineOf(id);
-        for (SimStream stream : cluster.streams()) {
+        for (SimStream stream : cluster.allStreams()) {
             if (stream.record().lists(id)) {
                 machine.door().inspect(stream.name(), copy -> {
                     cluster.count("proofs_checked");

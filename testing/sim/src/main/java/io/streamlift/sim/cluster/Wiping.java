@@ -52,7 +52,7 @@ public final class Wiping {
                 .map(Wiping::new)
                 .toList();
         all.forEach(Wiping::askSoon);
-        boolean owed = cluster.streams().stream()
+        boolean owed = cluster.allStreams().stream()
                 .noneMatch(stream -> stream.needsRecovery() || cluster.excuses().mayBeUnreadable(stream));
         long deadline = cluster.world().nowNanos() + (owed ? LIMIT : Duration.ofSeconds(40)).toNanos();
         while (cluster.world().nowNanos() < deadline && !all.stream().allMatch(Wiping::isOver)) {

@@ -81,6 +81,7 @@ public final class Simulation {
         Nemesis nemesis = new Nemesis(cluster, mix, load);
         Deleter deleter = new Deleter(cluster, mix, load, seed);
         Eraser eraser = new Eraser(cluster, mix, load, seed);
+        Indexer indexer = new Indexer(cluster, mix, seed);
         Maintenance maintenance = new Maintenance(cluster, mix, load, operator.spare());
         Vouches vouches = new Vouches(cluster, mix, load, seed);
         load.preload();
@@ -90,6 +91,7 @@ public final class Simulation {
             load.beginStorm();
             deleter.beginStorm();
             eraser.beginStorm();
+            indexer.beginStorm();
             nemesis.beginStorm();
             vouches.beginStorm();
             cluster.runFor(mix.storm());
@@ -98,6 +100,7 @@ public final class Simulation {
             load.endStorm();
             deleter.endStorm();
             eraser.endStorm();
+            indexer.endStorm();
             maintenance.sometimes();
             operator.endStorm();
             cluster.healAndVerify();
@@ -106,6 +109,7 @@ public final class Simulation {
             if (hardships.needsSealedStreams()) {
                 cluster.runFor(TIME_TO_SEAL);
             }
+            indexer.prepareStorm();
             cluster.world().note("seed", "storm " + storm);
             rageAndHeal.run();
             deleter.restSometimes();
@@ -115,6 +119,7 @@ public final class Simulation {
                 cluster.healAndVerify();
             }
         }
+        indexer.finish();
         SimNode rotting = nemesis.rotting();
         if (rotting != null) {
             new RotAfterMoves(cluster, operator, ownDice).play(rotting);

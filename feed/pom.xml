@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.streamlift</groupId>
+    <artifactId>streamlift</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+  <artifactId>streamlift-feed</artifactId>
+  <description>The collector and the consumer groups of the feed of all streams</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.streamlift</groupId>
+      <artifactId>streamlift-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,27 @@
+package io.streamlift.feed.core;
+
+import java.util.List;
+import io.streamlift.protocol.feed.Notice;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+
+/**
+ * How far a group has got in one partition.
+ *
+ * @param cursor every notice before this position has been handled, or is among the {@code unfinished}
+ * @param unfinished what is left of those, for each stream. So a stream that cannot be read holds up no other
+ */
+public record Checkpoint(String prefix, long cursor, List<Notice> unfinished) {
+    static Checkpoint decode(byte[] bytes) {
+        WireReader in = new WireReader(bytes);
+        return new Checkpoint(in.string(), in.varlong(), in.list(Notice::read));
+    }
+
+    byte[] encode() {
+        WireWriter out = new WireWriter();
+        out.string(prefix);
+        out.varint(cursor);
+        out.list(unfinished, Notice::write);
+        return out.toByteArray();
+    }
+}

@@ -1,0 +1,192 @@
+package io.streamlift.feed.core;
+
+import java.util.ArrayDeque;
+import io.streamlift.protocol.cluster.ClusterView;
+import java.util.Comparator;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.feed.FeedSetting;
+import java.util.stream.IntStream;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.feed.Notice;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.TreeMap;
+
+/**
+ * Carries notices from the nodes to the feed's partitions. It asks each node separately, stores what it is given, and only then confirms
+ * each notice to all the nodes of its stream, in its next requests. It asks a node for no more while that node's last notices are unstored.
+ *
+ * <p>It keeps nothing that matters, since the nodes offer again whatever was not confirmed. So two collectors at once are safe, and the
+ * lease only saves work.
+ */
+public final class Collector {
+    private static final long PERIOD_MILLIS = 250;
+    private static final long VIEW_PERIOD_MILLIS = 2_000;
+    private static final long NODE_TIMEOUT_MILLIS = 2_000;
+    private static final long APPEND_TIMEOUT_MILLIS = 10_000;
+
+    /** At most 300 bytes each, which keeps an append within its limit. */
+    private static final int NOTICES_PER_APPEND = 10_000;
+
+    private static final class Source {
+        final int node;
+        final Map<StreamName, Notice> toConfirm = new LinkedHashMap<>();
+        boolean asked;
+        int unstored;
+
+        Source(int node) {
+            this.node = node;
+        }
+    }
+
+    private record Taken(Notice.Offer offer, Source source) {}
+
+    private static final class Partition {
+        final StreamName stream;
+        final ArrayDeque<Taken> unstored = new ArrayDeque<>();
+        boolean appending;
+
+        Partition(StreamName stream) {
+            this.stream = stream;
+        }
+    }
+
+    private final Driver driver;
+    private final FeedSetting feed;
+    private final Lease lease;
+    private final Map<Integer, Source> sources = new TreeMap<>();
+    private final List<Partition> partitions;
+    private long dueMillis = Long.MIN_VALUE;
+    private long viewDueMillis = Long.MIN_VALUE;
+    private boolean collecting;
+
+    public Collector(Driver driver, FeedSetting feed) {
+        this.driver = driver;
+        this.feed = feed;
+        partitions = IntStream.range(0, feed.partitions())
+                .mapToObj(index -> new Partition(feed.partition(index)))
+                .toList();
+        lease = new Lease(driver, feed.collectorLease(), driver.newOwner(), new Lease.Holder() {
+            @Override
+            public void acquired(byte[] checkpoint) {
+                collecting = true;
+            }
+
+            @Override
+            public byte[] checkpoint() {
+                return new byte[0];
+            }
+
+            @Override
+            public void lost() {
+                collecting = false;
+            }
+
+            @Override
+            public void failed(Response.Failure failure) {
+                // Several collectors are better than none.
+                collecting = true;
+            }
+        });
+    }
+
+    public void tick() {
+        lease.tick();
+        if (lease.isFree()) {
+            lease.take(new byte[0]);
+        }
+        // Most nodes have answered by the tick after they were asked, so their notices share an append.
+        partitions.forEach(this::store);
+        ClusterView view = driver.client().knownView();
+        long now = driver.nowMillis();
+        if (!collecting || view == null || now < dueMillis) {
+            return;
+        }
+        dueMillis = now + PERIOD_MILLIS;
+        if (now >= viewDueMillis) {
+            viewDueMillis = now + VIEW_PERIOD_MILLIS;
+            driver.client()
+                    .askNode(NodeList.NOBODY, id -> new Request.FetchView(id, view.version()), NODE_TIMEOUT_MILLIS, _ -> {});
+        }
+        for (NodeInfo node : view.nodes()) {
+            if (node.state() == NodeInfo.State.RETIRED) {
+                sources.remove(node.id());
+            } else {
+                ask(sources.computeIfAbsent(node.id(), Source::new));
+            }
+        }
+    }
+
+    /** Frees the lease, so that another collector need not wait for it. The owner calls {@link #tick} no more. */
+    public void close(Runnable done) {
+        lease.release(done);
+    }
+
+    private void ask(Source source) {
+        if (source.asked || source.unstored > 0) {
+            return;
+        }
+        source.asked = true;
+        List<Notice> confirmed = List.copyOf(source.toConfirm.values());
+        source.toConfirm.clear();
+        driver.client()
+                .askNode(source.node, id -> new Request.Collect(id, feed.id(), confirmed), NODE_TIMEOUT_MILLIS, answer -> {
+                    source.asked = false;
+                    if (answer instanceof Response.Collected collected) {
+                        collected.offers().forEach(offer -> take(offer, source));
+                    }
+                });
+    }
+
+    private void take(Notice.Offer offer, Source source) {
+        if (offer.notice().isEmpty()) {
+            confirm(offer);
+        } else {
+            source.unstored++;
+            partitions.get(feed.partitionOf(offer.notice().stream())).unstored.add(new Taken(offer, source));
+        }
+    }
+
+    private void store(Partition partition) {
+        if (partition.appending || partition.unstored.isEmpty()) {
+            return;
+        }
+        partition.appending = true;
+        List<Notice> notices = partition.unstored.stream()
+                .limit(NOTICES_PER_APPEND)
+                .map(taken -> taken.offer().notice())
+                .toList();
+        EventBlock events = NoticeEvents.encode(notices, driver);
+        driver.client().append(partition.stream, Request.ANY_POSITION, events, APPEND_TIMEOUT_MILLIS, answer -> {
+            partition.appending = false;
+            for (int i = 0; answer instanceof Response.Appended && i < notices.size(); i++) {
+                Taken stored = partition.unstored.remove();
+                stored.source().unstored--;
+                confirm(stored.offer());
+            }
+        });
+    }
+
+    /** A confirmation that finds no room is dropped, and the node's sweep asks for another. */
+    private void confirm(Notice.Offer offer) {
+        offer.nodes().stream().forEach(node -> {
+            Source source = sources.get(node);
+            if (source != null && source.toConfirm.size() < Request.Collect.MAX_CONFIRMED) {
+                source.toConfirm.merge(offer.notice().stream(), offer.notice(), Collector::later);
+            }
+        });
+    }
+
+    private static Notice later(Notice one, Notice other) {
+        int order = Comparator.comparingInt(Notice::recoveryEpoch)
+                .thenComparingLong(Notice::toExclusive)
+                .thenComparingLong(Notice::firstKept)
+                .compare(one, other);
+        return order >= 0 ? one : other;
+    }
+}

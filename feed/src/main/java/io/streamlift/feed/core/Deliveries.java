@@ -1,0 +1,204 @@
+package io.streamlift.feed.core;
+
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.feed.item.FeedItem;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import io.streamlift.protocol.feed.Notice;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.stream.StreamName;
+
+/**
+ * Turns the notices of one partition into items. Each stream has one {@link Backlog}, and one step under way at a time, so its items come
+ * in order. A stream whose read fails is parked: it is tried again each second, apart from the others, and its later notices wait with it.
+ */
+final class Deliveries {
+    private static final int MAX_STEPS = 64;
+    private static final int MAX_STEPS_OF_PARKED = 8;
+    private static final long PARKED_MILLIS = 1_000;
+    private static final long READ_TIMEOUT_MILLIS = 3_000;
+    private static final int READ_EVENTS = 1_000;
+    private static final int READ_BYTES = 64 << 10;
+
+    /** All that is unfinished goes into each checkpoint, which is one event. */
+    private static final int MAX_UNFINISHED_BYTES = 512 << 10;
+
+    private static final int MAX_REMEMBERED = 8_192;
+
+    private record Parked(Backlog backlog, long dueMillis) {}
+
+    private final Driver driver;
+    private final Handler handler;
+    private final Runnable roomMade;
+    private final Map<StreamName, Backlog> unfinished = new LinkedHashMap<>();
+
+    /** The streams that were finished last, by which repeated notices are dropped. */
+    private final LinkedHashMap<StreamName, Backlog> remembered = new LinkedHashMap<>();
+
+    private final ArrayDeque<Backlog> ready = new ArrayDeque<>();
+    private final ArrayDeque<Parked> parked = new ArrayDeque<>();
+    private int unfinishedBytes;
+    private int steps;
+    private int stepsOfParked;
+    private boolean starting;
+    private boolean stopped;
+
+    Deliveries(Driver driver, Handler handler, Runnable roomMade) {
+        this.driver = driver;
+        this.handler = handler;
+        this.roomMade = roomMade;
+    }
+
+    boolean hasRoom() {
+        return unfinishedBytes < MAX_UNFINISHED_BYTES;
+    }
+
+    /** {@link #startSteps} must follow. */
+    void add(Notice notice) {
+        Backlog backlog = unfinished.get(notice.stream());
+        if (backlog == null) {
+            backlog = remembered.remove(notice.stream());
+            backlog = backlog == null ? new Backlog(notice) : backlog;
+            unfinished.put(notice.stream(), backlog);
+            unfinishedBytes += backlog.sizeBytes();
+            ready.add(backlog);
+        }
+        backlog.add(notice);
+    }
+
+    List<Notice> unfinished() {
+        return unfinished.values().stream().map(Backlog::rest).toList();
+    }
+
+    /** Hands over nothing more. What the handler already has still counts once it is handled. */
+    void stop() {
+        stopped = true;
+    }
+
+    void startSteps() {
+        // A step may end at once, and so come back here.
+        if (starting) {
+            return;
+        }
+        starting = true;
+        while (!stopped) {
+            if (steps < MAX_STEPS && !ready.isEmpty()) {
+                steps++;
+                new Step(ready.remove(), false).begin();
+            } else if (stepsOfParked < MAX_STEPS_OF_PARKED
+                    && !parked.isEmpty()
+                    && parked.element().dueMillis() <= driver.nowMillis()) {
+                stepsOfParked++;
+                new Step(parked.remove().backlog(), true).begin();
+            } else {
+                break;
+            }
+        }
+        starting = false;
+    }
+
+    private void finish(Backlog backlog) {
+        unfinished.remove(backlog.stream);
+        unfinishedBytes -= backlog.sizeBytes();
+        remembered.put(backlog.stream, backlog);
+        if (remembered.size() > MAX_REMEMBERED) {
+            remembered.pollFirstEntry();
+        }
+        roomMade.run();
+    }
+
+    /** Hands over the next item of one stream. */
+    private final class Step {
+        private final Backlog backlog;
+        private final boolean wasParked;
+        private final Notice rest;
+        private final String name;
+
+        Step(Backlog backlog, boolean wasParked) {
+            this.backlog = backlog;
+            this.wasParked = wasParked;
+            rest = backlog.rest();
+            name = backlog.stream.toString();
+        }
+
+        void begin() {
+            if (rest.isEmpty()) {
+                end(false);
+            } else if (rest.recovers()) {
+                // A late repeat voids events that were announced after it, so all up to the present end must come again.
+                read(Request.END, 1, true, page -> tellRecovery(page.firstPosition() + page.events().count()));
+            } else if (rest.truncates()) {
+                tellTruncation(rest.firstKept());
+            } else {
+                read(rest.from(), (int) Math.min(rest.toExclusive() - rest.from(), READ_EVENTS), false, this::tell);
+            }
+        }
+
+        private void read(long from, int limit, boolean backward, Consumer<Response.Page> done) {
+            driver.client().read(backlog.stream, from, limit, backward, READ_BYTES, READ_TIMEOUT_MILLIS, answer -> {
+                if (answer instanceof Response.Page page) {
+                    done.accept(page);
+                } else if (answer instanceof Response.Failure failure && failure.code() == ErrorCode.DELETED) {
+                    backlog.recovered(rest, 0);
+                    tellTruncation(Notice.DELETED);
+                } else if (answer instanceof Response.Failure failure && failure.code() == ErrorCode.NO_SUCH_STREAM && backward) {
+                    tellRecovery(0);
+                } else if (answer instanceof Response.Failure failure && failure.code() == ErrorCode.DENIED) {
+                    handler.failed(failure);
+                } else {
+                    end(true);
+                }
+            });
+        }
+
+        private void tellRecovery(long streamEnd) {
+            hand(new FeedItem.Recovered(name, rest.recoveryEpoch(), rest.cut()), () -> backlog.recovered(rest, streamEnd));
+        }
+
+        private void tellTruncation(long firstKept) {
+            hand(
+                    firstKept == Notice.DELETED ? new FeedItem.Deleted(name) : new FeedItem.Truncated(name, firstKept),
+                    () -> backlog.truncated(firstKept));
+        }
+
+        private void tell(Response.Page page) {
+            long first = page.events().count() == 0 ? rest.toExclusive() : page.firstPosition();
+            if (first > rest.from()) {
+                long goneBelow = Math.min(first, rest.toExclusive());
+                hand(new FeedItem.Skipped(name, rest.from(), goneBelow), () -> backlog.reached(rest, goneBelow));
+            } else {
+                long end = first + page.events().count();
+                hand(new FeedItem.Events(name, page.events().toEvents(first)), () -> backlog.reached(rest, end));
+            }
+        }
+
+        private void hand(FeedItem item, Runnable noteHandled) {
+            if (!stopped) {
+                handler.handle(item, () -> {
+                    noteHandled.run();
+                    end(false);
+                });
+            }
+        }
+
+        private void end(boolean failed) {
+            if (wasParked) {
+                stepsOfParked--;
+            } else {
+                steps--;
+            }
+            if (failed) {
+                parked.add(new Parked(backlog, driver.nowMillis() + PARKED_MILLIS));
+            } else if (backlog.rest().isEmpty()) {
+                finish(backlog);
+            } else {
+                ready.add(backlog);
+            }
+            startSteps();
+        }
+    }
+}

@@ -1,0 +1,26 @@
+package io.streamlift.feed.core;
+
+import io.streamlift.client.core.ClientCore;
+import io.streamlift.protocol.stream.Event;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import java.util.UUID;
+
+/** What a collector or a worker needs of whoever runs it. */
+public record Driver(ClientCore client, LongSupplier clockMillis, RandomGenerator random) {
+    /** How often the owner must call a collector's or a worker's {@code tick}. */
+    public static final long TICK_MILLIS = 50;
+
+    long nowMillis() {
+        return clockMillis.getAsLong();
+    }
+
+    Event event(String type, byte[] data) {
+        return new Event(new UUID(random.nextLong(), random.nextLong()), type, new byte[0], data, false);
+    }
+
+    /** An id for the owner of leases. It is positive. */
+    long newOwner() {
+        return random.nextLong(1, Long.MAX_VALUE);
+    }
+}

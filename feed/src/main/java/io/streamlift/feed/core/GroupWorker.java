@@ -1,0 +1,209 @@
+package io.streamlift.feed.core;
+
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.feed.item.FeedItem;
+import io.streamlift.protocol.feed.FeedSetting;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.streamlift.protocol.wire.MalformedException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.client.core.RetentionChange;
+import java.util.TreeMap;
+
+/**
+ * One worker of a consumer group. Each partition has a {@link Lease} for the group. A worker takes every lease that is free, and now and
+ * then one from a worker that has two more than itself, so the workers come to share the partitions with no coordinator.
+ */
+public final class GroupWorker {
+    /** Long enough for every lease to have been read again. */
+    private static final long BALANCE_MILLIS = 3_000;
+
+    private static final long TIMEOUT_MILLIS = 3_000;
+
+    /**
+     * Which group it works for.
+     *
+     * @param prefix of the streams that the group follows. It never changes
+     * @param fromStart whether a group that is new begins with the oldest notice that is kept, and not with the next
+     */
+    public record Group(String name, String prefix, boolean fromStart) {}
+
+    private final Driver driver;
+    private final FeedSetting feed;
+    private final Group group;
+    private final Handler handler;
+    private final long self;
+    private final List<Share> shares;
+    private long balanceDueMillis;
+    private boolean exists;
+    private boolean stopped;
+
+    public GroupWorker(Driver driver, FeedSetting feed, Group group, Handler application) {
+        this.driver = driver;
+        this.feed = feed;
+        this.group = group;
+        handler = new Handler() {
+            @Override
+            public void handle(FeedItem item, Runnable handled) {
+                application.handle(item, handled);
+            }
+
+            @Override
+            public void groupExists() {
+                application.groupExists();
+            }
+
+            @Override
+            public void failed(Response.Failure failure) {
+                if (!stopped) {
+                    close(() -> {});
+                    application.failed(failure);
+                }
+            }
+        };
+        self = driver.newOwner();
+        shares = IntStream.range(0, feed.partitions()).mapToObj(Share::new).toList();
+        balanceDueMillis = driver.nowMillis() + BALANCE_MILLIS;
+    }
+
+    public void tick() {
+        for (int i = 0; i < shares.size() && !stopped; i++) {
+            shares.get(i).tick();
+        }
+        if (!stopped && !exists && shares.stream().allMatch(share -> share.lease.exists())) {
+            exists = true;
+            handler.groupExists();
+        }
+        if (!stopped && exists && driver.nowMillis() >= balanceDueMillis) {
+            balanceDueMillis = driver.nowMillis() + BALANCE_MILLIS;
+            balance();
+        }
+    }
+
+    /** How many partitions it follows now. */
+    public int partitionsHeld() {
+        return (int) shares.stream().filter(share -> share.reader != null).count();
+    }
+
+    /** Hands over nothing more, and makes one attempt to save each checkpoint and free each lease. */
+    public void close(Runnable done) {
+        if (stopped) {
+            done.run();
+            return;
+        }
+        stopped = true;
+        int[] left = {shares.size()};
+        for (Share share : shares) {
+            if (share.reader != null) {
+                share.reader.stop();
+            }
+            share.lease.release(() -> {
+                if (--left[0] == 0) {
+                    done.run();
+                }
+            });
+        }
+    }
+
+    private void balance() {
+        Map<Long, List<Share>> byOwner = shares.stream()
+                .filter(share -> share.lease.owner() != self && share.lease.owner() != Lease.NOBODY)
+                .collect(Collectors.groupingBy(share -> share.lease.owner(), TreeMap::new, Collectors.toList()));
+        byOwner.values().stream()
+                .max(Comparator.comparingInt(List::size))
+                .filter(most -> most.size() >= partitionsHeld() + 2)
+                .ifPresent(most -> most.get(driver.random().nextInt(most.size())).lease.steal());
+    }
+
+    /** The group's lease of one partition, and the reader while this worker holds it. */
+    private final class Share implements Lease.Holder {
+        private final int index;
+        private final Lease lease;
+        private @Nullable PartitionReader reader;
+        private boolean seekingStart;
+        private long checkedOwner = Lease.NOBODY;
+
+        Share(int index) {
+            this.index = index;
+            lease = new Lease(driver, feed.groupLease(group.name(), index), self, this);
+        }
+
+        void tick() {
+            lease.tick();
+            if (lease.owner() != checkedOwner) {
+                checkedOwner = lease.owner();
+                var _ = decode(lease.lastCheckpoint());
+            }
+            if (reader != null) {
+                reader.tick();
+            } else if (lease.isNew()) {
+                create();
+            } else if (lease.isFree()) {
+                lease.take(lease.lastCheckpoint());
+            }
+        }
+
+        private void create() {
+            if (seekingStart) {
+                return;
+            }
+            seekingStart = true;
+            driver.client().retain(feed.partition(index), Request.ANY_POSITION, RetentionChange.NONE, TIMEOUT_MILLIS, answer -> {
+                seekingStart = false;
+                if (answer instanceof Response.Retained kept && lease.isNew()) {
+                    long cursor = group.fromStart() ? kept.firstPosition() : kept.nextPosition();
+                    lease.take(new Checkpoint(group.prefix(), cursor, List.of()).encode());
+                } else if (answer instanceof Response.Failure failure && !Failures.mayPass(failure)) {
+                    handler.failed(failure);
+                }
+            });
+        }
+
+        @Override
+        public void acquired(byte[] bytes) {
+            Checkpoint checkpoint = decode(bytes);
+            if (checkpoint != null) {
+                reader = new PartitionReader(driver, feed, index, checkpoint, handler);
+            }
+        }
+
+        /** Null if the worker has failed over it. */
+        private @Nullable Checkpoint decode(byte[] bytes) {
+            String problem;
+            try {
+                Checkpoint checkpoint = Checkpoint.decode(bytes);
+                if (checkpoint.prefix().equals(group.prefix())) {
+                    return checkpoint;
+                }
+                problem = "follows the prefix '" + checkpoint.prefix() + "', not '" + group.prefix() + "'";
+            } catch (MalformedException e) {
+                problem = "has a checkpoint that cannot be read: " + e.getMessage();
+            }
+            handler.failed(new Response.Failure(0, ErrorCode.INVALID, "the group '" + group.name() + "' " + problem));
+            return null;
+        }
+
+        @Override
+        public byte[] checkpoint() {
+            return reader == null ? lease.lastCheckpoint() : reader.checkpoint().encode();
+        }
+
+        @Override
+        public void lost() {
+            if (reader != null) {
+                reader.stop();
+                reader = null;
+            }
+        }
+
+        @Override
+        public void failed(Response.Failure failure) {
+            handler.failed(failure);
+        }
+    }
+}

@@ -1,0 +1,16 @@
+package io.streamlift.feed.core;
+
+import io.streamlift.feed.item.FeedItem;
+import io.streamlift.protocol.client.Response;
+
+/** The application's side of a {@link GroupWorker}. It is called on the core's thread, and must not block or throw. */
+public interface Handler {
+    /** {@code handled} must be run on the core's thread. Until then, the item's stream gives no other. */
+    void handle(FeedItem item, Runnable handled);
+
+    /** The group exists in every partition, so P10 covers every append that begins from now on. */
+    void groupExists();
+
+    /** The worker has stopped for good. */
+    void failed(Response.Failure failure);
+}

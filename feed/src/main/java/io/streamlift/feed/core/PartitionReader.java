@@ -1,0 +1,142 @@
+package io.streamlift.feed.core;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.stream.Event;
+import io.streamlift.feed.item.FeedItem;
+import io.streamlift.protocol.feed.FeedSetting;
+import java.util.List;
+import io.streamlift.protocol.wire.MalformedException;
+import io.streamlift.protocol.feed.Notice;
+import org.jspecify.annotations.Nullable;
+import io.streamlift.protocol.client.Response;
+import java.nio.charset.StandardCharsets;
+import io.streamlift.protocol.stream.StoredEvent;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.client.core.Tail;
+
+/** Follows one partition for as long as a worker holds its lease. It takes in no more notices than a checkpoint has room for. */
+final class PartitionReader {
+    private static final int WINDOW_BYTES = 256 << 10;
+    private static final long TAIL_TIMEOUT_MILLIS = 30_000;
+    private static final long REOPEN_MILLIS = 1_000;
+
+    /** The epoch in which a partition begins. Its tail names that, so that it takes no notice of a restore that came before. */
+    private static final int FIRST_EPOCH = 1;
+
+    private final Driver driver;
+    private final StreamName stream;
+    private final int index;
+    private final String prefix;
+    private final byte[] prefixUtf8;
+    private final Handler handler;
+    private final Deliveries deliveries;
+
+    /** What the tail has delivered, and the cursor has yet to pass. */
+    private final ArrayDeque<Arrival> arrived = new ArrayDeque<>();
+
+    private long cursor;
+    private @Nullable Tail tail;
+    private long reopenMillis = Long.MIN_VALUE;
+    private boolean tellingOfGap;
+    private boolean stopped;
+
+    /** With no event, it says where the tail goes on. The tail is given the credit back once the event has been taken in. */
+    private record Arrival(long position, @Nullable Event event, int creditBytes) {}
+
+    PartitionReader(Driver driver, FeedSetting feed, int index, Checkpoint checkpoint, Handler handler) {
+        this.driver = driver;
+        this.index = index;
+        this.handler = handler;
+        stream = feed.partition(index);
+        prefix = checkpoint.prefix();
+        prefixUtf8 = prefix.getBytes(StandardCharsets.UTF_8);
+        cursor = checkpoint.cursor();
+        deliveries = new Deliveries(driver, handler, this::takeIn);
+        checkpoint.unfinished().forEach(deliveries::add);
+    }
+
+    Checkpoint checkpoint() {
+        return new Checkpoint(prefix, cursor, deliveries.unfinished());
+    }
+
+    void tick() {
+        if (tail == null && arrived.isEmpty() && !stopped && driver.nowMillis() >= reopenMillis) {
+            tail = driver.client()
+                    .subscribe(stream, cursor, true, FIRST_EPOCH, null, false, 0, WINDOW_BYTES, TAIL_TIMEOUT_MILLIS, this::heard);
+        }
+        takeIn();
+    }
+
+    void stop() {
+        stopped = true;
+        deliveries.stop();
+        if (tail != null) {
+            tail.cancel();
+            tail = null;
+        }
+    }
+
+    private void heard(Response response) {
+        if (response instanceof Response.Delivery delivery) {
+            List<StoredEvent> events = delivery.events().toEvents(delivery.firstPosition());
+            for (int i = 0; i < events.size(); i++) {
+                int credit = i == events.size() - 1 ? delivery.events().sizeBytes() : 0;
+                arrived.add(new Arrival(events.get(i).position(), events.get(i).event(), credit));
+            }
+        } else if (response instanceof Response.Subscribed subscribed) {
+            arrived.add(new Arrival(subscribed.from(), null, 0));
+        } else if (response instanceof Response.Failure failure) {
+            tail = null;
+            reopenMillis = driver.nowMillis() + REOPEN_MILLIS;
+            if (!Failures.mayPass(failure)) {
+                handler.failed(failure);
+            }
+        }
+        takeIn();
+    }
+
+    private void takeIn() {
+        if (tail != null && tail.recoveryEpoch() != 0) {
+            // It may lack notices that were confirmed, even if the cursor is below its cut.
+            handler.failed(new Response.Failure(0, ErrorCode.LOST, stream + " has been recovered by force, and may have lost notices"));
+        }
+        while (!stopped && !tellingOfGap && !arrived.isEmpty() && deliveries.hasRoom()) {
+            long position = arrived.element().position();
+            if (position > cursor) {
+                tellingOfGap = true;
+                handler.handle(new FeedItem.FellBehind(index), () -> {
+                    cursor = position;
+                    tellingOfGap = false;
+                });
+            } else {
+                takeIn(arrived.remove());
+            }
+        }
+        deliveries.startSteps();
+    }
+
+    private void takeIn(Arrival arrival) {
+        Event event = arrival.event();
+        if (event == null) {
+            return;
+        }
+        try {
+            NoticeEvents.decode(event).stream().filter(this::isWanted).forEach(deliveries::add);
+        } catch (MalformedException e) {
+            handler.failed(new Response.Failure(0, ErrorCode.INVALID, stream + " has " + e.getMessage() + " at " + cursor));
+            return;
+        }
+        cursor++;
+        if (tail != null && arrival.creditBytes() > 0) {
+            tail.consumed(arrival.creditBytes());
+        }
+    }
+
+    private boolean isWanted(Notice notice) {
+        byte[] name = notice.stream().utf8();
+        return name.length >= prefixUtf8.length
+                && Arrays.equals(name, 0, prefixUtf8.length, prefixUtf8, 0, prefixUtf8.length);
+    }
+}

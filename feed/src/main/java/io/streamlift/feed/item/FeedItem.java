@@ -1,0 +1,35 @@
+package io.streamlift.feed.item;
+
+import java.util.List;
+import io.streamlift.protocol.stream.StoredEvent;
+
+/** What a group is told. A worker hands over one item of a stream at a time, and items of different streams side by side. */
+public sealed interface FeedItem {
+    /** News of one stream. */
+    sealed interface OfStream extends FeedItem {
+        String stream();
+    }
+
+    /** Committed events with no gap between them, oldest first. An erasure comes as an event of its stream. */
+    record Events(String stream, List<StoredEvent> events) implements OfStream {}
+
+    /** These events had gone before the group could read them. */
+    record Skipped(String stream, long from, long toExclusive) implements OfStream {}
+
+    /** The events below this position have been deleted. Those that the group has yet to be given will not come. */
+    record Truncated(String stream, long firstKept) implements OfStream {}
+
+    /** The stream has been deleted for good. */
+    record Deleted(String stream) implements OfStream {}
+
+    /**
+     * A forced recovery or a restore may have changed the events from the cut on. What was delivered for those positions is void, and they
+     * come again.
+     *
+     * @param recoveryEpoch rises with each recovery of the stream, so a handler can tell a repeat
+     */
+    record Recovered(String stream, int recoveryEpoch, long cut) implements OfStream {}
+
+    /** The group was further behind than the feed keeps, and has missed news of any stream of this partition. */
+    record FellBehind(int partition) implements FeedItem {}
+}

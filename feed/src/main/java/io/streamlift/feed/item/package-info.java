@@ -1,0 +1,2 @@
+/** What a consumer of the feed is given. All of it is immutable. */
+package io.streamlift.feed.item;

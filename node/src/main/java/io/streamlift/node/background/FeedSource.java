@@ -1,0 +1,135 @@
+package io.streamlift.node.background;
+
+import io.streamlift.node.log.Announced;
+import java.util.ArrayList;
+import io.streamlift.protocol.feed.FeedSetting;
+import io.streamlift.node.leader.Leaders;
+import java.util.List;
+import io.streamlift.protocol.feed.Notice;
+import io.streamlift.node.replica.Replica;
+import io.streamlift.node.log.ReplicaState;
+import io.streamlift.node.row.RowTable;
+import io.streamlift.node.stats.Stat;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.cluster.StreamRecord;
+
+/**
+ * One shard's part of the feed (P10): it answers the collector, and sees to replicas that still owe a notice when they are sealed.
+ *
+ * <p>That sweep is the only retry. It makes good whatever is lost on the way: a name that the outbox dropped, a notice, a confirmation,
+ * or a leader with all that it had yet to offer.
+ */
+public final class FeedSource {
+    /** With no collector, a sweep would hold elections for nothing. */
+    private static final long COLLECTOR_GONE_MILLIS = 5_000;
+
+    private final BackgroundContext shard;
+    private final Leaders leaders;
+
+    /** For the next collection: the notices of streams that had to be loaded first. */
+    private final List<Notice.Offer> ready = new ArrayList<>();
+
+    private int loading;
+    private long collectedMillis = Long.MIN_VALUE;
+
+    public FeedSource(BackgroundContext shard, Leaders leaders) {
+        this.shard = shard;
+        this.leaders = leaders;
+    }
+
+    /** Takes the registry's setting, unless a later one has overtaken it. */
+    public void offer(FeedSetting setting) {
+        if (shard.membership.offer(setting)) {
+            shard.rows.forgetAnnounced();
+            shard.feedOutbox.clear();
+            ready.clear();
+        }
+    }
+
+    /** Takes the confirmations, and then gives up to so many notices. A collector of another feed gets none. */
+    public List<Notice.Offer> collect(long feed, List<Notice> confirmed, int most) {
+        if (!isCurrent(feed)) {
+            return List.of();
+        }
+        collectedMillis = shard.nowMillis();
+        confirmed.forEach(notice -> confirm(feed, notice));
+        for (StreamName stream : shard.feedOutbox.take(most - ready.size() - loading)) {
+            prepare(feed, stream);
+        }
+        List<Notice.Offer> offers = List.copyOf(ready);
+        ready.clear();
+        shard.stats.add(Stat.FEED_NOTICES, offers.size());
+        return offers;
+    }
+
+    /** Sees to a replica that owed a notice when it was sealed. */
+    void settle(ReplicaState sealed, Runnable done) {
+        StreamName stream = sealed.stream();
+        boolean wanted = !isCurrent(sealed.announced().feed())
+                || (collectedMillis > shard.nowMillis() - COLLECTOR_GONE_MILLIS && canBeLed(sealed.record()));
+        // What has changed since will be sealed again, and a later sweep judges that.
+        if (!wanted || shard.cache.isDirty(stream)) {
+            done.run();
+            return;
+        }
+        shard.pacer.admitSettling(() -> shard.cache.with(stream, replica -> {
+            settle(replica);
+            done.run();
+        }));
+    }
+
+    private void settle(Replica replica) {
+        ReplicaState state = replica.state();
+        if (state.owesNotice() && !isCurrent(state.announced().feed())) {
+            shard.replicas.forgetAnnounced(replica);
+        } else if (state.owesNotice() && shard.cache.hasRoomForTail(replica, 0)) {
+            shard.stats.count(Stat.FEED_DEBTS_SWEPT);
+            shard.feedOutbox.offer(replica.stream());
+            leaders.attend(replica, false);
+        }
+    }
+
+    /** A majority is enough, or the last events of a leader that has died would wait for its return. */
+    private boolean canBeLed(StreamRecord record) {
+        return record.quorum().contains(shard.self())
+                && record.quorum().majority(shard.peers::isAlive)
+                && !shard.membership.view().needsRecovery(record);
+    }
+
+    private void confirm(long feed, Notice notice) {
+        int row = shard.rows.peek(notice.stream());
+        if (row != RowTable.NONE) {
+            shard.rows.confirm(row, notice);
+        } else if (shard.cache.peek(notice.stream()) != null || !shard.cache.isSwamped()) {
+            shard.cache.with(notice.stream(), replica -> {
+                if (isCurrent(feed)) {
+                    shard.replicas.confirm(replica, notice);
+                }
+            });
+        }
+    }
+
+    private void prepare(long feed, StreamName stream) {
+        int row = shard.rows.peek(stream);
+        Notice ofRow = row == RowTable.NONE ? null : shard.rows.noticeOf(row, stream);
+        if (ofRow != null) {
+            ready.add(new Notice.Offer(ofRow, shard.rows.group(row).record().nodes()));
+            return;
+        }
+        loading++;
+        shard.cache.with(stream, replica -> {
+            loading--;
+            ReplicaState state = replica.state();
+            StreamRecord record = state.record();
+            if (isCurrent(feed) && record.quorum().contains(shard.self()) && !state.hasLeft()) {
+                long committed = state.certainlyCommitted().position();
+                ready.add(new Notice.Offer(
+                        Announced.of(state, feed).noticeOf(stream, record, committed), record.nodes()));
+            }
+        });
+    }
+
+    private boolean isCurrent(long feed) {
+        return shard.membership.feed().isOn() && shard.membership.feed().id() == feed;
+    }
+}

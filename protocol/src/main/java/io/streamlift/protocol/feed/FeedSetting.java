@@ -1,0 +1,71 @@
+package io.streamlift.protocol.feed;
+
+import java.util.Arrays;
+import io.streamlift.protocol.wire.MalformedException;
+import java.nio.charset.StandardCharsets;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+
+/**
+ * Whether the cluster keeps a feed of all streams, and where.
+ *
+ * @param id the registry's position at the last change, or 0 if there has been none. So each feed has an id of its own, and a later
+ *     setting has a higher one
+ * @param partitions how many streams hold the notices, or 0 if the feed is off
+ */
+public record FeedSetting(long id, int partitions) {
+    public static final FeedSetting NEVER = new FeedSetting(0, 0);
+    public static final int MAX_PARTITIONS = 256;
+
+    /** Begins the name of each of the feed's own streams. These are never announced. */
+    public static final String PREFIX = "$feed/";
+
+    private static final byte[] PREFIX_UTF8 = PREFIX.getBytes(StandardCharsets.UTF_8);
+
+    public static boolean owns(StreamName stream) {
+        byte[] name = stream.utf8();
+        return name.length >= PREFIX_UTF8.length
+                && Arrays.equals(name, 0, PREFIX_UTF8.length, PREFIX_UTF8, 0, PREFIX_UTF8.length);
+    }
+
+    public static FeedSetting read(WireReader in) {
+        FeedSetting setting = new FeedSetting(in.varlong(), in.varint());
+        if (setting.partitions > MAX_PARTITIONS) {
+            throw new MalformedException("a feed of " + setting.partitions + " partitions");
+        }
+        return setting;
+    }
+
+    public void write(WireWriter out) {
+        out.varint(id);
+        out.varint(partitions);
+    }
+
+    public boolean isOn() {
+        return partitions > 0;
+    }
+
+    public boolean announces(StreamName stream) {
+        return isOn() && !owns(stream);
+    }
+
+    /** It goes by the stream's slot, so no move changes it. */
+    public int partitionOf(StreamName stream) {
+        return stream.slot() % partitions;
+    }
+
+    public StreamName partition(int index) {
+        return StreamName.of(PREFIX + id + "/" + index);
+    }
+
+    /** The stream that says which collector is at work. */
+    public StreamName collectorLease() {
+        return StreamName.of(PREFIX + id + "/collector");
+    }
+
+    /** The stream that says which worker of the group has the partition, and how far it has got. */
+    public StreamName groupLease(String group, int partition) {
+        return StreamName.of(PREFIX + id + "/groups/" + group + "/" + partition);
+    }
+}

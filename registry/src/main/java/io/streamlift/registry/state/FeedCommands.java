@@ -1,0 +1,95 @@
+package io.streamlift.registry.state;
+
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.feed.FeedSetting;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.streamlift.protocol.registry.NewStream;
+import io.streamlift.registry.table.NodeEntry;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.registry.command.Rejection;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.registry.table.Tables;
+
+/** Turns the feed of all streams on and off. */
+final class FeedCommands {
+    /** A lease is the last event of its stream. */
+    static final Retention OF_LEASES = new Retention(0, Retention.UNLIMITED, 1, false);
+
+    private static final int FACTOR = 3;
+
+    private final Tables tables;
+
+    FeedCommands(Tables tables) {
+        this.tables = tables;
+    }
+
+    /** The factor of the feed's own streams, whatever the default. */
+    static int factorIn(Tables tables) {
+        long nodes = tables.nodes.all().stream()
+                .filter(node -> !node.isRetired() && !node.draining)
+                .count();
+        return Math.clamp(nodes, 1, FACTOR);
+    }
+
+    RegistryReply.Feed enable(AdminRequest.EnableFeed request, RecordChanges changes, ClusterReports reports) {
+        Rejection.require(
+                tables.globals.hasFourthVersion(),
+                "the feed needs cluster version 4. Upgrade every server, and run `streamlift cluster finalize`");
+        Rejection.require(
+                request.partitions() >= 1 && request.partitions() <= FeedSetting.MAX_PARTITIONS,
+                "a feed has 1 to " + FeedSetting.MAX_PARTITIONS + " partitions");
+        Rejection.require(request.keepMillis() > 0, "a feed must keep its notices for some time");
+        FeedSetting old = tables.feed.setting();
+        if (old.isOn()) {
+            StreamRecord first = tables.records.current(old.partition(0)).record();
+            Rejection.require(
+                    old.partitions() == request.partitions() && first.retention().maxAgeMillis() == request.keepMillis(),
+                    "the feed is on already, with other settings. Disable it first, which ends every group");
+            return status();
+        }
+        var owned = new AdminRequest.ListByPrefix(FeedSetting.PREFIX, null, 1, true);
+        Rejection.require(
+                old.id() != 0 || reports.listByPrefix(owned).streams().isEmpty(),
+                "the feed needs the names under " + FeedSetting.PREFIX + ", and an application has streams there");
+        FeedSetting setting = new FeedSetting(nextId(), request.partitions());
+        Retention retention = new Retention(0, request.keepMillis(), Retention.UNLIMITED, false);
+        List<NewStream> partitions = IntStream.range(0, setting.partitions())
+                .mapToObj(index -> new NewStream(setting.partition(index), factorIn(tables), retention))
+                .toList();
+        Rejection.require(
+                partitions.stream()
+                        .noneMatch(each -> tables.records.current(each.stream()).record().exists()),
+                "an application has made a stream with the name of a partition. Try again");
+        changes.create(partitions);
+        tables.feed.set(setting);
+        return status();
+    }
+
+    RegistryReply.Feed disable() {
+        if (tables.feed.setting().isOn()) {
+            tables.feed.set(new FeedSetting(nextId(), 0));
+        }
+        return status();
+    }
+
+    /** A node that has stopped cleanly writes nothing before its next boot, which brings the setting. */
+    RegistryReply.Feed status() {
+        FeedSetting setting = tables.feed.setting();
+        return new RegistryReply.Feed(
+                setting,
+                tables.nodes.all().stream()
+                        .filter(node -> setting.isOn()
+                                && !node.isRetired()
+                                && !node.farewell
+                                && node.reportedPosition <= setting.id())
+                        .map(NodeEntry::name)
+                        .toList());
+    }
+
+    /** One command may hold several changes. */
+    private long nextId() {
+        return Math.max(tables.globals.position, tables.feed.setting().id() + 1);
+    }
+}

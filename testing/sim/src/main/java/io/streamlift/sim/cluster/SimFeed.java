@@ -1,0 +1,248 @@
+package io.streamlift.sim.cluster;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.node.log.Announced;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import io.streamlift.sim.world.Dice;
+import java.time.Duration;
+import io.streamlift.sim.check.FeedHistory;
+import io.streamlift.feed.item.FeedItem;
+import io.streamlift.protocol.feed.FeedSetting;
+import io.streamlift.feed.core.GroupWorker;
+import java.util.stream.IntStream;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import io.streamlift.feed.core.NoticeEvents;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.node.log.ReplicaState;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import java.util.stream.Stream;
+import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.sim.world.Violation;
+
+/**
+ * One feed, from its enabling on, with one group of all streams. It holds to P10 every item that a worker hands over, and every announced
+ * position that a node shows in a notice or a copy, or is told in a confirmation.
+ */
+public final class SimFeed {
+    static final GroupWorker.Group GROUP = new GroupWorker.Group("checker", "", false);
+
+    /** Until every replica's last change has been sealed, so that its state shows any debt. */
+    static final Duration TIME_TO_SEAL = Duration.ofSeconds(11);
+
+    private final SimulatedCluster cluster;
+    private final FeedSetting setting;
+    private final Dice dice;
+    private final Map<StreamName, FeedHistory> histories = new LinkedHashMap<>();
+    private final List<FeedProcess> collectors = new ArrayList<>();
+    private final List<FeedProcess> workers = new ArrayList<>();
+    private Consumer<FeedItem> listener = _ -> {};
+    private long madeNanos = Long.MAX_VALUE;
+    private Response.@Nullable Failure failure;
+    private int processes;
+    private boolean broken;
+
+    private SimFeed(SimulatedCluster cluster, FeedSetting setting) {
+        this.cluster = cluster;
+        this.setting = setting;
+        dice = cluster.world().forkDice();
+    }
+
+    /** Null if the registry refuses, as it does when too few nodes take streams. */
+    public static @Nullable SimFeed enable(SimulatedCluster cluster, int partitions, Duration keep) {
+        RegistryReply reply = cluster.registry().administer(new AdminRequest.EnableFeed(partitions, keep.toMillis()));
+        if (!(reply instanceof RegistryReply.Feed(FeedSetting setting, var _))) {
+            return null;
+        }
+        cluster.count("feeds_enabled");
+        SimFeed feed = new SimFeed(cluster, setting);
+        cluster.setFeed(feed);
+        return feed;
+    }
+
+    public void disable() {
+        Stream.concat(collectors.stream(), workers.stream()).forEach(FeedProcess::kill);
+        cluster.registry().administer(new AdminRequest.DisableFeed());
+        cluster.setFeed(null);
+    }
+
+    public FeedSetting setting() {
+        return setting;
+    }
+
+    /** Whether {@code feed enable} would have been answered. */
+    public boolean isActive() {
+        return cluster.registry().ask(new AdminRequest.GetFeed()) instanceof RegistryReply.Feed feed
+                && feed.awaited().isEmpty();
+    }
+
+    public boolean hasGroup() {
+        return madeNanos != Long.MAX_VALUE;
+    }
+
+    /** Those that have been started and not removed. The caller removes those that it ends. */
+    public List<FeedProcess> collectors() {
+        return collectors;
+    }
+
+    public List<FeedProcess> workers() {
+        return workers;
+    }
+
+    @CanIgnoreReturnValue
+    public FeedProcess addCollector() {
+        collectors.add(FeedProcess.collector(cluster, "collector" + setting.id() + "." + ++processes, setting, dice.fork()));
+        return collectors.getLast();
+    }
+
+    /** The feed must be active. */
+    @CanIgnoreReturnValue
+    public FeedProcess addWorker() {
+        workers.add(FeedProcess.worker(cluster, "worker" + setting.id() + "." + ++processes, this, dice.fork()));
+        return workers.getLast();
+    }
+
+    public void onHandled(Consumer<FeedItem> newListener) {
+        listener = newListener;
+    }
+
+    /** Why a worker has stopped, if one has. */
+    public Response.@Nullable Failure failure() {
+        return failure;
+    }
+
+    /** Whether one of its own streams has lost events, or may have. Nothing is promised of such a feed. */
+    public boolean isBroken() {
+        broken = broken || cluster.feedStreams().stream()
+                .filter(stream -> stream.name().toString().startsWith(FeedSetting.PREFIX + setting.id() + "/"))
+                .anyMatch(stream -> stream.needsRecovery()
+                        || stream.record().recovery().epoch() != 0
+                        || stream.history().isForgiven()
+                        || cluster.excuses().mayBeUnreadable(stream));
+        return broken;
+    }
+
+    void groupExists() {
+        if (!hasGroup()) {
+            cluster.world().note("checker", "the group exists");
+            madeNanos = cluster.world().nowNanos();
+            cluster.streams().forEach(stream -> historyOf(stream.name()).groupWasMadeAt(stream.record()));
+        }
+    }
+
+    void handing(String worker, FeedItem item) {
+        StreamName stream = streamOf(item);
+        if (cluster.world().isTracing()) {
+            Object what = item instanceof FeedItem.Events(var _, var events)
+                    ? events.size() + " events from " + events.getFirst().position()
+                    : item;
+            cluster.world().note(worker, String.valueOf(stream), "hands over " + what);
+        }
+        if (stream != null && !isBroken()) {
+            historyOf(stream).handing(item, cluster.stream(stream).record());
+        } else if (stream == null) {
+            broken = true;
+        }
+    }
+
+    void handled(FeedItem item) {
+        cluster.count("feed_" + item.getClass().getSimpleName().toLowerCase(Locale.ROOT));
+        StreamName stream = streamOf(item);
+        if (stream != null && historyOf(stream).handled(item) > 0) {
+            cluster.count("feed_repeats");
+        }
+        listener.accept(item);
+    }
+
+    void failed(String worker, Response.Failure why) {
+        failure = why;
+        if (!isBroken()) {
+            throw new Violation("P10", worker + " has stopped: " + why);
+        }
+    }
+
+    /** A node is sending a client this answer. */
+    void answered(SimNode node, Request request, Response response) {
+        if (request instanceof Request.Append append && response instanceof Response.Appended && isPartition(append.stream())) {
+            append.events().toEvents(0).stream()
+                    .flatMap(stored -> NoticeEvents.decode(stored.event()).stream())
+                    .forEach(notice -> historyOf(notice.stream()).stored(notice));
+        } else if (request instanceof Request.Collect collect
+                && response instanceof Response.Collected collected
+                && collect.feed() == setting.id()) {
+            collect.confirmed().forEach(notice -> announced(notice.stream(), notice.toExclusive(), "a confirmation"));
+            collected.offers().forEach(offer -> announced(offer.notice().stream(), offer.notice().from(), node.name()));
+        }
+    }
+
+    /** A node is sending another this message. */
+    void sent(StreamMessage message) {
+        if (message.body() instanceof StreamMessage.Replicate replicate) {
+            Announced announced = replicate.notes().announced();
+            if (announced.feed() == setting.id()) {
+                announced(message.stream(), announced.position(), "a copy");
+            }
+        }
+    }
+
+    /** Names something that a cluster at rest still owes the group or the feed. */
+    Optional<String> debt() {
+        if (isBroken()) {
+            return Optional.empty();
+        }
+        if (!hasGroup()) {
+            return Optional.of("the group has not been made");
+        }
+        return cluster.streams().stream()
+                .filter(stream -> !historyOf(stream.name()).isExcused())
+                .filter(stream -> !stream.needsRecovery() && !cluster.excuses().mayBeUnreadable(stream))
+                .flatMap(stream -> historyOf(stream.name()).missing(stream.record()).or(() -> debtOf(stream)).stream())
+                .findFirst();
+    }
+
+    private Optional<String> debtOf(SimStream stream) {
+        for (int node : stream.record().quorum().stream().toArray()) {
+            Life life = cluster.machineOf(node).life();
+            if (life == null || cluster.excuses().isHarmed(node)) {
+                continue;
+            }
+            ReplicaState state = ReplicaState.of(stream.name(), life.storage.loadNow(stream.name()));
+            if (state.announced().feed() == setting.id()) {
+                announced(stream.name(), state.announced().position(), "node " + node);
+            }
+            if (state.owesNotice()) {
+                return Optional.of("%s: node %d still owes a notice: its log ends at %s, and it has %s"
+                        .formatted(stream, node, state.log().last(), state.announced()));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private void announced(StreamName stream, long position, String where) {
+        if (!isBroken()) {
+            historyOf(stream).announced(position, where);
+        }
+    }
+
+    private boolean isPartition(StreamName stream) {
+        return FeedSetting.owns(stream)
+                && IntStream.range(0, setting.partitions()).mapToObj(setting::partition).anyMatch(stream::equals);
+    }
+
+    private FeedHistory historyOf(StreamName stream) {
+        return histories.computeIfAbsent(stream, _ -> new FeedHistory(cluster.stream(stream).history(), () -> madeNanos));
+    }
+
+    private static @Nullable StreamName streamOf(FeedItem item) {
+        return item instanceof FeedItem.OfStream about ? StreamName.of(about.stream()) : null;
+    }
+}
