@@ -19,6 +19,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Targets that are up but of no use](bad-targets.md)
 - [Deleting and retention](deleting.md)
 - [Erasing single events](erasing.md)
+- [A feed of all streams](feed.md)
 - [Making a delayed deletion harmless](conditions-over-http.md)
 - [Getting streams back from a disk that was set aside](salvage.md)
 - [What a forced recovery leaves behind](recovering-streams.md)

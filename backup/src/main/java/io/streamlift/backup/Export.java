@@ -10,6 +10,7 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.ImportedBirths;
@@ -68,7 +69,10 @@ public final class Export {
                         progress,
                         Backup.laterOf(System::currentTimeMillis, facts.wallMillis()),
                         taker)
-                .run(client.blocking().list(prefix).map(StreamPage.Entry::name));
+                .run(client.blocking()
+                        .list(prefix)
+                        .map(StreamPage.Entry::name)
+                        .filter(name -> !FeedSetting.isMadeByAFeed(StreamName.of(name))));
     }
 
     void run(Stream<String> names) {

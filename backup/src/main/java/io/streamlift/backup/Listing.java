@@ -3,6 +3,7 @@ package io.streamlift.backup;
 import static io.streamlift.client.BlockingClient.await;
 
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.StreamEntry;
@@ -11,7 +12,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The registry's records under a prefix, in name order, fetched a page at a time. */
+/** The registry's records under a prefix, in name order, fetched a page at a time. The feed's own streams are left out. */
 final class Listing {
     private Listing() {}
 
@@ -20,7 +21,8 @@ final class Listing {
                         Optional.of(page(client, prefix, null)),
                         Optional::isPresent,
                         page -> page.map(RegistryReply.Streams::resumeAfter).map(after -> page(client, prefix, after)))
-                .flatMap(page -> page.orElseThrow().streams().stream());
+                .flatMap(page -> page.orElseThrow().streams().stream())
+                .filter(entry -> !FeedSetting.isMadeByAFeed(entry.stream()));
     }
 
     private static RegistryReply.Streams page(StreamliftClient client, String prefix, @Nullable StreamName after) {

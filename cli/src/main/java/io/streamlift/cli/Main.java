@@ -9,6 +9,7 @@ import io.streamlift.cli.cluster.ClusterCommand;
 import io.streamlift.cli.cluster.NodeCommand;
 import io.streamlift.cli.cluster.RegistryCommand;
 import io.streamlift.cli.cluster.SettingsCommand;
+import io.streamlift.cli.feed.FeedCommand;
 import io.streamlift.cli.session.Exit;
 import io.streamlift.cli.session.LocalPath;
 import io.streamlift.cli.session.Output;
@@ -60,6 +61,7 @@ public final class Main {
             AppendCommand.class,
             ReadCommand.class,
             TailCommand.class,
+            FeedCommand.class,
             StreamCommand.class,
             WaveCommand.class,
             BackupCommand.class,

@@ -1,13 +1,16 @@
 package io.streamlift.client;
 
+import io.streamlift.client.core.ClientCore;
 import io.streamlift.client.core.Consent;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 
-/** How a node's gateway drives a client for its own callers. It is no part of the API for applications, and may change in any release. */
+/** How a node's gateway and the feed drive a client. It is no part of the API for applications, and may change in any release. */
 public final class ClientHooks {
     private ClientHooks() {}
 
@@ -36,5 +39,14 @@ public final class ClientHooks {
     public static <T extends Response> CompletableFuture<T> askNode(
             StreamliftClient client, int node, LongFunction<Request> question, Class<T> kind) {
         return client.askNode(node, question, kind);
+    }
+
+    /** Runs the task on the first I/O thread, in order with other such tasks. It must not block. */
+    public static void onCore(StreamliftClient client, Consumer<ClientCore> task) {
+        client.onCore(task);
+    }
+
+    public static StreamliftException exception(ErrorCode code, String message) {
+        return new StreamliftException(code, message);
     }
 }

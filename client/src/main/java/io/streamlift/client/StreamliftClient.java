@@ -29,6 +29,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -497,6 +498,10 @@ public final class StreamliftClient implements AutoCloseable {
 
     <T> CompletableFuture<T> call(Lane.Operation operation, Function<Response, T> meaning) {
         return lanes.get(0).call(0, timeoutMillis, waitsForRoom, consent, operation, meaning);
+    }
+
+    void onCore(Consumer<ClientCore> task) {
+        lanes.get(0).loop.execute(task);
     }
 
     Duration deadline() {

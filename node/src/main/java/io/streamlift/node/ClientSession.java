@@ -1,10 +1,9 @@
 package io.streamlift.node;
 
-import io.streamlift.node.shard.FeedCollection;
-
 import io.streamlift.node.call.Caller;
 import io.streamlift.node.host.ClientLink;
 import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.shard.FeedCollection;
 import io.streamlift.node.shard.Shard;
 import io.streamlift.node.shard.Shards;
 import io.streamlift.node.stats.Timing;
@@ -147,9 +146,13 @@ public final class ClientSession {
                                 id,
                                 new RegistryReply.Rejected(
                                         "the right to erase needs cluster version 4. Upgrade every server, and run `streamlift cluster finalize`")));
-            case Request.Administer(long id, AdminRequest admin) when !context.membership.hasFourthVersion() && isAboutTheFeed(admin) ->
-                caller.send(new Response.Administered(id, new RegistryReply.Rejected(
-                        "the feed needs cluster version 4. Upgrade every server, and run `streamlift cluster finalize`")));
+            case Request.Administer(long id, AdminRequest admin)
+            when !context.membership.hasFourthVersion() && isAboutTheFeed(admin) ->
+                caller.send(
+                        new Response.Administered(
+                                id,
+                                new RegistryReply.Rejected(
+                                        "the feed needs cluster version 4. Upgrade every server, and run `streamlift cluster finalize`")));
             case Request.Administer administer -> shard.forward(administer, reply -> passOn(caller, administer, reply));
         }
     }

@@ -6,6 +6,7 @@ import io.streamlift.client.ClientHooks;
 import io.streamlift.client.ClientOptions;
 import io.streamlift.client.Credentials;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.feed.CollectorHost;
 import io.streamlift.gateway.CutOff;
 import io.streamlift.gateway.Gateway;
 import io.streamlift.gateway.StandstillCheck;
@@ -80,6 +81,7 @@ public final class NodeServer {
     private static final long LAST_STEP_PATIENCE_MILLIS = 10_000;
     private static final long PROOF_CHECK_MILLIS = 500;
     private static final long TOKEN_CHECK_MILLIS = 100;
+    private static final long FEED_CHECK_MILLIS = 250;
 
     private final NodeOptions options;
     private final DiskStorage storage;
@@ -97,6 +99,7 @@ public final class NodeServer {
     private final KurrentApi kurrent;
     private final HttpApi http;
     private final Node node;
+    private final CollectorHost collector = new CollectorHost(this::newOwnClient);
     private final CompletableFuture<Endpoint> serving = new CompletableFuture<>();
     private volatile boolean inLastStep;
     private volatile boolean stopping;
@@ -259,6 +262,7 @@ public final class NodeServer {
             return;
         }
         stopping = true;
+        collector.stop();
         CountDownLatch stopped = new CountDownLatch(1);
         node.stop(stopped::countDown);
         if (!stopped.await(STOP_SECONDS, TimeUnit.SECONDS)) {
@@ -298,18 +302,22 @@ public final class NodeServer {
     /** Made on first use, so that a node whose HTTP API is unused keeps no connections for it. */
     private synchronized StreamliftClient ownClient() {
         if (ownClient == null) {
-            InetSocketAddress bound = port.address();
-            InetAddress host =
-                    bound.getAddress().isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : bound.getAddress();
-            ownClient = ClientHooks.connectInside(
-                    options.advertised(),
-                    ClientOptions.of(host.getHostAddress() + ":" + bound.getPort())
-                            // As much as the budgets of HTTP and gRPC together, which tell callers apart.
-                            .withMaxBytesInFlight((int) heap.ownClientBytes())
-                            .withSubscriptionWindowBytes(TAIL_WINDOW_BYTES)
-                            .withCredentials(options.tls() == null ? Credentials.NONE : Credentials.of(options.tls())));
+            ownClient = newOwnClient();
         }
         return ownClient;
+    }
+
+    private StreamliftClient newOwnClient() {
+        InetSocketAddress bound = port.address();
+        InetAddress host =
+                bound.getAddress().isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : bound.getAddress();
+        return ClientHooks.connectInside(
+                options.advertised(),
+                ClientOptions.of(host.getHostAddress() + ":" + bound.getPort())
+                        // As much as the budgets of HTTP and gRPC together, which tell callers apart.
+                        .withMaxBytesInFlight((int) heap.ownClientBytes())
+                        .withSubscriptionWindowBytes(TAIL_WINDOW_BYTES)
+                        .withCredentials(options.tls() == null ? Credentials.NONE : Credentials.of(options.tls())));
     }
 
     private NodeMetrics stats() {
@@ -346,6 +354,7 @@ public final class NodeServer {
             readiness.start(id, node::catchUpWithout);
             acceptor.repeat(CutOff.CHECK_MILLIS, () -> node.askReach(http.cutOff()::observe));
             serving.complete(endpoint);
+            acceptor.repeat(FEED_CHECK_MILLIS, () -> collector.follow(node.feed()));
             Warnings warnings = new Warnings(LOG::warn, LOG::info);
             acceptor.repeat(Warnings.CHECK_MILLIS, () -> warnings.check(stats().values()));
             LOG.info(

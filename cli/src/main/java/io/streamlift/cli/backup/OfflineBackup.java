@@ -15,6 +15,7 @@ import io.streamlift.node.recovery.RecoveryPlan;
 import io.streamlift.node.recovery.Salvage;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.GoneIds;
@@ -66,6 +67,7 @@ final class OfflineBackup {
         try (Workers workers = new Workers(SEGMENTS_AT_ONCE)) {
             Stream.iterate(next(), Optional::isPresent, _ -> next())
                     .map(Optional::orElseThrow)
+                    .filter(found -> !FeedSetting.isMadeByAFeed(found.stream()))
                     .gather(Gatherers.windowFixed(STREAMS_IN_SEGMENT))
                     .forEach(streams -> {
                         int number = segments.getAndIncrement();

@@ -25,7 +25,7 @@ import tools.jackson.core.json.JsonFactory;
  * on as it was written, but for line breaks and the space around it; if it had any, its base64 is given too.
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-record EventView(
+public record EventView(
         long position,
         UUID id,
         String type,
@@ -45,7 +45,7 @@ record EventView(
         output.printEach(events, EventView::of, EventView::line);
     }
 
-    private static EventView of(StoredEvent stored) {
+    public static EventView of(StoredEvent stored) {
         Event event = stored.event();
         String json = event.json() ? asJson(event.data()) : null;
         String metadata = event.metadata().length == 0 ? null : asJson(event.metadata());
@@ -62,7 +62,7 @@ record EventView(
                 base64Unless(json, event.data()));
     }
 
-    private static String line(StoredEvent stored) {
+    public static String line(StoredEvent stored) {
         Event event = stored.event();
         String json = event.json() ? asJson(event.data()) : null;
         String text = json == null ? new String(event.data(), StandardCharsets.UTF_8) : json;

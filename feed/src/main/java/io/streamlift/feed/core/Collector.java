@@ -1,21 +1,21 @@
 package io.streamlift.feed.core;
 
-import java.util.ArrayDeque;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ClusterView;
-import java.util.Comparator;
-import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.feed.FeedSetting;
-import java.util.stream.IntStream;
+import io.streamlift.protocol.feed.Notice;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.streamlift.protocol.cluster.NodeInfo;
-import io.streamlift.protocol.cluster.NodeList;
-import io.streamlift.protocol.feed.Notice;
-import io.streamlift.protocol.client.Request;
-import io.streamlift.protocol.client.Response;
-import io.streamlift.protocol.stream.StreamName;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Carries notices from the nodes to the feed's partitions. It asks each node separately, stores what it is given, and only then confirms
@@ -111,7 +111,11 @@ public final class Collector {
         if (now >= viewDueMillis) {
             viewDueMillis = now + VIEW_PERIOD_MILLIS;
             driver.client()
-                    .askNode(NodeList.NOBODY, id -> new Request.FetchView(id, view.version()), NODE_TIMEOUT_MILLIS, _ -> {});
+                    .askNode(
+                            NodeList.NOBODY,
+                            id -> new Request.FetchView(id, view.version()),
+                            NODE_TIMEOUT_MILLIS,
+                            _ -> {});
         }
         for (NodeInfo node : view.nodes()) {
             if (node.state() == NodeInfo.State.RETIRED) {
@@ -135,12 +139,16 @@ public final class Collector {
         List<Notice> confirmed = List.copyOf(source.toConfirm.values());
         source.toConfirm.clear();
         driver.client()
-                .askNode(source.node, id -> new Request.Collect(id, feed.id(), confirmed), NODE_TIMEOUT_MILLIS, answer -> {
-                    source.asked = false;
-                    if (answer instanceof Response.Collected collected) {
-                        collected.offers().forEach(offer -> take(offer, source));
-                    }
-                });
+                .askNode(
+                        source.node,
+                        id -> new Request.Collect(id, feed.id(), confirmed),
+                        NODE_TIMEOUT_MILLIS,
+                        answer -> {
+                            source.asked = false;
+                            if (answer instanceof Response.Collected collected) {
+                                collected.offers().forEach(offer -> take(offer, source));
+                            }
+                        });
     }
 
     private void take(Notice.Offer offer, Source source) {

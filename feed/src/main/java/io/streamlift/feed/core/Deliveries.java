@@ -1,16 +1,16 @@
 package io.streamlift.feed.core;
 
-import java.util.ArrayDeque;
-import java.util.function.Consumer;
-import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.feed.item.FeedItem;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.feed.Notice;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.streamlift.protocol.feed.Notice;
-import io.streamlift.protocol.client.Request;
-import io.streamlift.protocol.client.Response;
-import io.streamlift.protocol.stream.StreamName;
+import java.util.function.Consumer;
 
 /**
  * Turns the notices of one partition into items. Each stream has one {@link Backlog}, and one step under way at a time, so its items come
@@ -129,8 +129,14 @@ final class Deliveries {
             if (rest.isEmpty()) {
                 end(false);
             } else if (rest.recovers()) {
-                // A late repeat voids events that were announced after it, so all up to the present end must come again.
-                read(Request.END, 1, true, page -> tellRecovery(page.firstPosition() + page.events().count()));
+                // A late repeat voids events that were announced after it, so all up to the present end must come
+                // again.
+                read(
+                        Request.END,
+                        1,
+                        true,
+                        page -> tellRecovery(
+                                page.firstPosition() + page.events().count()));
             } else if (rest.truncates()) {
                 tellTruncation(rest.firstKept());
             } else {
@@ -145,7 +151,9 @@ final class Deliveries {
                 } else if (answer instanceof Response.Failure failure && failure.code() == ErrorCode.DELETED) {
                     backlog.recovered(rest, 0);
                     tellTruncation(Notice.DELETED);
-                } else if (answer instanceof Response.Failure failure && failure.code() == ErrorCode.NO_SUCH_STREAM && backward) {
+                } else if (answer instanceof Response.Failure failure
+                        && failure.code() == ErrorCode.NO_SUCH_STREAM
+                        && backward) {
                     tellRecovery(0);
                 } else if (answer instanceof Response.Failure failure && failure.code() == ErrorCode.DENIED) {
                     handler.failed(failure);
@@ -156,7 +164,9 @@ final class Deliveries {
         }
 
         private void tellRecovery(long streamEnd) {
-            hand(new FeedItem.Recovered(name, rest.recoveryEpoch(), rest.cut()), () -> backlog.recovered(rest, streamEnd));
+            hand(
+                    new FeedItem.Recovered(name, rest.recoveryEpoch(), rest.cut()),
+                    () -> backlog.recovered(rest, streamEnd));
         }
 
         private void tellTruncation(long firstKept) {

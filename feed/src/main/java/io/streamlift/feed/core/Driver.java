@@ -2,9 +2,9 @@ package io.streamlift.feed.core;
 
 import io.streamlift.client.core.ClientCore;
 import io.streamlift.protocol.stream.Event;
+import java.util.UUID;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
-import java.util.UUID;
 
 /** What a collector or a worker needs of whoever runs it. */
 public record Driver(ClientCore client, LongSupplier clockMillis, RandomGenerator random) {

@@ -1,19 +1,20 @@
 package io.streamlift.feed.core;
 
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.client.core.RetentionChange;
 import io.streamlift.feed.item.FeedItem;
-import io.streamlift.protocol.feed.FeedSetting;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.streamlift.protocol.wire.MalformedException;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
-import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.feed.FeedSetting;
+import io.streamlift.protocol.wire.MalformedException;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One worker of a consumer group. Each partition has a {@link Lease} for the group. A worker takes every lease that is free, and now and
@@ -39,6 +40,8 @@ public final class GroupWorker {
     private final Handler handler;
     private final long self;
     private final List<Share> shares;
+    private final ArrayDeque<Runnable> afterClosing = new ArrayDeque<>();
+    private int releasing;
     private long balanceDueMillis;
     private boolean exists;
     private boolean stopped;
@@ -75,7 +78,7 @@ public final class GroupWorker {
         for (int i = 0; i < shares.size() && !stopped; i++) {
             shares.get(i).tick();
         }
-        if (!stopped && !exists && shares.stream().allMatch(share -> share.lease.exists())) {
+        if (!stopped && !exists && shares.stream().allMatch(share -> share.existed)) {
             exists = true;
             handler.groupExists();
         }
@@ -92,32 +95,39 @@ public final class GroupWorker {
 
     /** Hands over nothing more, and makes one attempt to save each checkpoint and free each lease. */
     public void close(Runnable done) {
+        afterClosing.add(done);
         if (stopped) {
-            done.run();
+            runIfClosed();
             return;
         }
         stopped = true;
-        int[] left = {shares.size()};
+        releasing = shares.size();
         for (Share share : shares) {
             if (share.reader != null) {
                 share.reader.stop();
             }
             share.lease.release(() -> {
-                if (--left[0] == 0) {
-                    done.run();
-                }
+                releasing--;
+                runIfClosed();
             });
+        }
+    }
+
+    private void runIfClosed() {
+        while (releasing == 0 && !afterClosing.isEmpty()) {
+            afterClosing.remove().run();
         }
     }
 
     private void balance() {
         Map<Long, List<Share>> byOwner = shares.stream()
-                .filter(share -> share.lease.owner() != self && share.lease.owner() != Lease.NOBODY)
+                .filter(share -> share.lease.owner() != self && share.lease.owner() != LeaseEvent.NOBODY)
                 .collect(Collectors.groupingBy(share -> share.lease.owner(), TreeMap::new, Collectors.toList()));
         byOwner.values().stream()
                 .max(Comparator.comparingInt(List::size))
                 .filter(most -> most.size() >= partitionsHeld() + 2)
-                .ifPresent(most -> most.get(driver.random().nextInt(most.size())).lease.steal());
+                .ifPresent(most ->
+                        most.get(driver.random().nextInt(most.size())).lease.steal());
     }
 
     /** The group's lease of one partition, and the reader while this worker holds it. */
@@ -126,7 +136,7 @@ public final class GroupWorker {
         private final Lease lease;
         private @Nullable PartitionReader reader;
         private boolean seekingStart;
-        private long checkedOwner = Lease.NOBODY;
+        private boolean existed;
 
         Share(int index) {
             this.index = index;
@@ -135,12 +145,15 @@ public final class GroupWorker {
 
         void tick() {
             lease.tick();
-            if (lease.owner() != checkedOwner) {
-                checkedOwner = lease.owner();
+            if (lease.exists() && !existed) {
+                existed = true;
                 var _ = decode(lease.lastCheckpoint());
             }
             if (reader != null) {
                 reader.tick();
+            } else if (lease.isNew() && existed) {
+                handler.failed(new Response.Failure(
+                        0, ErrorCode.DELETED, "the group '" + group.name() + "' has been deleted"));
             } else if (lease.isNew()) {
                 create();
             } else if (lease.isFree()) {
@@ -153,30 +166,36 @@ public final class GroupWorker {
                 return;
             }
             seekingStart = true;
-            driver.client().retain(feed.partition(index), Request.ANY_POSITION, RetentionChange.NONE, TIMEOUT_MILLIS, answer -> {
-                seekingStart = false;
-                if (answer instanceof Response.Retained kept && lease.isNew()) {
-                    long cursor = group.fromStart() ? kept.firstPosition() : kept.nextPosition();
-                    lease.take(new Checkpoint(group.prefix(), cursor, List.of()).encode());
-                } else if (answer instanceof Response.Failure failure && !Failures.mayPass(failure)) {
-                    handler.failed(failure);
-                }
-            });
+            driver.client()
+                    .retain(
+                            feed.partition(index),
+                            Request.ANY_POSITION,
+                            RetentionChange.NONE,
+                            TIMEOUT_MILLIS,
+                            answer -> {
+                                seekingStart = false;
+                                if (answer instanceof Response.Retained kept && lease.isNew()) {
+                                    long cursor = group.fromStart() ? kept.firstPosition() : kept.nextPosition();
+                                    lease.take(new GroupCheckpoint(group.prefix(), cursor, List.of()).encode());
+                                } else if (answer instanceof Response.Failure failure && !Failures.mayPass(failure)) {
+                                    handler.failed(failure);
+                                }
+                            });
         }
 
         @Override
         public void acquired(byte[] bytes) {
-            Checkpoint checkpoint = decode(bytes);
+            GroupCheckpoint checkpoint = decode(bytes);
             if (checkpoint != null) {
                 reader = new PartitionReader(driver, feed, index, checkpoint, handler);
             }
         }
 
         /** Null if the worker has failed over it. */
-        private @Nullable Checkpoint decode(byte[] bytes) {
+        private @Nullable GroupCheckpoint decode(byte[] bytes) {
             String problem;
             try {
-                Checkpoint checkpoint = Checkpoint.decode(bytes);
+                GroupCheckpoint checkpoint = GroupCheckpoint.decode(bytes);
                 if (checkpoint.prefix().equals(group.prefix())) {
                     return checkpoint;
                 }

@@ -1,16 +1,14 @@
 package io.streamlift.feed.core;
 
 import io.streamlift.protocol.client.ErrorCode;
-import io.streamlift.protocol.stream.EventBlock;
-import java.util.List;
-import io.streamlift.protocol.wire.MalformedException;
-import org.jspecify.annotations.Nullable;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.protocol.wire.WireReader;
-import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.protocol.wire.MalformedException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The right to one job, kept as the last event of a stream together with the job's checkpoint. The holder appends it anew every two
@@ -18,13 +16,9 @@ import io.streamlift.protocol.wire.WireWriter;
  * stood still by their own timers. No promise rests on time: two holders at once only repeat work.
  */
 final class Lease {
-    static final long NOBODY = 0;
-
     private static final long RENEW_MILLIS = 2_000;
     private static final long EXPIRY_MILLIS = 10_000;
     private static final long TIMEOUT_MILLIS = 3_000;
-    private static final String TYPE = "lease";
-    private static final int FORMAT = 1;
     private static final long UNKNOWN = -1;
 
     /** Does the job. */
@@ -47,7 +41,7 @@ final class Lease {
     /** The stream as it was last seen. */
     private long end = UNKNOWN;
 
-    private long owner = NOBODY;
+    private long owner = LeaseEvent.NOBODY;
     private byte[] checkpoint = new byte[0];
     private long changedMillis;
     private long seenMillis;
@@ -67,17 +61,17 @@ final class Lease {
         this.holder = holder;
     }
 
-    /** Whether its stream has been seen to have no event. */
+    /** Whether it has been seen to have no checkpoint. */
     boolean isNew() {
-        return end == 0;
+        return end != UNKNOWN && checkpoint.length == 0;
     }
 
     boolean exists() {
-        return end > 0;
+        return checkpoint.length > 0;
     }
 
     boolean isFree() {
-        return end != UNKNOWN && !held && (owner == NOBODY || seenMillis - changedMillis >= EXPIRY_MILLIS);
+        return end != UNKNOWN && !held && (owner == LeaseEvent.NOBODY || seenMillis - changedMillis >= EXPIRY_MILLIS);
     }
 
     long owner() {
@@ -125,7 +119,7 @@ final class Lease {
         Runnable done = afterRelease;
         if (done != null && held) {
             held = false;
-            write(NOBODY, holder.checkpoint());
+            write(LeaseEvent.NOBODY, holder.checkpoint());
         } else if (done != null) {
             afterRelease = null;
             done.run();
@@ -143,7 +137,7 @@ final class Lease {
                 seenMillis = askedMillis;
             }
             finishRelease();
-            if (answered && wanted) {
+            if (answered && wanted && exists()) {
                 wanted = false;
                 take(checkpoint);
             }
@@ -161,7 +155,7 @@ final class Lease {
                 holder.failed(new Response.Failure(0, ErrorCode.DELETED, stream + " has been deleted"));
                 return false;
             }
-            saw(0, NOBODY, new byte[0]);
+            saw(0, LeaseEvent.NOBODY, new byte[0]);
             return true;
         }
         failIfHopeless(response);
@@ -169,30 +163,21 @@ final class Lease {
     }
 
     private boolean take(StoredEvent last) {
-        long lastOwner;
-        byte[] lastCheckpoint;
+        LeaseEvent lease;
         try {
-            WireReader in = new WireReader(last.event().data());
-            if (in.u8() != FORMAT) {
-                throw new MalformedException("its format is unknown");
-            }
-            lastOwner = in.varlong();
-            lastCheckpoint = in.bytes();
+            lease = LeaseEvent.decode(last.event());
         } catch (MalformedException e) {
             holder.failed(new Response.Failure(0, ErrorCode.INVALID, stream + " holds no lease: " + e.getMessage()));
             return false;
         }
-        saw(last.position() + 1, lastOwner, lastCheckpoint);
+        saw(last.position() + 1, lease.owner(), lease.checkpoint());
         return true;
     }
 
     private void write(long newOwner, byte[] newCheckpoint) {
         busy = true;
-        WireWriter out = new WireWriter();
-        out.u8(FORMAT);
-        out.varint(newOwner);
-        out.bytes(newCheckpoint);
-        EventBlock events = EventBlock.of(List.of(driver.event(TYPE, out.toByteArray())));
+        EventBlock events =
+                EventBlock.of(List.of(driver.event(LeaseEvent.TYPE, new LeaseEvent(newOwner, newCheckpoint).encode())));
         driver.client().append(stream, end, events, TIMEOUT_MILLIS, response -> {
             busy = false;
             if (response instanceof Response.Appended appended) {

@@ -1,13 +1,13 @@
 package io.streamlift.feed.core;
 
-import java.util.ArrayList;
+import io.streamlift.protocol.feed.Notice;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
-import java.util.List;
 import io.streamlift.protocol.wire.MalformedException;
-import io.streamlift.protocol.feed.Notice;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The events of a partition. Each is a format byte and some notices. */
 public final class NoticeEvents {

@@ -1,20 +1,20 @@
 package io.streamlift.feed.core;
 
-import java.util.ArrayDeque;
-import java.util.Arrays;
-import io.streamlift.protocol.client.ErrorCode;
-import io.streamlift.protocol.stream.Event;
+import io.streamlift.client.core.Tail;
 import io.streamlift.feed.item.FeedItem;
-import io.streamlift.protocol.feed.FeedSetting;
-import java.util.List;
-import io.streamlift.protocol.wire.MalformedException;
-import io.streamlift.protocol.feed.Notice;
-import org.jspecify.annotations.Nullable;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
-import java.nio.charset.StandardCharsets;
+import io.streamlift.protocol.feed.FeedSetting;
+import io.streamlift.protocol.feed.Notice;
+import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.client.core.Tail;
+import io.streamlift.protocol.wire.MalformedException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Follows one partition for as long as a worker holds its lease. It takes in no more notices than a checkpoint has room for. */
 final class PartitionReader {
@@ -45,7 +45,7 @@ final class PartitionReader {
     /** With no event, it says where the tail goes on. The tail is given the credit back once the event has been taken in. */
     private record Arrival(long position, @Nullable Event event, int creditBytes) {}
 
-    PartitionReader(Driver driver, FeedSetting feed, int index, Checkpoint checkpoint, Handler handler) {
+    PartitionReader(Driver driver, FeedSetting feed, int index, GroupCheckpoint checkpoint, Handler handler) {
         this.driver = driver;
         this.index = index;
         this.handler = handler;
@@ -57,14 +57,24 @@ final class PartitionReader {
         checkpoint.unfinished().forEach(deliveries::add);
     }
 
-    Checkpoint checkpoint() {
-        return new Checkpoint(prefix, cursor, deliveries.unfinished());
+    GroupCheckpoint checkpoint() {
+        return new GroupCheckpoint(prefix, cursor, deliveries.unfinished());
     }
 
     void tick() {
         if (tail == null && arrived.isEmpty() && !stopped && driver.nowMillis() >= reopenMillis) {
             tail = driver.client()
-                    .subscribe(stream, cursor, true, FIRST_EPOCH, null, false, 0, WINDOW_BYTES, TAIL_TIMEOUT_MILLIS, this::heard);
+                    .subscribe(
+                            stream,
+                            cursor,
+                            true,
+                            FIRST_EPOCH,
+                            null,
+                            false,
+                            0,
+                            WINDOW_BYTES,
+                            TAIL_TIMEOUT_MILLIS,
+                            this::heard);
         }
         takeIn();
     }
@@ -100,7 +110,8 @@ final class PartitionReader {
     private void takeIn() {
         if (tail != null && tail.recoveryEpoch() != 0) {
             // It may lack notices that were confirmed, even if the cursor is below its cut.
-            handler.failed(new Response.Failure(0, ErrorCode.LOST, stream + " has been recovered by force, and may have lost notices"));
+            handler.failed(new Response.Failure(
+                    0, ErrorCode.LOST, stream + " has been recovered by force, and may have lost notices"));
         }
         while (!stopped && !tellingOfGap && !arrived.isEmpty() && deliveries.hasRoom()) {
             long position = arrived.element().position();
@@ -125,7 +136,8 @@ final class PartitionReader {
         try {
             NoticeEvents.decode(event).stream().filter(this::isWanted).forEach(deliveries::add);
         } catch (MalformedException e) {
-            handler.failed(new Response.Failure(0, ErrorCode.INVALID, stream + " has " + e.getMessage() + " at " + cursor));
+            handler.failed(
+                    new Response.Failure(0, ErrorCode.INVALID, stream + " has " + e.getMessage() + " at " + cursor));
             return;
         }
         cursor++;

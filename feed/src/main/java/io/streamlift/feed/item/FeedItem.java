@@ -1,7 +1,7 @@
 package io.streamlift.feed.item;
 
-import java.util.List;
 import io.streamlift.protocol.stream.StoredEvent;
+import java.util.List;
 
 /** What a group is told. A worker hands over one item of a stream at a time, and items of different streams side by side. */
 public sealed interface FeedItem {

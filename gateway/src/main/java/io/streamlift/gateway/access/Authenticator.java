@@ -11,6 +11,7 @@ import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -147,9 +148,10 @@ public final class Authenticator {
             return refuseUnleased(caller, requests, answers);
         }
         if (caller.isClusterAdmin()) {
-            return joined == null || !concernTokens(requests)
-                    ? requests
-                    : takeTokenRequests(joined, caller, requests, answers);
+            List<Request> allowed = caller.equals(Caller.UNLIMITED) ? requests : denyWritingTheFeed(requests, answers);
+            return joined == null || !concernTokens(allowed)
+                    ? allowed
+                    : takeTokenRequests(joined, caller, allowed, answers);
         }
         return screenByGrants(caller, requests, answers);
     }
@@ -172,6 +174,26 @@ public final class Authenticator {
         }
         answers.accept(refused);
         return screenByGrants(caller, upkeep, answers);
+    }
+
+    /** P10: a false confirmation or notice would hide events from every group. So even an admin's token may send neither. */
+    private static List<Request> denyWritingTheFeed(List<Request> requests, Consumer<List<Response>> answers) {
+        if (requests.stream().noneMatch(Authenticator::writesTheFeed)) {
+            return requests;
+        }
+        answers.accept(requests.stream()
+                .filter(Authenticator::writesTheFeed)
+                .<Response>map(
+                        request -> new Response.Failure(request.id(), ErrorCode.DENIED, "no token may write the feed"))
+                .toList());
+        return requests.stream().filter(request -> !writesTheFeed(request)).toList();
+    }
+
+    private static boolean writesTheFeed(Request request) {
+        return request instanceof Request.Collect
+                || (request instanceof Request.ForStream about
+                        && FeedSetting.isForNodes(about.stream().utf8())
+                        && rightFor(request) != Right.READ);
     }
 
     private static boolean concernTokens(List<Request> requests) {

@@ -2,6 +2,7 @@ package io.streamlift.gateway.access;
 
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Right;
+import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RetentionDefault;
@@ -145,6 +146,7 @@ public final class Caller {
                     AdminRequest.CountUnreachable _,
                     AdminRequest.CountSavedCopies _,
                     AdminRequest.ListCertificates _,
+                    AdminRequest.GetFeed _,
                     AdminRequest.GetVersions _
             when !revoked -> {}
             case AdminRequest.Describe(StreamName stream) -> {
@@ -204,6 +206,9 @@ public final class Caller {
     }
 
     Denial lacks(Right right, String stream) {
+        if (right != Right.READ && FeedSetting.isForNodes(utf8(stream))) {
+            return denial("may not change '" + stream + "', since no token may write the feed");
+        }
         if (right != Right.READ && stream.endsWith("$$")) {
             return denial("has no admin right on the stream whose metadata is kept in '" + stream + "'");
         }
@@ -224,6 +229,9 @@ public final class Caller {
     }
 
     private boolean may(Right right, byte[] stream) {
+        if (right != Right.READ && FeedSetting.isForNodes(stream)) {
+            return equals(UNLIMITED);
+        }
         int end = stream.length;
         if (right != Right.READ && end >= 2 && stream[end - 1] == '$' && stream[end - 2] == '$') {
             // It holds the metadata of the stream before the mark, which says what that stream keeps.

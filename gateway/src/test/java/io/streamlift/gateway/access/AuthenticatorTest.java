@@ -7,8 +7,13 @@ import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.client.ClientCodec;
 import io.streamlift.protocol.client.LastEvent;
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class AuthenticatorTest {
@@ -20,6 +25,30 @@ class AuthenticatorTest {
         assertThat(Authenticator.open().screen(Caller.UNLIMITED, asked, _ -> {}))
                 .isEqualTo(tail(true, 7));
         assertThat(Authenticator.open().screen(reader, asked, _ -> {})).isEqualTo(tail(false, 0));
+    }
+
+    @Test
+    void notEvenAnAdminsTokenMayCollectOrWriteAPartition() {
+        EventBlock events = EventBlock.of(List.of(new Event(new UUID(1, 1), "t", new byte[0], new byte[0], false)));
+        Request read = new Request.Read(1, StreamName.of("$feed/7/0"), 0, false, 0, 1, false);
+        Request checkpoint = new Request.Append(2, StreamName.of("$feed/7/groups/g/0"), 0, false, 0, events);
+        List<Request> asked = List.of(
+                read,
+                checkpoint,
+                new Request.Collect(3, 7, List.of()),
+                new Request.Append(4, StreamName.of("$feed/7/0"), 0, false, 0, events),
+                new Request.Append(5, StreamName.of("$feed/7/collector"), 0, false, 0, events));
+
+        assertThat(Authenticator.open().screen(Caller.UNLIMITED, asked, _ -> {}))
+                .isEqualTo(asked);
+        for (String prefix : List.of("", "$feed/")) {
+            Caller admin = new Caller("admin", List.of(new Grant(Right.ADMIN, prefix)));
+            List<Response> denied = new ArrayList<>();
+            assertThat(Authenticator.open().screen(admin, asked, denied::addAll))
+                    .containsExactly(read, checkpoint);
+            assertThat(denied).map(Response::id).containsExactly(3L, 4L, 5L);
+            assertThat(admin.may(Right.APPEND, "$feed/7/0")).isFalse();
+        }
     }
 
     private static List<Request> tail(boolean create, long user) {

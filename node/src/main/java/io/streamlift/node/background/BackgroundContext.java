@@ -1,9 +1,7 @@
 package io.streamlift.node.background;
 
-import io.streamlift.node.outbox.FeedOutbox;
-import io.streamlift.node.replica.Rows;
-
 import io.streamlift.node.clock.AgeClock;
+import io.streamlift.node.outbox.FeedOutbox;
 import io.streamlift.node.outbox.JournalWriter;
 import io.streamlift.node.outbox.Peers;
 import io.streamlift.node.outbox.RegistryClient;
@@ -18,6 +16,7 @@ import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ReplicaCache;
 import io.streamlift.node.replica.Replicas;
 import io.streamlift.node.replica.RetentionProposals;
+import io.streamlift.node.replica.Rows;
 import io.streamlift.node.replica.Sealer;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.replica.SoleMember;

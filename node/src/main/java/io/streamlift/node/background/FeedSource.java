@@ -1,17 +1,17 @@
 package io.streamlift.node.background;
 
-import io.streamlift.node.log.Announced;
-import java.util.ArrayList;
-import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.node.leader.Leaders;
-import java.util.List;
-import io.streamlift.protocol.feed.Notice;
-import io.streamlift.node.replica.Replica;
+import io.streamlift.node.log.Announced;
 import io.streamlift.node.log.ReplicaState;
+import io.streamlift.node.replica.Replica;
 import io.streamlift.node.row.RowTable;
 import io.streamlift.node.stats.Stat;
-import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.feed.FeedSetting;
+import io.streamlift.protocol.feed.Notice;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * One shard's part of the feed (P10): it answers the collector, and sees to replicas that still owe a notice when they are sealed.

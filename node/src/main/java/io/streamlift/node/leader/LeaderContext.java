@@ -1,12 +1,11 @@
 package io.streamlift.node.leader;
 
-import io.streamlift.node.outbox.FeedOutbox;
-
 import io.streamlift.node.clock.AgeClock;
 import io.streamlift.node.clock.UpgradeDoubts;
 import io.streamlift.node.dedup.DedupContext;
 import io.streamlift.node.loop.LowPriorityQueue;
 import io.streamlift.node.move.MoveContext;
+import io.streamlift.node.outbox.FeedOutbox;
 import io.streamlift.node.outbox.JournalWriter;
 import io.streamlift.node.outbox.Peers;
 import io.streamlift.node.outbox.RegistryClient;

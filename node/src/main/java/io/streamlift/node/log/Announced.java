@@ -1,9 +1,9 @@
 package io.streamlift.node.log;
 
-import io.streamlift.protocol.wire.MalformedException;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.feed.Notice;
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 
@@ -59,7 +59,8 @@ public record Announced(long feed, int recoveryEpoch, long firstKept, long posit
 
     /** Whether the record's truncation, deletion and recovery have all been announced. */
     public boolean covers(StreamRecord record) {
-        return firstKept >= Notice.firstKeptOf(record) && recoveryEpoch >= record.recovery().epoch();
+        return firstKept >= Notice.firstKeptOf(record)
+                && recoveryEpoch >= record.recovery().epoch();
     }
 
     public Announced at(long newPosition) {

@@ -10,7 +10,8 @@ import java.util.List;
  * @param version the replica's, once each of the marks and each write of some of the events has been counted
  * @param announced the position of its {@link Announced}, or {@link #NOT_ANNOUNCED} if the row does not keep that
  */
-public record Growth(List<Births.Mark> marks, EventBlock events, long committed, boolean inSync, long version, long announced) {
+public record Growth(
+        List<Births.Mark> marks, EventBlock events, long committed, boolean inSync, long version, long announced) {
     public static final long NOT_ANNOUNCED = -1;
 
     /** As a commit point: the ballot's mark is not known to be committed. */

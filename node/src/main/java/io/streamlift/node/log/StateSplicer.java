@@ -1,10 +1,9 @@
 package io.streamlift.node.log;
 
-import io.streamlift.protocol.wire.Bytes;
-
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.storage.Chunk;

@@ -1,9 +1,9 @@
 package io.streamlift.node.outbox;
 
+import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import io.streamlift.protocol.stream.StreamName;
 
 /** The streams of one loop that have news for the feed's collector. One that finds it full is left to the sweep. */
 public final class FeedOutbox {

@@ -1,7 +1,5 @@
 package io.streamlift.node.outbox;
 
-import io.streamlift.protocol.feed.FeedSetting;
-
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.protocol.cluster.ClusterVersion;
@@ -10,6 +8,7 @@ import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.cluster.ViewHistory;
+import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.registry.DiskStanding;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.WitnessSet;
@@ -28,7 +27,7 @@ public final class Membership {
     private NodeList toCompare;
     private DiskStanding disk;
     private int clusterVersion;
-    private FeedSetting feed;
+    private volatile FeedSetting feed;
 
     public Membership(RegistryReply.Booted booted) {
         this.self = booted.node();

@@ -1,14 +1,14 @@
 package io.streamlift.node.replica;
 
 import io.streamlift.node.log.Announced;
-import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.node.log.LogSlice;
-import io.streamlift.node.outbox.Membership;
-import io.streamlift.protocol.feed.Notice;
-import org.jspecify.annotations.Nullable;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.log.ReplicaState;
+import io.streamlift.node.outbox.Membership;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.feed.FeedSetting;
+import io.streamlift.protocol.feed.Notice;
+import org.jspecify.annotations.Nullable;
 
 /** Decides how a replica's {@link Announced} begins and rises (P10). {@link Replicas} journals what it says. */
 final class Announcements {
@@ -61,7 +61,8 @@ final class Announcements {
     /** What the replica has announced, now that the partition has the notice. */
     Announced confirmed(ReplicaState state, Notice notice) {
         Announced announced = state.announced();
-        boolean sameHistory = notice.recoveryEpoch() == state.record().recovery().epoch();
+        boolean sameHistory =
+                notice.recoveryEpoch() == state.record().recovery().epoch();
         if (announced.feed() != membership.feed().id() || !sameHistory) {
             return announced;
         }

@@ -1,7 +1,5 @@
 package io.streamlift.node.replica;
 
-import io.streamlift.node.row.OptionalColumn;
-
 import static io.streamlift.protocol.Invariants.check;
 
 import io.streamlift.node.log.Ballot;
@@ -11,6 +9,7 @@ import io.streamlift.node.log.Point;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.row.Column;
+import io.streamlift.node.row.OptionalColumn;
 import io.streamlift.node.row.RowRole;
 import io.streamlift.node.row.RowTable;
 import io.streamlift.node.stats.Stat;
@@ -163,7 +162,8 @@ public final class Folder {
         rows.set(row, Column.LAST_BATCH, replica.lastBatch);
         rows.set(row, Column.OPEN_SLOT, Rows.NOT_OPEN);
         rows.set(row, Column.USED_AT_MILLIS, replica.usedAtMillis);
-        boolean announces = state.announced().exists() && state.announced().feed() == shard.membership.feed().id();
+        boolean announces = state.announced().exists()
+                && state.announced().feed() == shard.membership.feed().id();
         rows.announced.set(row, announces ? state.announced().position() : OptionalColumn.ABSENT);
         shard.sealer.folded(replica, row);
         shard.cache.accountRowIds(0, idBytesOf(kept));

@@ -1,7 +1,5 @@
 package io.streamlift.node.replica;
 
-import io.streamlift.node.row.Column;
-
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.node.log.Ballot;
@@ -9,6 +7,7 @@ import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.loop.Turn;
 import io.streamlift.node.memory.Claim;
 import io.streamlift.node.memory.ShardMemory;
+import io.streamlift.node.row.Column;
 import io.streamlift.node.row.RowTable;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
@@ -142,7 +141,9 @@ public final class ReplicaCache {
     public boolean isDirty(StreamName stream) {
         Replica replica = replicas.get(stream);
         int row = rows.find(stream);
-        return replica != null ? replica.isDirty() : row != RowTable.NONE && rows.get(row, Column.DIRTY_PLACE) != DirtyQueue.CLEAN;
+        return replica != null
+                ? replica.isDirty()
+                : row != RowTable.NONE && rows.get(row, Column.DIRTY_PLACE) != DirtyQueue.CLEAN;
     }
 
     /** Notes that the replica may be about to come to rest. */

@@ -1,15 +1,14 @@
 package io.streamlift.node.replica;
 
-import io.streamlift.protocol.feed.Notice;
-import io.streamlift.node.row.OptionalColumn;
-import io.streamlift.protocol.cluster.StreamRecord;
-
 import io.streamlift.node.log.Births;
 import io.streamlift.node.log.Change;
 import io.streamlift.node.log.Group;
 import io.streamlift.node.row.Column;
+import io.streamlift.node.row.OptionalColumn;
 import io.streamlift.node.row.RowRole;
 import io.streamlift.node.row.RowTable;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.feed.Notice;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import org.jspecify.annotations.Nullable;
@@ -126,7 +125,8 @@ public final class Rows {
         StreamRecord record = group(row).record();
         long from = table.announced.get(row);
         long to = Math.max(from, table.get(row, Column.COMMITTED));
-        return new Notice(stream, record.recovery().epoch(), Notice.NO_CUT, Notice.firstKeptOf(record), false, from, to);
+        return new Notice(
+                stream, record.recovery().epoch(), Notice.NO_CUT, Notice.firstKeptOf(record), false, from, to);
     }
 
     /** As {@link Replicas#confirm}. */

@@ -1,8 +1,7 @@
 package io.streamlift.node.replication;
 
-import io.streamlift.node.outbox.FeedOutbox;
-
 import io.streamlift.node.dedup.DedupContext;
+import io.streamlift.node.outbox.FeedOutbox;
 import io.streamlift.node.outbox.JournalWriter;
 import io.streamlift.node.outbox.Peers;
 import io.streamlift.node.outbox.WitnessClient;

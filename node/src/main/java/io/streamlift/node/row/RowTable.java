@@ -125,7 +125,8 @@ public final class RowTable {
                 events,
                 get(row, Column.COMMITTED),
                 get(row, Column.IN_SYNC) != 0,
-                get(row, Column.VERSION), announced.get(row) == OptionalColumn.ABSENT ? Growth.NOT_ANNOUNCED : announced.get(row));
+                get(row, Column.VERSION),
+                announced.get(row) == OptionalColumn.ABSENT ? Growth.NOT_ANNOUNCED : announced.get(row));
     }
 
     /** Gives the row a state that has all that was {@linkplain #takeGrowth taken} from it. */
@@ -185,7 +186,10 @@ public final class RowTable {
 
     /** What the rows take, without their ids and additions, and with the waste that {@link #compact} allows. */
     public long sizeBytes() {
-        return (long) ROW_BYTES * size() + (long) GROUP_BYTES * groups.size() + states.liveBytes() * 3 / 2 + announced.sizeBytes();
+        return (long) ROW_BYTES * size()
+                + (long) GROUP_BYTES * groups.size()
+                + states.liveBytes() * 3 / 2
+                + announced.sizeBytes();
     }
 
     /** The memory that additions have left unusable. It comes back as the oldest rows are taken. */

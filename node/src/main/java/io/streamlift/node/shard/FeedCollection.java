@@ -1,13 +1,13 @@
 package io.streamlift.node.shard;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import java.util.List;
-import java.util.Map;
-import io.streamlift.protocol.feed.Notice;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.feed.Notice;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Answers the feed's collector for the whole node. */
 public final class FeedCollection {

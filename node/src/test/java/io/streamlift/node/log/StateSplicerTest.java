@@ -100,6 +100,7 @@ class StateSplicerTest {
                 events,
                 List.of(stays, end, newEnd).get(random.nextInt(3)),
                 random.nextBoolean(),
-                state.version() + random.nextInt(2, 200), state.announced().exists() ? random.nextLong(end, newEnd + 1) : Growth.NOT_ANNOUNCED);
+                state.version() + random.nextInt(2, 200),
+                state.announced().exists() ? random.nextLong(end, newEnd + 1) : Growth.NOT_ANNOUNCED);
     }
 }

@@ -1,16 +1,15 @@
 package io.streamlift.protocol.client;
 
-import java.util.List;
-import io.streamlift.protocol.feed.Notice;
-
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.feed.Notice;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.stream.Erasure;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.ImportedBirths;
 import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A client's message to a node. Its id, unique on the connection, comes back in every answer. */

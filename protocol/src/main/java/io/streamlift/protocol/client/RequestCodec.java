@@ -1,10 +1,9 @@
 package io.streamlift.protocol.client;
 
-import io.streamlift.protocol.feed.Notice;
-
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Request.Retain.Intent;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.feed.Notice;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryCodec;
 import io.streamlift.protocol.registry.RequestLimits;

@@ -1,13 +1,12 @@
 package io.streamlift.protocol.client;
 
-import io.streamlift.protocol.feed.Notice;
-
 import io.streamlift.protocol.access.LeaseVoters;
 import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.cluster.ViewChange;
+import io.streamlift.protocol.feed.Notice;
 import io.streamlift.protocol.registry.RegistryCodec;
 import io.streamlift.protocol.stream.AgeMark;
 import io.streamlift.protocol.stream.EventBlock;

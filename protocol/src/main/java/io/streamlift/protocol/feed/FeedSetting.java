@@ -1,11 +1,12 @@
 package io.streamlift.protocol.feed;
 
-import java.util.Arrays;
-import io.streamlift.protocol.wire.MalformedException;
-import java.nio.charset.StandardCharsets;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.regex.Pattern;
 
 /**
  * Whether the cluster keeps a feed of all streams, and where.
@@ -23,8 +24,26 @@ public record FeedSetting(long id, int partitions) {
 
     private static final byte[] PREFIX_UTF8 = PREFIX.getBytes(StandardCharsets.UTF_8);
 
+    private static final Pattern OF_NODES = Pattern.compile("\\$feed/[0-9]+/([0-9]+|collector)");
+    private static final Pattern OF_GROUPS = Pattern.compile("\\$feed/[0-9]+/groups/[^/]+/[0-9]+");
+
     public static boolean owns(StreamName stream) {
-        byte[] name = stream.utf8();
+        return hasPrefix(stream.utf8());
+    }
+
+    /** Whether the name has the form of a partition's or of the collector's lease, which only nodes may change. */
+    public static boolean isForNodes(byte[] name) {
+        return hasPrefix(name)
+                && OF_NODES.matcher(new String(name, StandardCharsets.UTF_8)).matches();
+    }
+
+    /** Whether it has the form of any stream that a feed makes. Backups leave those out, and keep other streams under the prefix. */
+    public static boolean isMadeByAFeed(StreamName stream) {
+        return isForNodes(stream.utf8())
+                || (owns(stream) && OF_GROUPS.matcher(stream.toString()).matches());
+    }
+
+    private static boolean hasPrefix(byte[] name) {
         return name.length >= PREFIX_UTF8.length
                 && Arrays.equals(name, 0, PREFIX_UTF8.length, PREFIX_UTF8, 0, PREFIX_UTF8.length);
     }
@@ -66,6 +85,10 @@ public record FeedSetting(long id, int partitions) {
 
     /** The stream that says which worker of the group has the partition, and how far it has got. */
     public StreamName groupLease(String group, int partition) {
-        return StreamName.of(PREFIX + id + "/groups/" + group + "/" + partition);
+        return StreamName.of(groupsPrefix() + group + "/" + partition);
+    }
+
+    public String groupsPrefix() {
+        return PREFIX + id + "/groups/";
     }
 }

@@ -1,10 +1,10 @@
 package io.streamlift.protocol.feed;
 
 import io.streamlift.protocol.cluster.ForcedRecovery;
-import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.cluster.NodeList;
-import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 
@@ -18,7 +18,13 @@ import io.streamlift.protocol.wire.WireWriter;
  * @param truncates whether {@code firstKept} is news
  */
 public record Notice(
-        StreamName stream, int recoveryEpoch, long cut, long firstKept, boolean truncates, long from, long toExclusive) {
+        StreamName stream,
+        int recoveryEpoch,
+        long cut,
+        long firstKept,
+        boolean truncates,
+        long from,
+        long toExclusive) {
     public static final long NO_CUT = ForcedRecovery.NO_CUT;
 
     /** As the first position of a stream that is deleted for good. */

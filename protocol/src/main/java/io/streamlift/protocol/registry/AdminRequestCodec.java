@@ -100,10 +100,14 @@ final class AdminRequestCodec {
         codec.add(32, Status.class, in -> new Status(), (status, out) -> {});
         codec.add(
                 28, AdminRequest.CountSavedCopies.class, in -> new AdminRequest.CountSavedCopies(), (count, out) -> {});
-        codec.add(210, AdminRequest.EnableFeed.class, in -> new AdminRequest.EnableFeed(in.fixed32(), in.fixed64()), (enable, out) -> {
-            out.fixed32(enable.partitions());
-            out.fixed64(enable.keepMillis());
-        });
+        codec.add(
+                210,
+                AdminRequest.EnableFeed.class,
+                in -> new AdminRequest.EnableFeed(in.fixed32(), in.fixed64()),
+                (enable, out) -> {
+                    out.fixed32(enable.partitions());
+                    out.fixed64(enable.keepMillis());
+                });
         codec.add(211, AdminRequest.DisableFeed.class, in -> new AdminRequest.DisableFeed(), (disable, out) -> {});
         codec.add(212, AdminRequest.GetFeed.class, in -> new AdminRequest.GetFeed(), (get, out) -> {});
         codec.add(141, CountUnreachable.class, in -> new CountUnreachable(), (count, out) -> {});

@@ -1,16 +1,16 @@
 package io.streamlift.registry.state;
 
-import io.streamlift.protocol.registry.AdminRequest;
-import io.streamlift.protocol.feed.FeedSetting;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.streamlift.protocol.registry.NewStream;
-import io.streamlift.registry.table.NodeEntry;
-import io.streamlift.protocol.registry.RegistryReply;
-import io.streamlift.registry.command.Rejection;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.feed.FeedSetting;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.NewStream;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.registry.command.Rejection;
+import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.Tables;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** Turns the feed of all streams on and off. */
 final class FeedCommands {
@@ -45,7 +45,8 @@ final class FeedCommands {
         if (old.isOn()) {
             StreamRecord first = tables.records.current(old.partition(0)).record();
             Rejection.require(
-                    old.partitions() == request.partitions() && first.retention().maxAgeMillis() == request.keepMillis(),
+                    old.partitions() == request.partitions()
+                            && first.retention().maxAgeMillis() == request.keepMillis(),
                     "the feed is on already, with other settings. Disable it first, which ends every group");
             return status();
         }
@@ -60,7 +61,8 @@ final class FeedCommands {
                 .toList();
         Rejection.require(
                 partitions.stream()
-                        .noneMatch(each -> tables.records.current(each.stream()).record().exists()),
+                        .noneMatch(each ->
+                                tables.records.current(each.stream()).record().exists()),
                 "an application has made a stream with the name of a partition. Try again");
         changes.create(partitions);
         tables.feed.set(setting);

@@ -1,9 +1,8 @@
 package io.streamlift.registry.state;
 
-import io.streamlift.protocol.registry.AdminRequest;
-
 import static io.streamlift.registry.command.Rejection.require;
 
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.AddMember;
 import io.streamlift.protocol.registry.AdminRequest.CancelWave;
 import io.streamlift.protocol.registry.AdminRequest.Drain;

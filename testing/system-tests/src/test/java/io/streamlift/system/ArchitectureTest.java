@@ -64,7 +64,7 @@ class ArchitectureTest {
         mayUse("feed", "protocol", "client");
         mayUse("gateway", "protocol", "client");
         mayUse("kurrent", "gateway", "protocol", "client");
-        mayUse("server", "kurrent", "gateway", "protocol", "client", "storage", "registry", "node");
+        mayUse("server", "feed", "kurrent", "gateway", "protocol", "client", "storage", "registry", "node");
         mayUse("sim", "feed", "protocol", "client", "storage", "registry", "node");
         mayUse("backup", "protocol", "client");
         mayUse("authority", "protocol");
@@ -82,6 +82,7 @@ class ArchitectureTest {
                 "kurrent",
                 "server",
                 "backup",
+                "feed",
                 "authority",
                 "local",
                 "workload");
@@ -107,10 +108,14 @@ class ArchitectureTest {
     }
 
     @Test
-    void onlyTheGatewayAndTheNodesProcessUseTheClientsHooks() {
+    void onlyTheGatewayTheFeedAndTheNodesProcessUseTheClientsHooks() {
         noClasses()
                 .that()
-                .resideOutsideOfPackages("io.streamlift.client..", "io.streamlift.gateway..", "io.streamlift.server")
+                .resideOutsideOfPackages(
+                        "io.streamlift.client..",
+                        "io.streamlift.gateway..",
+                        "io.streamlift.feed",
+                        "io.streamlift.server")
                 .should()
                 .dependOnClassesThat()
                 .belongToAnyOf(ClientHooks.class, Consent.class)

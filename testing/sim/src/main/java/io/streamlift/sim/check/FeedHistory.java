@@ -1,16 +1,16 @@
 package io.streamlift.sim.check;
 
-import java.util.BitSet;
 import io.streamlift.feed.item.FeedItem;
-import java.util.HashMap;
-import java.util.function.LongSupplier;
-import java.util.Map;
-import io.streamlift.protocol.feed.Notice;
-import java.util.Optional;
-import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.cluster.StreamRecord;
-import java.util.UUID;
+import io.streamlift.protocol.feed.Notice;
+import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.sim.world.Violation;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.LongSupplier;
 
 /**
  * P10 for one stream and one group. The promise begins with the first event whose append began after the group was made. It ends if the
@@ -50,7 +50,9 @@ public final class FeedHistory {
     public void announced(long position, String where) {
         if (!isExcused()) {
             long lacking = firstPromised(storedEnd, position);
-            require(lacking < 0, "%s has it announced up to %d, but the partition lacks %d".formatted(where, position, lacking));
+            require(
+                    lacking < 0,
+                    "%s has it announced up to %d, but the partition lacks %d".formatted(where, position, lacking));
         }
     }
 
@@ -115,7 +117,8 @@ public final class FeedHistory {
         if (record.retention().deleted() || isExcused()) {
             return Optional.empty();
         }
-        if (record.recovery().epoch() > Math.max(toldRecoveryEpoch, before.recovery().epoch())) {
+        if (record.recovery().epoch()
+                > Math.max(toldRecoveryEpoch, before.recovery().epoch())) {
             return Optional.of(history.name() + ": the group has not been told of its recovery");
         }
         long first = firstPromised(0, history.knownEnd());
@@ -123,7 +126,8 @@ public final class FeedHistory {
             UUID id = history.idAt(position);
             UUID delivered = handled.get((int) position);
             boolean mayBeGone = history.keeping().mayBeGoneBelow(position + 1, 0);
-            boolean given = delivered == null ? told.get((int) position) && mayBeGone : id == null || id.equals(delivered);
+            boolean given =
+                    delivered == null ? told.get((int) position) && mayBeGone : id == null || id.equals(delivered);
             if (!given) {
                 return Optional.of(history.name() + ": the group has not been given event " + position);
             }

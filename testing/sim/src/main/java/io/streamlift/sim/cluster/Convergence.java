@@ -49,11 +49,7 @@ final class Convergence {
                         .or(this::unfinishedWork));
         cluster.world().note("checker", "the cluster is at rest");
         cluster.exclusions().requireLostEventsKept();
-        cluster.feed().ifPresent(feed -> {
-            cluster.runFor(SimFeed.TIME_TO_SEAL);
-            eventually("P10", feed::debt);
-            cluster.count(feed.isBroken() ? "feeds_broken" : "feed_checks");
-        });
+        cluster.feed().ifPresent(SimFeed::requireNoDebt);
         excuses.clusterIsAtRest();
         List<SimStream> streams = cluster.streams().stream()
                 .filter(stream -> stream.record().exists())
@@ -78,7 +74,7 @@ final class Convergence {
         cluster.durability().requireAll();
     }
 
-    private void eventually(String promise, Supplier<Optional<String>> complaint) {
+    void eventually(String promise, Supplier<Optional<String>> complaint) {
         long deadline = cluster.world().nowNanos() + LIMIT.toNanos();
         long pauseMillis = FIRST_LOOK.toMillis();
         for (Optional<String> now = complaint.get(); now.isPresent(); now = complaint.get()) {

@@ -1,16 +1,16 @@
 package io.streamlift.sim.cluster;
 
 import io.streamlift.feed.core.Collector;
-import java.util.function.Consumer;
-import io.streamlift.sim.world.Dice;
 import io.streamlift.feed.core.Driver;
-import java.time.Duration;
-import io.streamlift.feed.item.FeedItem;
-import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.feed.core.GroupWorker;
 import io.streamlift.feed.core.Handler;
-import java.util.function.IntSupplier;
+import io.streamlift.feed.item.FeedItem;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.feed.FeedSetting;
+import io.streamlift.sim.world.Dice;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /** A process that runs the feed's real collector, or a real worker, on a client of its own. */
 public final class FeedProcess {
@@ -44,11 +44,15 @@ public final class FeedProcess {
             public void handle(FeedItem item, Runnable handled) {
                 if (process.alive) {
                     feed.handing(name, item);
-                    Duration delay = dice.spread(Duration.ofNanos(10_000), Duration.ofMillis(dice.chance(0.02) ? 3_000 : 5));
-                    cluster.world().after(delay, () -> process.run(() -> {
-                        feed.handled(item);
-                        handled.run();
-                    }));
+                    Duration delay =
+                            dice.spread(Duration.ofNanos(10_000), Duration.ofMillis(dice.chance(0.02) ? 3_000 : 5));
+                    cluster.world()
+                            .after(
+                                    delay,
+                                    () -> process.run(() -> {
+                                        feed.handled(item);
+                                        handled.run();
+                                    }));
                 }
             }
 
@@ -64,7 +68,8 @@ public final class FeedProcess {
                 }
             }
         };
-        GroupWorker worker = new GroupWorker(process.client.driver(dice.anyLong()), feed.setting(), SimFeed.GROUP, handler);
+        GroupWorker worker =
+                new GroupWorker(process.client.driver(dice.anyLong()), feed.setting(), SimFeed.GROUP, handler);
         process.tick = worker::tick;
         process.close = worker::close;
         process.partitionsHeld = worker::partitionsHeld;

@@ -1,13 +1,11 @@
 package io.streamlift.sim.cluster;
 
-import io.streamlift.feed.core.Driver;
-import java.util.SplittableRandom;
-
 import io.streamlift.client.Checkpoint;
 import io.streamlift.client.core.ClientCore;
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.client.core.Tail;
 import io.streamlift.client.core.Transport;
+import io.streamlift.feed.core.Driver;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.EventBlock;
@@ -27,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;

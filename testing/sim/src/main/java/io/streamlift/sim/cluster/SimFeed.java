@@ -1,33 +1,32 @@
 package io.streamlift.sim.cluster;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-
-import io.streamlift.protocol.registry.AdminRequest;
-import io.streamlift.node.log.Announced;
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import io.streamlift.sim.world.Dice;
-import java.time.Duration;
-import io.streamlift.sim.check.FeedHistory;
-import io.streamlift.feed.item.FeedItem;
-import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.feed.core.GroupWorker;
-import java.util.stream.IntStream;
+import io.streamlift.feed.core.NoticeEvents;
+import io.streamlift.feed.item.FeedItem;
+import io.streamlift.node.log.Announced;
+import io.streamlift.node.log.ReplicaState;
+import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.feed.FeedSetting;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.sim.check.FeedHistory;
+import io.streamlift.sim.world.Dice;
+import io.streamlift.sim.world.Violation;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import io.streamlift.feed.core.NoticeEvents;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import io.streamlift.protocol.registry.RegistryReply;
-import io.streamlift.node.log.ReplicaState;
-import io.streamlift.protocol.client.Request;
-import io.streamlift.protocol.client.Response;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import io.streamlift.node.peer.StreamMessage;
-import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.sim.world.Violation;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One feed, from its enabling on, with one group of all streams. It holds to P10 every item that a worker hands over, and every announced
@@ -37,7 +36,7 @@ public final class SimFeed {
     static final GroupWorker.Group GROUP = new GroupWorker.Group("checker", "", false);
 
     /** Until every replica's last change has been sealed, so that its state shows any debt. */
-    static final Duration TIME_TO_SEAL = Duration.ofSeconds(11);
+    private static final Duration TIME_TO_SEAL = Duration.ofSeconds(11);
 
     private final SimulatedCluster cluster;
     private final FeedSetting setting;
@@ -100,7 +99,8 @@ public final class SimFeed {
 
     @CanIgnoreReturnValue
     public FeedProcess addCollector() {
-        collectors.add(FeedProcess.collector(cluster, "collector" + setting.id() + "." + ++processes, setting, dice.fork()));
+        collectors.add(
+                FeedProcess.collector(cluster, "collector" + setting.id() + "." + ++processes, setting, dice.fork()));
         return collectors.getLast();
     }
 
@@ -122,12 +122,13 @@ public final class SimFeed {
 
     /** Whether one of its own streams has lost events, or may have. Nothing is promised of such a feed. */
     public boolean isBroken() {
-        broken = broken || cluster.feedStreams().stream()
-                .filter(stream -> stream.name().toString().startsWith(FeedSetting.PREFIX + setting.id() + "/"))
-                .anyMatch(stream -> stream.needsRecovery()
-                        || stream.record().recovery().epoch() != 0
-                        || stream.history().isForgiven()
-                        || cluster.excuses().mayBeUnreadable(stream));
+        broken = broken
+                || cluster.feedStreams().stream()
+                        .filter(stream -> stream.name().toString().startsWith(FeedSetting.PREFIX + setting.id() + "/"))
+                        .anyMatch(stream -> stream.needsRecovery()
+                                || stream.record().recovery().epoch() != 0
+                                || stream.history().isForgiven()
+                                || cluster.excuses().mayBeUnreadable(stream));
         return broken;
     }
 
@@ -172,7 +173,9 @@ public final class SimFeed {
 
     /** A node is sending a client this answer. */
     void answered(SimNode node, Request request, Response response) {
-        if (request instanceof Request.Append append && response instanceof Response.Appended && isPartition(append.stream())) {
+        if (request instanceof Request.Append append
+                && response instanceof Response.Appended
+                && isPartition(append.stream())) {
             append.events().toEvents(0).stream()
                     .flatMap(stored -> NoticeEvents.decode(stored.event()).stream())
                     .forEach(notice -> historyOf(notice.stream()).stored(notice));
@@ -180,7 +183,10 @@ public final class SimFeed {
                 && response instanceof Response.Collected collected
                 && collect.feed() == setting.id()) {
             collect.confirmed().forEach(notice -> announced(notice.stream(), notice.toExclusive(), "a confirmation"));
-            collected.offers().forEach(offer -> announced(offer.notice().stream(), offer.notice().from(), node.name()));
+            collected
+                    .offers()
+                    .forEach(offer ->
+                            announced(offer.notice().stream(), offer.notice().from(), node.name()));
         }
     }
 
@@ -194,8 +200,14 @@ public final class SimFeed {
         }
     }
 
-    /** Names something that a cluster at rest still owes the group or the feed. */
-    Optional<String> debt() {
+    /** With no new request for any stream, the group must come to be told everything, and no running replica may still owe a notice. */
+    public void requireNoDebt() {
+        cluster.runFor(TIME_TO_SEAL);
+        new Convergence(cluster).eventually("P10", this::debt);
+        cluster.count(isBroken() ? "feeds_broken" : "feed_checks");
+    }
+
+    private Optional<String> debt() {
         if (isBroken()) {
             return Optional.empty();
         }
@@ -235,11 +247,14 @@ public final class SimFeed {
 
     private boolean isPartition(StreamName stream) {
         return FeedSetting.owns(stream)
-                && IntStream.range(0, setting.partitions()).mapToObj(setting::partition).anyMatch(stream::equals);
+                && IntStream.range(0, setting.partitions())
+                        .mapToObj(setting::partition)
+                        .anyMatch(stream::equals);
     }
 
     private FeedHistory historyOf(StreamName stream) {
-        return histories.computeIfAbsent(stream, _ -> new FeedHistory(cluster.stream(stream).history(), () -> madeNanos));
+        return histories.computeIfAbsent(
+                stream, _ -> new FeedHistory(cluster.stream(stream).history(), () -> madeNanos));
     }
 
     private static @Nullable StreamName streamOf(FeedItem item) {

@@ -1,7 +1,5 @@
 package io.streamlift.sim.cluster;
 
-import io.streamlift.protocol.feed.FeedSetting;
-
 import io.streamlift.node.recovery.RecoveryCheck;
 import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.ClusterView;
@@ -9,6 +7,7 @@ import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.cluster.VersionRange;
+import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.NewStream;
@@ -439,7 +438,9 @@ public final class SimRegistry {
         } else if (reply instanceof RegistryReply.Feed(FeedSetting feed, var _)) {
             for (int index = 0; index < feed.partitions(); index++) {
                 var described = (RegistryReply.Records) state.query(new AdminRequest.Describe(feed.partition(index)));
-                observe(cluster.stream(feed.partition(index)), described.records().getFirst());
+                observe(
+                        cluster.stream(feed.partition(index)),
+                        described.records().getFirst());
             }
         } else if (request instanceof AdminRequest.CreateStreams(var streams)) {
             for (NewStream created : streams) {

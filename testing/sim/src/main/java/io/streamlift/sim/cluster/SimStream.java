@@ -1,7 +1,5 @@
 package io.streamlift.sim.cluster;
 
-import io.streamlift.protocol.feed.FeedSetting;
-
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.node.log.Lineage;
@@ -13,6 +11,7 @@ import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Selection;

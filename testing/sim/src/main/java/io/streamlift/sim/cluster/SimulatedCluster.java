@@ -1,15 +1,12 @@
 package io.streamlift.sim.cluster;
 
-import io.streamlift.protocol.feed.FeedSetting;
-import java.util.Optional;
-import java.util.stream.Stream;
-
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.node.peer.PeerFrame;
 import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.WaveSpec;
@@ -28,11 +25,13 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -208,7 +207,8 @@ public final class SimulatedCluster {
     }
 
     List<SimStream> allStreams() {
-        return Stream.concat(streams.values().stream(), feedStreams.values().stream()).toList();
+        return Stream.concat(streams.values().stream(), feedStreams.values().stream())
+                .toList();
     }
 
     Optional<SimFeed> feed() {

@@ -1,13 +1,13 @@
 package io.streamlift.sim.swarm;
 
-import io.streamlift.sim.world.Dice;
-import java.time.Duration;
 import io.streamlift.sim.cluster.FeedProcess;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.streamlift.sim.cluster.SimFeed;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import io.streamlift.sim.world.Dice;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The application that follows the feed, in half of the seeds. The feed is enabled before a storm or in the midst of one, and its

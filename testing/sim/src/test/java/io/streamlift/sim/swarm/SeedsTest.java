@@ -61,6 +61,12 @@ class SeedsTest {
                         "sim_power_cuts_vouched_for",
                         "sim_exclusions",
                         "sim_lost_events_found_saved",
+                        "feed_debts_swept",
+                        "sim_feed_checks",
+                        "sim_feed_truncated",
+                        "sim_feed_recovered",
+                        "sim_feed_workers_ended",
+                        "sim_feed_collectors_ended",
                         "disks_set_aside"))
                 .allSatisfy(branch -> assertThat(summary.seedsReaching().get(branch + "_total"))
                         .as(branch)

@@ -1,9 +1,9 @@
 package io.streamlift.feed.core;
 
-import java.util.List;
 import io.streamlift.protocol.feed.Notice;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
+import java.util.List;
 
 /**
  * How far a group has got in one partition.
@@ -11,10 +11,10 @@ import io.streamlift.protocol.wire.WireWriter;
  * @param cursor every notice before this position has been handled, or is among the {@code unfinished}
  * @param unfinished what is left of those, for each stream. So a stream that cannot be read holds up no other
  */
-public record Checkpoint(String prefix, long cursor, List<Notice> unfinished) {
-    static Checkpoint decode(byte[] bytes) {
+public record GroupCheckpoint(String prefix, long cursor, List<Notice> unfinished) {
+    public static GroupCheckpoint decode(byte[] bytes) {
         WireReader in = new WireReader(bytes);
-        return new Checkpoint(in.string(), in.varlong(), in.list(Notice::read));
+        return new GroupCheckpoint(in.string(), in.varlong(), in.list(Notice::read));
     }
 
     byte[] encode() {

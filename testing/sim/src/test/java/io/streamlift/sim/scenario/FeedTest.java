@@ -1,0 +1,318 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.client.core.RetentionChange;
+import io.streamlift.feed.item.FeedItem;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.feed.FeedSetting;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.sim.cluster.FeedProcess;
+import io.streamlift.sim.cluster.SimFeed;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** P10: a group is given every committed event of every stream, in each stream's order. */
+class FeedTest {
+    private static final long SEED = 10;
+
+    private final SimulatedCluster cluster = SimulatedCluster.of(SEED, "a", "b", "c", "d", "e", "f");
+    private final SimStream stream = cluster.createStreamOn("a");
+    private final List<FeedItem> items = new ArrayList<>();
+
+    @Test
+    void anEventArrivesWithinHalfASecondAndOlderOnesDoNot() {
+        stream.appendAndAwaitAck("old");
+        start();
+
+        for (String text : List.of("first", "second", "third")) {
+            stream.appendAndAwaitAck(text);
+            cluster.runFor(Duration.ofMillis(500));
+            assertThat(delivered()).endsWith(text);
+        }
+
+        assertThat(delivered()).containsExactly("first", "second", "third");
+        assertThat(cluster.counters().get("appends_on_rows_total")).isPositive();
+    }
+
+    @Test
+    void theSurvivorsAnnounceTheLastEventOfALeaderThatHasDied() {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        SimFeed feed = start();
+        feed.collectors().forEach(FeedProcess::pause);
+
+        stream.appendAndAwaitAck("last");
+        cluster.registry().administer(new AdminRequest.SetGracePeriod(ofDays(1).toMillis()));
+        cluster.node("a").crash();
+        feed.collectors().forEach(FeedProcess::resume);
+
+        feed.requireNoDebt();
+        assertThat(delivered()).containsExactly("last");
+    }
+
+    @Test
+    void anOwnerStillOwesItsFirstNoticeAfterACrash() {
+        stream.appendAndAwaitAck("old");
+        SimFeed feed = start();
+        feed.collectors().forEach(FeedProcess::pause);
+
+        stream.appendAndAwaitAck("new");
+        cluster.node("a").crash();
+        feed.collectors().forEach(FeedProcess::resume);
+
+        cluster.healAndVerify();
+        assertThat(delivered()).contains("new");
+    }
+
+    @Test
+    void aFollowerThatHasLostItsConfirmationGetsAnother() {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        SimFeed feed = start();
+        stream.appendAndAwaitAck("event");
+        cluster.runFor(ofSeconds(1));
+
+        cluster.node("b").killProcess();
+        cluster.node("b").start();
+
+        feed.requireNoDebt();
+        assertThat(cluster.counters().get("feed_debts_swept_total")).isPositive();
+    }
+
+    @Test
+    void anEventThatIsNotCommittedIsNotAnnounced() {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        SimFeed feed = start();
+        feed.collectors().forEach(FeedProcess::pause);
+        stream.appendAndAwaitAck("committed");
+        cluster.isolate("a");
+        var _ = cluster.node("a").door().append(stream, stream.prepare(Request.ANY_POSITION, "dropped"), false);
+        cluster.runFor(ofSeconds(1));
+
+        feed.collectors().forEach(FeedProcess::resume);
+        cluster.runFor(ofSeconds(10));
+
+        cluster.healAndVerify();
+        assertThat(delivered()).containsExactly("committed");
+    }
+
+    @Test
+    void aMoveCarriesItsDebtAlong() {
+        SimFeed feed = start();
+        feed.collectors().forEach(FeedProcess::pause);
+        stream.appendAndAwaitAck("owed");
+
+        stream.moveAndAwaitSettled("b", "c", "d");
+        feed.collectors().forEach(FeedProcess::resume);
+
+        feed.requireNoDebt();
+        assertThat(delivered()).containsExactly("owed");
+    }
+
+    @Test
+    void aWaveWithNoFaultAnnouncesNothingAgain() {
+        List<SimStream> streams =
+                IntStream.range(0, 30).mapToObj(i -> cluster.stream("w/" + i)).toList();
+        streams.forEach(each -> each.appendAndAwaitAck("old"));
+        SimFeed feed = start();
+        streams.subList(0, 15).forEach(each -> each.appendAndAwaitAck("before"));
+        cluster.runFor(ofSeconds(1));
+
+        long wave = cluster.startWave(WaveSpec.of(Selection.ofPrefix("w/"), 3).withOnto(List.of("d", "e", "f")));
+        streams.subList(10, 20).forEach(each -> each.appendAndAwaitAck("during"));
+        cluster.runUntil(() -> cluster.wave(wave).hasEnded());
+        feed.requireNoDebt();
+
+        assertThat(delivered()).hasSize(25).doesNotContain("old");
+    }
+
+    @Test
+    void aStreamOnADeadNodeHoldsUpNoOtherAndOutlivesItsWorker() {
+        SimStream other = cluster.createStreamOn("b");
+        SimFeed feed = start();
+        FeedProcess worker = feed.workers().getFirst();
+        worker.pause();
+        for (String text : List.of("first", "second")) {
+            stream.appendAndAwaitAck(text);
+            cluster.runFor(ofSeconds(1));
+        }
+        cluster.node("a").kill();
+        worker.resume();
+
+        other.appendAndAwaitAck("other");
+        cluster.runFor(ofSeconds(8));
+        assertThat(delivered()).containsExactly("other");
+        worker.kill();
+        feed.addWorker();
+
+        cluster.healAndVerify();
+        assertThat(delivered()).startsWith("other", "first", "second");
+    }
+
+    @Test
+    void truncationsAndDeletionsArriveThoughTheirOwnerCrashes() {
+        SimStream other = cluster.createStreamOn("a");
+        stream.appendAndAwaitAck("one", "two");
+        other.appendAndAwaitAck("one");
+        SimFeed feed = start();
+        feed.collectors().forEach(FeedProcess::pause);
+
+        stream.retainAndAwait(new RetentionChange(1, null, false));
+        other.retainAndAwait(new RetentionChange(Request.END, null, true));
+        cluster.node("a").crash();
+        cluster.heal();
+        feed.collectors().forEach(FeedProcess::resume);
+
+        feed.requireNoDebt();
+        assertThat(items)
+                .contains(new FeedItem.Truncated(stream.toString(), 1), new FeedItem.Deleted(other.toString()));
+    }
+
+    @Test
+    void whatALimitTakesBeforeItIsReadIsSkipped() {
+        stream.retainAndAwait(new RetentionChange(0, new RetentionChange.Limits(Retention.UNLIMITED, 1), false));
+        SimFeed feed = start();
+
+        stream.appendAndAwaitAck("gone", "gone", "kept");
+
+        feed.requireNoDebt();
+        assertThat(items).startsWith(new FeedItem.Skipped(stream.toString(), 0, 2));
+        assertThat(delivered()).containsExactly("kept");
+    }
+
+    @Test
+    void aRecoveryVoidsItsLostEventsAndALateConfirmationHidesNoNewOne() {
+        stream.appendAndAwaitAck("old");
+        stream.moveAndAwaitSettled("a", "b");
+        SimFeed feed = start();
+        stream.appendAndAwaitAck("kept");
+        cluster.runFor(ofSeconds(1));
+        stream.moveAndAwaitSettled("a", "b", "c");
+        cluster.isolate("c");
+        stream.appendAndAwaitAck("lost", "lost");
+        cluster.runUntil(() -> delivered().contains("lost"));
+        FeedProcess late = feed.collectors().getFirst();
+        late.pause();
+        for (String name : List.of("a", "b")) {
+            cluster.node(name).crash();
+            cluster.node(name).retire();
+        }
+        cluster.network().heal();
+        cluster.runFor(ofSeconds(5));
+
+        stream.recoverOn("c");
+        FeedProcess next = feed.addCollector();
+        cluster.runUntil(() -> items.stream().anyMatch(FeedItem.Recovered.class::isInstance));
+        cluster.runFor(ofSeconds(2));
+        next.kill();
+        stream.appendAndAwaitAck("new");
+        late.resume();
+
+        feed.requireNoDebt();
+        assertThat(delivered()).endsWith("new");
+    }
+
+    @Test
+    void workersComeToShareThePartitionsAndTakeOverThoseOfADeadOne() {
+        SimFeed feed = start(7, ofDays(1));
+        feed.addWorker();
+        feed.addWorker();
+        cluster.runFor(ofSeconds(40));
+        assertThat(feed.workers()).map(FeedProcess::partitionsHeld).containsExactlyInAnyOrder(2, 2, 3);
+
+        feed.workers().removeFirst().kill();
+        cluster.runFor(ofSeconds(40));
+
+        assertThat(feed.workers()).map(FeedProcess::partitionsHeld).containsExactlyInAnyOrder(3, 4);
+    }
+
+    @Test
+    void aGroupThatIsFurtherBehindThanTheFeedKeepsIsToldSo() {
+        SimFeed feed = start(1, ofSeconds(20));
+        feed.workers().removeFirst().stop();
+        cluster.runFor(ofSeconds(1));
+        stream.appendAndAwaitAck("missed");
+        cluster.runFor(ofSeconds(60));
+
+        feed.addWorker();
+        stream.appendAndAwaitAck("next");
+        cluster.runUntil(() -> delivered().contains("next"));
+
+        assertThat(items).startsWith(new FeedItem.FellBehind(0));
+    }
+
+    @Test
+    void aWorkerStopsIfItsPartitionIsLost() {
+        SimFeed feed = start();
+
+        for (String name : List.of("d", "e")) {
+            cluster.node(name).crash();
+            cluster.node(name).retire();
+        }
+        cluster.runUntil(() -> feed.failure() != null);
+
+        assertThat(requireNonNull(feed.failure()).code()).isEqualTo(ErrorCode.LOST);
+    }
+
+    @Test
+    void theFeedIsNotActiveUntilANodeThatHasCrashedIsBack() {
+        cluster.node("b").stop();
+        cluster.node("c").crash();
+        cluster.runFor(ofSeconds(5));
+
+        SimFeed feed = requireNonNull(SimFeed.enable(cluster, 1, ofDays(1)));
+        cluster.runFor(ofSeconds(5));
+        assertThat(feed.isActive()).isFalse();
+
+        cluster.node("c").start();
+        cluster.runUntil(feed::isActive);
+    }
+
+    @Test
+    void itIsRefusedWhileAnApplicationUsesItsNames() {
+        cluster.stream("$feed/mine").appendAndAwaitAck("mine");
+
+        assertThat(cluster.registry().administer(new AdminRequest.EnableFeed(1, 1_000)))
+                .isInstanceOf(RegistryReply.Rejected.class);
+    }
+
+    private SimFeed start() {
+        return start(1, ofDays(1));
+    }
+
+    /** The feed's own streams are kept on d, e and f, away from the faults. */
+    private SimFeed start(int partitions, Duration keep) {
+        SimFeed feed = requireNonNull(SimFeed.enable(cluster, partitions, keep));
+        feed.onHandled(items::add);
+        cluster.runUntil(feed::isActive);
+        feed.addCollector();
+        feed.addWorker();
+        cluster.runUntil(feed::hasGroup);
+        cluster.runFor(ofSeconds(1));
+        long wave = cluster.startWave(
+                WaveSpec.of(Selection.ofPrefix(FeedSetting.PREFIX), 3).withOnto(List.of("d", "e", "f")));
+        cluster.runUntil(() -> cluster.wave(wave).hasEnded());
+        return feed;
+    }
+
+    private List<String> delivered() {
+        return items.stream()
+                .flatMap(item -> item instanceof FeedItem.Events(var _, var events) ? events.stream() : Stream.empty())
+                .map(stored -> new String(stored.event().data(), StandardCharsets.UTF_8))
+                .toList();
+    }
+}
