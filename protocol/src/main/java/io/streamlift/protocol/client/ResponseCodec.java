@@ -118,6 +118,8 @@ final class ResponseCodec {
             out.varint(wiped.ageMillis());
             out.varint(wiped.withinMillis());
             out.string(wiped.progress());
+            out.varint(wiped.savedCopies());
+            out.varint(wiped.setAside());
         } else if (response instanceof Response.Collected collected) {
             writeHead(COLLECTED, response, out);
             out.list(collected.offers(), Notice.Offer::write);
@@ -208,7 +210,7 @@ final class ResponseCodec {
                         in.bytes(),
                         EventBlock.read(in),
                         kind == COPY_PART ? new byte[0] : in.bytes());
-            case WIPED -> new Response.Wiped(id, in.varlong(), in.varlong(), in.string());
+            case WIPED -> new Response.Wiped(id, in.varlong(), in.varlong(), in.string(), in.varint(), in.varint());
             case COLLECTED -> new Response.Collected(id, in.list(Notice.Offer::read));
             case HELD_EVENTS -> new Response.HeldEvents(id, in.bytes());
             case RETAINED -> new Response.Retained(id, StreamRecord.read(in), in.varlong(), in.varlong(), in.bool());
