@@ -65,8 +65,11 @@ public final class FeedSource {
     /** Sees to a replica that owed a notice when it was sealed. */
     void settle(ReplicaState sealed, Runnable done) {
         StreamName stream = sealed.stream();
-        boolean wanted = !isCurrent(sealed.announced().feed())
-                || (collectedMillis > shard.nowMillis() - COLLECTOR_GONE_MILLIS && canBeLed(sealed.record()));
+        boolean collecting = collectedMillis > shard.nowMillis() - COLLECTOR_GONE_MILLIS;
+        if (collecting && shard.membership.view().needsRecovery(sealed.record())) {
+            shard.records.refresh(stream);
+        }
+        boolean wanted = !isCurrent(sealed.announced().feed()) || (collecting && canBeLed(sealed.record()));
         // What has changed since will be sealed again, and a later sweep judges that.
         if (!wanted || shard.cache.isDirty(stream)) {
             done.run();
@@ -84,7 +87,10 @@ public final class FeedSource {
             shard.replicas.forgetAnnounced(replica);
         } else if (state.owesNotice() && shard.cache.hasRoomForTail(replica, 0)) {
             shard.stats.count(Stat.FEED_DEBTS_SWEPT);
-            shard.feedOutbox.offer(replica.stream());
+            // A follower's own notice would repeat what the leader knows to be announced.
+            if (leaders.likelyLeader(replica) == shard.self()) {
+                shard.feedOutbox.offer(replica.stream());
+            }
             leaders.attend(replica, false);
         }
     }

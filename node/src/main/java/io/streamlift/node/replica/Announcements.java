@@ -8,6 +8,7 @@ import io.streamlift.node.outbox.Membership;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.feed.Notice;
+import io.streamlift.protocol.stream.StreamName;
 import org.jspecify.annotations.Nullable;
 
 /** Decides how a replica's {@link Announced} begins and rises (P10). {@link Replicas} journals what it says. */
@@ -44,6 +45,14 @@ final class Announcements {
         }
         Announced announced = Announced.of(state, feed.id());
         return announced.covers(record) ? null : announced;
+    }
+
+    /** What a salvaged copy begins with, even if it is to have no event; or null. */
+    @Nullable
+    Announced forSalvage(StreamName stream) {
+        return membership.feed().announces(stream)
+                ? new Announced(membership.feed().id(), 0, 0, 0)
+                : null;
     }
 
     /** What a node inherits with the slice. Live appends carry nothing, and so stay in flights. */

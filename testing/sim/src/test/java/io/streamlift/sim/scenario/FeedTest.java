@@ -141,7 +141,7 @@ class FeedTest {
     }
 
     @Test
-    void aStreamOnADeadNodeHoldsUpNoOtherAndOutlivesItsWorker() {
+    void aStreamOnASilentNodeHoldsUpNoOtherAndOutlivesItsWorker() {
         SimStream other = cluster.createStreamOn("b");
         SimFeed feed = start();
         FeedProcess worker = feed.workers().getFirst();
@@ -150,7 +150,7 @@ class FeedTest {
             stream.appendAndAwaitAck(text);
             cluster.runFor(ofSeconds(1));
         }
-        cluster.node("a").kill();
+        cluster.node("a").pause();
         worker.resume();
 
         other.appendAndAwaitAck("other");
@@ -224,6 +224,21 @@ class FeedTest {
 
         feed.requireNoDebt();
         assertThat(delivered()).endsWith("new");
+    }
+
+    @Test
+    void aSalvageIsAnnouncedThoughNobodyAsksForTheStream() {
+        SimFeed feed = start();
+        stream.appendAndAwaitAck("salvaged");
+        cluster.runFor(ofSeconds(3));
+        cluster.node("a").crash();
+        cluster.node("a").retire();
+        cluster.healAndVerify();
+
+        stream.salvageOnto("b", requireNonNull(stream.oldDisks().getFirst().copyOf(stream, 1 << 10)));
+
+        feed.requireNoDebt();
+        assertThat(items).anyMatch(FeedItem.Recovered.class::isInstance);
     }
 
     @Test

@@ -1,0 +1,43 @@
+# A feed of all streams
+
+Two trials as an adopting team refused Streamlift because no program could follow every stream. An indexer would have needed a tail for each of 38 million. [The design](../docs/design/feed.md) says how the feed works. This entry says why, what exists, and what is next.
+
+## The options
+
+| design | why not |
+|---|---|
+| An outbox of events | It doubles the bytes written, and each deletion and erasure must find the copy. |
+| Each node pushes notices, and leaders tell followers | It takes an estimated 10,000 appends a second, and a new field in every flight. |
+| Consumers pull from an index on each node | Its cursor dies with the disk, and after a move all history looks new. |
+| A cursor that is a time | It misses late commits. |
+
+The choice was streams of notices, with one number on each replica. A Spin model came first: ten runs hold, with up to 7.6 million states, and each of 13 weakened rules fails.
+
+## Where the code left the plan
+
+- **Rows have no new column.** Eight more bytes in every row would have changed the memory accounting, and so the behaviour, of clusters with no feed. `OptionalColumn` takes memory only once a row has a value.
+- **`Announced` names its feed.** The plan dropped it at each replica's next write after `disable`. But an idle replica could have kept its value through `disable` and `enable`, and then announced the history between.
+- **A confirmation stops at the end of the replica's own log.** The exclusion of absent members arrived meanwhile, and it records no recovery. A lagging survivor of a false vouch could have been confirmed to 10 with a log of 7, and would never have announced the next three events. A worker's memory of repeats can still drop them, so the guide lists this as a limit.
+- **Any member may give a notice**, since what it knows to be committed is so. That made the outbox a plain set of names, with no check of leadership.
+- **A confirmation loads its replica.** The plan raised only what is in memory. With a full cache, the sweep would load a replica, lose it, miss the confirmation, and start again.
+- **A checkpoint has every unfinished stream**, and not only parked ones. So the cursor is simply how far the partition has been read, and there is one mechanism instead of two. It costs checkpoints of up to about 512 KiB while a group catches up.
+- **After `Recovered`, a worker reads to the stream's present end.** A late repeat of that notice would void events that later notices had brought, and nothing would bring them again. The model has no notices of recoveries, so it could not show this.
+- **A salvaged copy begins at zero.** Carrying the position in `CopyNotes` would save one stream's repeats after a disaster, and was not worth a change of format.
+- **Every node waits for the collector's lease**, and not only the members of partition 0. It costs each node one read every two seconds.
+
+With the first and the last notice of a recovery handled so, lowering the position to the cut seems to be redundant for a member's copy: its notice begins at the cut anyway. The rule stays, since the model needs it, but it has no planted bug.
+
+## What was checked
+
+RESULTS
+
+## What is next
+
+1. Measure a group of everything in `hearthline.json` at scale 0.05 on a quiet machine. The targets are a second at p99 in the wave, a quarter more processor time at most, and 100,000 events a second for one worker that is catching up. If the reads are too dear, let rows serve them.
+2. Groups over HTTP, in which the node filters by the token's rights. Until then a worker can see all names.
+3. A group's lag as a metric, in seconds, and in the console. Today only `feed status` shows it, in batches.
+4. An indexer in `examples/` that erases one user's messages, a group in the fault runs, and P10 in the promise check.
+5. Ten thousand seeds, and a trial on real processes by someone who wrote none of this.
+6. Keep waves from taking the feed's own streams below factor 3, and delete those streams after `disable`.
+7. Put the changes above into the model, which still has the plan's rules.
+8. Build the module for Java 17, as the client is.
