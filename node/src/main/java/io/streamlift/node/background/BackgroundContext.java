@@ -1,6 +1,7 @@
 package io.streamlift.node.background;
 
 import io.streamlift.node.clock.AgeClock;
+import io.streamlift.node.outbox.FeedOutbox;
 import io.streamlift.node.outbox.JournalWriter;
 import io.streamlift.node.outbox.Peers;
 import io.streamlift.node.outbox.RegistryClient;
@@ -15,6 +16,7 @@ import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ReplicaCache;
 import io.streamlift.node.replica.Replicas;
 import io.streamlift.node.replica.RetentionProposals;
+import io.streamlift.node.replica.Rows;
 import io.streamlift.node.replica.Sealer;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.replica.SoleMember;
@@ -32,6 +34,8 @@ public final class BackgroundContext extends LoopContext {
     final ReplicaCache cache;
     final Sealer sealer;
     final Replicas replicas;
+    final Rows rows;
+    final FeedOutbox feedOutbox;
     final RetentionProposals proposals;
     final RecordRefresher records;
     final SoleMember soleMember;
@@ -54,6 +58,8 @@ public final class BackgroundContext extends LoopContext {
         cache = whole.cache;
         sealer = whole.sealer;
         replicas = whole.replicas;
+        rows = whole.rows;
+        feedOutbox = whole.feedOutbox;
         proposals = whole.proposals;
         records = whole.records;
         soleMember = whole.soleMember;

@@ -5,6 +5,7 @@ import io.streamlift.node.clock.UpgradeDoubts;
 import io.streamlift.node.dedup.DedupContext;
 import io.streamlift.node.loop.LowPriorityQueue;
 import io.streamlift.node.move.MoveContext;
+import io.streamlift.node.outbox.FeedOutbox;
 import io.streamlift.node.outbox.JournalWriter;
 import io.streamlift.node.outbox.Peers;
 import io.streamlift.node.outbox.RegistryClient;
@@ -47,6 +48,7 @@ public final class LeaderContext extends LoopContext {
     final ReplicaCache cache;
     final Sealer sealer;
     final Replicas replicas;
+    final FeedOutbox feedOutbox;
     final Rows rows;
     final Folder folder;
     final RetentionProposals proposals;
@@ -81,6 +83,7 @@ public final class LeaderContext extends LoopContext {
         cache = whole.cache;
         sealer = whole.sealer;
         replicas = whole.replicas;
+        feedOutbox = whole.feedOutbox;
         rows = whole.rows;
         folder = whole.folder;
         proposals = whole.proposals;

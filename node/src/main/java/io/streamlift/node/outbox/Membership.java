@@ -8,6 +8,7 @@ import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.cluster.ViewHistory;
+import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.registry.DiskStanding;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.WitnessSet;
@@ -26,6 +27,7 @@ public final class Membership {
     private NodeList toCompare;
     private DiskStanding disk;
     private int clusterVersion;
+    private volatile FeedSetting feed;
 
     public Membership(RegistryReply.Booted booted) {
         this.self = booted.node();
@@ -38,6 +40,7 @@ public final class Membership {
         this.toCompare = booted.toCompare();
         this.disk = booted.disk();
         this.clusterVersion = booted.clusterVersion();
+        this.feed = booted.feed();
     }
 
     /** Whether every server follows the rules that came after the third release. A file must also wait for the identity's flush. */
@@ -51,6 +54,17 @@ public final class Membership {
 
     public void offerClusterVersion(int version) {
         clusterVersion = Math.max(clusterVersion, version);
+    }
+
+    public FeedSetting feed() {
+        return feed;
+    }
+
+    /** Takes the setting if it is newer, and says whether it was. */
+    public boolean offer(FeedSetting other) {
+        boolean newer = other.id() > feed.id();
+        feed = newer ? other : feed;
+        return newer;
     }
 
     public int self() {

@@ -7,6 +7,7 @@ import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.loop.Turn;
 import io.streamlift.node.memory.Claim;
 import io.streamlift.node.memory.ShardMemory;
+import io.streamlift.node.row.Column;
 import io.streamlift.node.row.RowTable;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
@@ -134,6 +135,15 @@ public final class ReplicaCache {
     /** The replica, if it is in memory and not folded. This does not count as a use. */
     public @Nullable Replica peek(StreamName stream) {
         return replicas.get(stream);
+    }
+
+    /** Whether the stream is in memory, and has changed since it was last sealed. This does not count as a use. */
+    public boolean isDirty(StreamName stream) {
+        Replica replica = replicas.get(stream);
+        int row = rows.find(stream);
+        return replica != null
+                ? replica.isDirty()
+                : row != RowTable.NONE && rows.get(row, Column.DIRTY_PLACE) != DirtyQueue.CLEAN;
     }
 
     /** Notes that the replica may be about to come to rest. */

@@ -2,12 +2,14 @@ package io.streamlift.protocol.client;
 
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.feed.Notice;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.stream.Erasure;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.ImportedBirths;
 import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A client's message to a node. Its id, unique on the connection, comes back in every answer. */
@@ -298,6 +300,16 @@ public sealed interface Request {
 
     /** Asks this very node which cluster version it has heard of. Answered at once by {@code Version}. */
     record AskVersion(long id) implements Request {}
+
+    /**
+     * The feed's collector asks this very node for its notices. Answered by {@code Collected}.
+     *
+     * @param feed the id of the feed that it collects for
+     * @param confirmed notices that their partitions have stored
+     */
+    record Collect(long id, long feed, List<Notice> confirmed) implements Request {
+        public static final int MAX_CONFIRMED = 16_384;
+    }
 
     /** Answered by {@code Pong}; shows that the node is alive. */
     record Ping(long id) implements Request {}

@@ -3,6 +3,7 @@ package io.streamlift.protocol.client;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Request.Retain.Intent;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.feed.Notice;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryCodec;
 import io.streamlift.protocol.registry.RequestLimits;
@@ -45,6 +46,7 @@ final class RequestCodec {
 
     private static final int ASK_WIPED = 63;
     private static final int ASK_VERSION = 64;
+    private static final int COLLECT = 70;
 
     private static final int INSIST = 1;
     private static final int HAS_POSITION = 2;
@@ -148,6 +150,10 @@ final class RequestCodec {
             out.varint(ask.maxAgeMillis());
         } else if (request instanceof Request.AskVersion ask) {
             writeHead(ASK_VERSION, ask, out);
+        } else if (request instanceof Request.Collect collect) {
+            writeHead(COLLECT, collect, out);
+            out.varint(collect.feed());
+            out.list(collect.confirmed(), Notice::write);
         } else if (request instanceof Request.Credit credit) {
             writeHead(CREDIT, credit, out);
             out.varint(credit.bytes());
@@ -202,6 +208,7 @@ final class RequestCodec {
             case SYNC_TOKENS -> new Request.SyncTokens(id, in.varint(), in.varlong(), in.varint());
             case ASK_WIPED -> new Request.AskWiped(id, in.varlong());
             case ASK_VERSION -> new Request.AskVersion(id);
+            case COLLECT -> new Request.Collect(id, in.varlong(), in.list(Notice::read));
             case PING -> new Request.Ping(id);
             case DEADLINE -> new Request.Deadline(in.varlong());
             case FETCH_VIEW_SINCE -> new Request.FetchView(id, in.varlong());

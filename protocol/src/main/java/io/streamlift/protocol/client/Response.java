@@ -6,6 +6,7 @@ import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.cluster.ViewChange;
+import io.streamlift.protocol.feed.Notice;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.AgeMark;
 import io.streamlift.protocol.stream.EventBlock;
@@ -236,6 +237,10 @@ public sealed interface Response {
      */
     record TokensSynced(long id, long version, List<TokenInfo> tokens, LeaseVoters voters, byte[] ages)
             implements Response {}
+
+    record Collected(long id, List<Notice.Offer> offers) implements Response {
+        public static final int MAX_OFFERS = 4_096;
+    }
 
     record Pong(long id, long viewVersion) implements Response {}
 

@@ -6,6 +6,7 @@ import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.cluster.ViewChange;
+import io.streamlift.protocol.feed.Notice;
 import io.streamlift.protocol.registry.RegistryCodec;
 import io.streamlift.protocol.stream.AgeMark;
 import io.streamlift.protocol.stream.EventBlock;
@@ -41,6 +42,7 @@ final class ResponseCodec {
     private static final int TIMES = 48;
     private static final int WIPED = 63;
     private static final int VERSION = 64;
+    private static final int COLLECTED = 70;
 
     private static final ErrorCode[] CODES = ErrorCode.values();
 
@@ -122,6 +124,9 @@ final class ResponseCodec {
         } else if (response instanceof Response.Version version) {
             writeHead(VERSION, response, out);
             out.varint(version.cluster());
+        } else if (response instanceof Response.Collected collected) {
+            writeHead(COLLECTED, response, out);
+            out.list(collected.offers(), Notice.Offer::write);
         } else if (response instanceof Response.HeldEvents held) {
             writeHead(HELD_EVENTS, response, out);
             out.bytes(held.runs());
@@ -211,6 +216,7 @@ final class ResponseCodec {
                         kind == COPY_PART ? new byte[0] : in.bytes());
             case WIPED -> new Response.Wiped(id, in.varlong(), in.varlong(), in.string(), in.varint(), in.varint());
             case VERSION -> new Response.Version(id, in.varint());
+            case COLLECTED -> new Response.Collected(id, in.list(Notice.Offer::read));
             case HELD_EVENTS -> new Response.HeldEvents(id, in.bytes());
             case RETAINED -> new Response.Retained(id, StreamRecord.read(in), in.varlong(), in.varlong(), in.bool());
             case SURVEYED ->

@@ -2,6 +2,7 @@ package io.streamlift.registry.state;
 
 import static io.streamlift.registry.command.Rejection.require;
 
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.AddMember;
 import io.streamlift.protocol.registry.AdminRequest.CancelWave;
 import io.streamlift.protocol.registry.AdminRequest.Drain;
@@ -138,6 +139,7 @@ final class Sequencer {
         return switch (change) {
             case SetDefaultFactor _ -> "the default factor";
             case SetGracePeriod _ -> "the grace period";
+            case AdminRequest.EnableFeed _, AdminRequest.DisableFeed _ -> "the feed";
             case SetRetentionDefault set ->
                 "the default for retention under '" + set.wanted().prefix() + "'";
             case PauseWave(long id) -> "wave " + id;

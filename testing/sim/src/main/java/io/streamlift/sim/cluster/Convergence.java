@@ -49,6 +49,7 @@ final class Convergence {
                         .or(this::unfinishedWork));
         cluster.world().note("checker", "the cluster is at rest");
         cluster.exclusions().requireLostEventsKept();
+        cluster.feed().ifPresent(SimFeed::requireNoDebt);
         excuses.clusterIsAtRest();
         List<SimStream> streams = cluster.streams().stream()
                 .filter(stream -> stream.record().exists())
@@ -73,7 +74,7 @@ final class Convergence {
         cluster.durability().requireAll();
     }
 
-    private void eventually(String promise, Supplier<Optional<String>> complaint) {
+    void eventually(String promise, Supplier<Optional<String>> complaint) {
         long deadline = cluster.world().nowNanos() + LIMIT.toNanos();
         long pauseMillis = FIRST_LOOK.toMillis();
         for (Optional<String> now = complaint.get(); now.isPresent(); now = complaint.get()) {
@@ -109,7 +110,7 @@ final class Convergence {
     private Optional<String> unfinishedWork() {
         ClusterView view = cluster.registry().view();
         boolean someAreStuck = false;
-        for (SimStream stream : cluster.streams()) {
+        for (SimStream stream : cluster.allStreams()) {
             StreamRecord record = stream.record();
             Optional<String> unmended = excuses.mayBeUnreadable(stream) && !stream.needsRecovery()
                     ? cluster.otherCopies().unmended(stream)

@@ -5,6 +5,7 @@ import io.streamlift.client.core.ClientCore;
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.client.core.Tail;
 import io.streamlift.client.core.Transport;
+import io.streamlift.feed.core.Driver;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.EventBlock;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -49,6 +51,7 @@ public final class SimClient {
     private final String name;
     private final Network.Endpoint endpoint;
     private final Clock clock;
+    private final SimProcess process;
     private final SimProcess.Loop loop;
     private final ClientCore core;
     private final int timeoutMillis;
@@ -64,10 +67,10 @@ public final class SimClient {
         this.name = name;
         this.endpoint = cluster.network().add(name);
         this.clock = new Clock(world, dice);
-        this.loop = new SimProcess(world, dice.fork(), failure -> {
-                    throw failure;
-                })
-                .newLoop();
+        this.process = new SimProcess(world, dice.fork(), failure -> {
+            throw failure;
+        });
+        this.loop = process.newLoop();
         this.timeoutMillis = patient ? TIMEOUTS_MILLIS.getLast() : dice.pick(TIMEOUTS_MILLIS);
         List<String> seeds = cluster.nodes().stream().map(SimNode::name).toList();
         this.core = new ClientCore(new Sockets(), seeds, patient || dice.chance(0.7) ? 1_000 : 2, dice.anyLong());
@@ -229,6 +232,19 @@ public final class SimClient {
     @Override
     public String toString() {
         return name;
+    }
+
+    /** For a collector or a worker, whose calls no history sees. */
+    Driver driver(long seed) {
+        return new Driver(core, this::nowMillis, new SplittableRandom(seed));
+    }
+
+    SimProcess process() {
+        return process;
+    }
+
+    void close() {
+        execute(core::close);
     }
 
     List<SimTail> tails() {

@@ -11,6 +11,7 @@ import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Selection;
@@ -390,6 +391,8 @@ public final class SimStream {
         changed.nodes().stream().mapToObj(cluster::machineOf).forEach(holders::add);
         if (existed) {
             history.keeping().recorded(changed.retention());
+        } else if (FeedSetting.owns(name)) {
+            history.keeping().restoredWith(changed.retention());
         } else {
             history.keeping().created(changed.retention());
         }

@@ -6,6 +6,7 @@ import io.streamlift.node.peer.PeerFrame;
 import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.WaveSpec;
@@ -24,11 +25,13 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,11 +55,13 @@ public final class SimulatedCluster {
     private final Dice dice;
     private final Map<String, SimNode> nodes = new LinkedHashMap<>();
     private final Map<StreamName, SimStream> streams = new LinkedHashMap<>();
+    private final Map<StreamName, SimStream> feedStreams = new LinkedHashMap<>();
     private final List<SimClient> clients = new ArrayList<>();
     private final Map<String, Long> counters = new TreeMap<>();
     private final LongForms longForms = new LongForms();
     private final List<BiConsumer<SimNode, StreamMessage>> eavesdroppers = new ArrayList<>();
     private @Nullable SimClient patientClient;
+    private @Nullable SimFeed feed;
     private int heals;
     private boolean cachesAreFull;
     private boolean relaysRegistryTraffic;
@@ -71,6 +76,7 @@ public final class SimulatedCluster {
         this.durability = new Durability(this);
         onSentTo(durability::sent);
         onSentTo((_, message) -> otherCopies.sent(message));
+        onSentTo((_, message) -> feed().ifPresent(present -> present.sent(message)));
         world.every(PATROL_PERIOD, this::patrol);
     }
 
@@ -187,11 +193,30 @@ public final class SimulatedCluster {
     }
 
     public SimStream stream(StreamName name) {
-        return streams.computeIfAbsent(name, _ -> new SimStream(this, name));
+        return (FeedSetting.owns(name) ? feedStreams : streams).computeIfAbsent(name, _ -> new SimStream(this, name));
     }
 
+    /** Those of applications. */
     public List<SimStream> streams() {
         return List.copyOf(streams.values());
+    }
+
+    /** The partitions and leases of every feed that there has been. Their events are in no history. */
+    List<SimStream> feedStreams() {
+        return List.copyOf(feedStreams.values());
+    }
+
+    List<SimStream> allStreams() {
+        return Stream.concat(streams.values().stream(), feedStreams.values().stream())
+                .toList();
+    }
+
+    Optional<SimFeed> feed() {
+        return Optional.ofNullable(feed);
+    }
+
+    void setFeed(@Nullable SimFeed present) {
+        feed = present;
     }
 
     /** Creates an empty stream, under a name that makes that node its home. */
