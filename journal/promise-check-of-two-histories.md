@@ -36,6 +36,7 @@ Each line ran once, on five cores of a machine whose load average was 60 to 260.
 | 6a8fa33f | A vouch at version 3 and then a finalize under load; gRPC's rights for five kinds of token, and a revocation | No wrong answer. HTTP took up to 4 s on shared cores. |
 | 7d90c354, full load | 10 of 18, since the cores were then needed for the build's tests | 12, 34 and 57 failed. So did 15, 24, 35 and 104, but only by requests that were under way when the run was killed, and so were never recorded. |
 | 6a8fa33f, full load | 11, among them a true vouch among faults, the floods, a recovery, an abandoned restore | 21, 26, 41, 132 and 150 to 153 held where exercised. 12 and 34 failed at the cluster's start, while another cluster ran, and 57 on a node that was cut off. |
+| cbe98a0a, full load | A true vouch, a false one with repair, and a power cut that kills a node | Only 12 and 34 failed: at the start, and for three questions about retention that a restarted node refused after 10.35 s or more. |
 
 ## Finds
 
