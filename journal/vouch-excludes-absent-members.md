@@ -51,3 +51,10 @@ Twelve runs hold, in 0.3 to 10 million states, and nine weakenings fail. Four of
 **Two leads beside it.** `RetiredDisks.witnessedPosition` left out testimony that came after a start, so a recovery was told 0 where a witness had said 500. And a stream that served through a relay counted as waiting, so heartbeats now name the relayed peers. Both tests failed first.
 
 **Tests.** `FalseVouchTest`, `VouchTest`, `ExclusionsTest`, `SavedCopiesTest` on real processes, the drill `FalseVouch` in the random seeds, and five planted bugs.
+
+## Two seeds in ten thousand
+
+Both showed only once the feed had changed the simulator's mix.
+
+- **A deleted stream stayed closed.** An exclusion broke off on a stream that was deleted for good. Its members asked for a new epoch by a change to the same retention, which the registry refuses for such a stream. So they asked ten times a second for ever, and the excluded copies were never freed. The model has no deletion for good, and lets any epoch end. The registry now does too.
+- **A node was called proven while a replica waited.** At factor 4 or 5 an exclusion makes even a proven replica wait for the others that stay. The sweep assumed that only a comparison does that, and did not look. Each such wait now counts as an unproven replica until a sweep has begun after it.

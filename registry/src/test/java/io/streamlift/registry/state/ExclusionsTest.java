@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Rank;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.Exclusion;
@@ -48,6 +49,20 @@ class ExclusionsTest {
         scene.start(scene.node(2));
 
         assertThat(scene.change(1, change).getFirst().epoch()).isEqualTo(oldEpoch);
+    }
+
+    @Test
+    void aStreamThatIsDeletedForGoodCanStillBeGivenANewEpoch() {
+        Retention deleted = new Retention(0, Retention.UNLIMITED, Retention.UNLIMITED, true);
+        Retention revived = new Retention(0, Retention.UNLIMITED, Retention.UNLIMITED, false);
+        scene.change(1, new RecordChange.Retain(STREAM, oldEpoch, deleted));
+        scene.change(1, new RecordChange.Retain(STREAM, oldEpoch + 1, revived));
+
+        var record = scene.change(1, new RecordChange.Retain(STREAM, oldEpoch + 1, deleted))
+                .getFirst();
+
+        assertThat(record.epoch()).isEqualTo(oldEpoch + 2);
+        assertThat(record.retention()).isEqualTo(deleted);
     }
 
     @Test

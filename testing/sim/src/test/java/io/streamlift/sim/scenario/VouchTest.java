@@ -201,6 +201,7 @@ class VouchTest {
         var _ = cluster.vouching().vouch();
         cluster.runFor(ofSeconds(2));
 
+        assertThat(cluster.registry().status().nodes().get(a.id() - 1).proven()).isFalse();
         assertThat(stream.tryReadAll()).isEmpty();
         assertThat(stream.quorum()).containsExactlyInAnyOrder("a", "b", "c");
         cluster.healAndVerify();
