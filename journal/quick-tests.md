@@ -50,7 +50,8 @@ So processor time, and not the number of slots, bounds a run.
 
 A method is split off by JUnit's filter on names, and the class's own job runs all that is not listed, so a stale list loses no test. The run also fails if some class reported no test.
 
-A whole run with this queue has not been timed yet. Most busy cores in `testing/slow-classes.txt`, and the seconds of its methods, are estimates until one has replaced them.
+The first whole run with this queue took 1,661 s on 26 cores, of which the build took 123 s. Other work crowded its last ten minutes. One test failed then, because a client refused some of a preload of 1,500 appends unsent. Every preload now waits for room.
+Most busy cores in `testing/slow-classes.txt`, and the seconds of its methods, are still estimates. That run's own were not taken over, since a crowded test seems to need fewer cores than it does.
 
 **`--fast`, measured** once each without the build, on a machine whose other work ran on the same cores at a lower priority.
 
