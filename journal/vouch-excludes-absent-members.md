@@ -22,7 +22,7 @@ Within that design, three things had to be known somewhere.
 No file of a node changes its format.
 
 **What the model found.** The first version had the members that stay promise the lowest closed ballot, as a conditional deletion does. `stream.pml` failed after 2.2 million states. The absent member, which was alive, won a higher closed ballot and committed its mark with B. The exclusion then went through, B came back on an older disk, and the mark was gone, with whatever it had committed. So the promise is now above every ballot of the epoch (`Ballot.finalOf`). That also made a second rule needless, by which each member had to go on waiting for the absent ones.
-Ten runs hold, in 0.3 to 10 million states, and eight weakenings fail. Four of the ten needed fewer candidates to fit in 4.5 GiB.
+Twelve runs hold, in 0.3 to 10 million states, and nine weakenings fail. Four of the twelve needed fewer candidates to fit in 4.5 GiB.
 
 **What the simulator found.**
 
@@ -31,6 +31,10 @@ Ten runs hold, in 0.3 to 10 million states, and eight weakenings fail. Four of t
 - `SimRegistry.foundAtVersion` did nothing, because the constructor's first tick had founded the cluster already.
 
 **What a check on real processes found.** `node safe-to-restart --allow-unreplicated` said yes for one of the two members that stayed, since it took the stream for one at factor 2. It now goes by the owed factor. `node retire` of the excluded node did not say that its disk might matter, and a node that could not write its files logged 556 KB in 90 s.
+
+**What the fault run found.** A vouched node never became proven. It shared streams at factor 2 with the dead node, which can exclude nobody, and the comparison stayed owed for as long as any record listed both. It is now not owed for a quorum of two, or by a sync node.
+
+**Measured.** Three nodes held 20,000 streams at factor 3, on three cores of a machine with a load of 140. In one run, the first read after the vouch took 0.64 s and the next four 50 to 80 ms each. Repair excluded the dead node from all the rest in under 11 s, and they had three members again within 15 s of its return.
 
 **When idle streams exclude.** Doing it at the vouch would make a node that is only slow to start copy everything afresh, and would lose events in streams that nobody had touched. Waiting for the grace period leaves the survivors unproven for as long as an operator has set that, and the fault run sets an hour. So they wait 30 s, and a stream that is used excludes at once.
 

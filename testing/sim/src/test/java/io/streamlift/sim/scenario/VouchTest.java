@@ -142,6 +142,24 @@ class VouchTest {
         assertThat(c.savedCopies().count()).isZero();
     }
 
+    /** Neither can exclude the dead node, and neither can go on without it when it is back. */
+    @Test
+    void aStreamAtFactorTwoOrOneThatWasBeingCopiedFromTheDeadNodeKeepsNoNodeUnproven() {
+        stream.moveAndAwaitSettled("b", "c");
+        SimStream sole = cluster.createStreamOn("c");
+        sole.appendAndAwaitAck(Move.TOO_LONG_TO_SKIP_SYNC);
+        new Move(cluster, sole, "b").runTo(Move.Step.SYNC);
+        cutThePower();
+        cluster.runFor(ofSeconds(10));
+
+        var _ = cluster.vouching().vouch();
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(cluster.registry().status().nodes().get(b.id() - 1).proven()).isTrue();
+        assertThat(cluster.registry().status().waiting()).isEqualTo(2);
+        cluster.healAndVerify();
+    }
+
     @Test
     void itOutlastsACleanRestartBeforeTheStreamIsUsed() {
         replicateAndRest();
@@ -158,7 +176,7 @@ class VouchTest {
         cluster.statuses().requireServingWithout(c, ofSeconds(3));
     }
 
-    /** The last event is on c, d and e. Of the three that stay, a and b would be a majority without it. */
+    /** The last event is on c, d and e. Of the three that stay, a and b are proven, and would be a majority without it. */
     @Test
     void atFactorFiveTheFirstLeaderNeedsEveryMemberThatStays() {
         SimNode d = cluster.node("d");
@@ -166,10 +184,12 @@ class VouchTest {
         cluster.startAll();
         stream.moveAndAwaitSettled("a", "b", "c", "d", "e");
         cluster.runFor(ofSeconds(3));
-        List.of(a, b).forEach(SimNode::crash);
+        cluster.isolate("a");
+        cluster.isolate("b");
         stream.appendAndAwaitAck("on three");
         List.of(c, d, e).forEach(SimNode::crash);
-        List.of(a, b, c).forEach(SimNode::start);
+        cluster.network().heal();
+        c.start();
         cluster.runFor(ofSeconds(10));
         int epoch = stream.record().epoch();
         cluster.registry().onChange((_, record) -> {
