@@ -25,11 +25,18 @@ The choice was streams of notices, with one number on each replica. A Spin model
 - **A salvaged copy begins at zero.** Carrying the position in `CopyNotes` would save one stream's repeats after a disaster, and was not worth a change of format.
 - **Every node waits for the collector's lease**, and not only the members of partition 0. It costs each node one read every two seconds.
 
-With the first and the last notice of a recovery handled so, lowering the position to the cut seems to be redundant for a member's copy: its notice begins at the cut anyway. The rule stays, since the model needs it, but it has no planted bug.
+With recoveries handled so, lowering the position to the cut seems to be redundant for a member's copy: its notice begins at the cut anyway. The rule stays, since the model needs it, but it has no planted bug.
 
 ## What was checked
 
-RESULTS
+What exists is the rule on nodes, the registry's setting, the collector, groups for Java and the command line, the rights, and backups that leave the feed out. All figures are from a shared machine under heavy load.
+
+- **Seeds.** Of seeds 1 to 400, 206 enabled a feed, and 21 of those had one whose own streams lost events, which excuses it. The first run failed in eight seeds, all for one reason: nobody tells a node that a recovery has chosen its copy, so the group heard of it only when a client came. My first fix covered only salvaged copies, since I took repair to wake every survivor. Seed 398 has a survivor that no repair woke. Now any copy that a recovery reads or fills owes a notice until it has learnt the outcome.
+- **The check is not quite after every step.** The simulator checks each announced position that shows in a notice, a copy or a confirmation, and those in the stored states after a storm.
+- **A cluster with no feed is unchanged.** The eleven of seeds 1 to 20 that have no feed gave the same fingerprints as before.
+- **Planted bugs.** Twelve of 13 break the check of P10. The copy that inherits nothing only causes repeats, which a scenario counts. Two survived at first. A crash had made the owner announce a parked stream again, so that scenario now pauses the node. And a follower's own notice had made the leader's answer to a nudge unnecessary, at the price of a repeat, so a follower now only nudges.
+- **Real processes.** `FeedGroupTest` kills a node and a worker in a wave, and tries the commands, a backup and tokens.
+- **Speed has not been measured**, nor has the cost of the reads in a wave. The guide's times follow from the timers. In the simulator an event arrives within half a second.
 
 ## What is next
 

@@ -15,9 +15,14 @@ import io.streamlift.protocol.wire.WireWriter;
  * @param recoveryEpoch that of the last forced recovery that was announced
  * @param firstKept as in a {@link Notice}
  * @param position in the history that the replica's record goes on with
+ * @param awaitsRecovery whether a forced recovery may choose this copy. Nobody tells its node of that, so this is a debt too
  */
-public record Announced(long feed, int recoveryEpoch, long firstKept, long position) {
+public record Announced(long feed, int recoveryEpoch, long firstKept, long position, boolean awaitsRecovery) {
     public static final Announced NONE = new Announced(0, 0, 0, 0);
+
+    public Announced(long feed, int recoveryEpoch, long firstKept, long position) {
+        this(feed, recoveryEpoch, firstKept, position, false);
+    }
 
     /**
      * What the replica has stored for that feed, or else what it would begin with. A log that has no value was written before the feed
@@ -38,7 +43,8 @@ public record Announced(long feed, int recoveryEpoch, long firstKept, long posit
     }
 
     public static Announced read(WireReader in) {
-        Announced read = new Announced(in.varlong(), in.varint(), in.varlong(), in.fixed64());
+        boolean awaitsRecovery = in.bool();
+        Announced read = new Announced(in.varlong(), in.varint(), in.varlong(), in.fixed64(), awaitsRecovery);
         if (read.position < 0) {
             throw new MalformedException("a negative position is announced");
         }
@@ -47,6 +53,7 @@ public record Announced(long feed, int recoveryEpoch, long firstKept, long posit
 
     /** The position comes last, at a fixed width, so that {@link StateSplicer} can replace it. */
     public void write(WireWriter out) {
+        out.bool(awaitsRecovery);
         out.varint(feed);
         out.varint(recoveryEpoch);
         out.varint(firstKept);
@@ -59,12 +66,17 @@ public record Announced(long feed, int recoveryEpoch, long firstKept, long posit
 
     /** Whether the record's truncation, deletion and recovery have all been announced. */
     public boolean covers(StreamRecord record) {
-        return firstKept >= Notice.firstKeptOf(record)
+        return !awaitsRecovery
+                && firstKept >= Notice.firstKeptOf(record)
                 && recoveryEpoch >= record.recovery().epoch();
     }
 
     public Announced at(long newPosition) {
-        return new Announced(feed, recoveryEpoch, firstKept, newPosition);
+        return new Announced(feed, recoveryEpoch, firstKept, newPosition, awaitsRecovery);
+    }
+
+    public Announced awaitingRecovery(boolean awaits) {
+        return new Announced(feed, recoveryEpoch, firstKept, position, awaits);
     }
 
     /** The higher of each number. Both must be of one feed and one history. */
@@ -73,7 +85,8 @@ public record Announced(long feed, int recoveryEpoch, long firstKept, long posit
                 feed,
                 Math.max(recoveryEpoch, other.recoveryEpoch),
                 Math.max(firstKept, other.firstKept),
-                Math.max(position, other.position));
+                Math.max(position, other.position),
+                awaitsRecovery);
     }
 
     /** A forced recovery gives the positions from its cut on to other events, which are yet to be announced. */

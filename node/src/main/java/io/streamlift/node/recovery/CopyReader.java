@@ -33,6 +33,9 @@ public final class CopyReader {
         reading++;
         shard.cache.with(request.stream(), replica -> {
             ReplicaState state = replica.state();
+            if (state.record().lists(shard.self())) {
+                shard.replicas.awaitRecovery(replica);
+            }
             StreamLog log = state.log();
             long viewVersion = shard.membership.view().version();
             int epoch = state.copyEpoch();

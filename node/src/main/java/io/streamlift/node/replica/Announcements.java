@@ -8,7 +8,6 @@ import io.streamlift.node.outbox.Membership;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.feed.Notice;
-import io.streamlift.protocol.stream.StreamName;
 import org.jspecify.annotations.Nullable;
 
 /** Decides how a replica's {@link Announced} begins and rises (P10). {@link Replicas} journals what it says. */
@@ -47,12 +46,12 @@ final class Announcements {
         return announced.covers(record) ? null : announced;
     }
 
-    /** What a salvaged copy begins with, even if it is to have no event; or null. */
+    /** What a copy that a recovery reads or fills must have, so that its sweep asks the registry for the outcome; or null. */
     @Nullable
-    Announced forSalvage(StreamName stream) {
-        return membership.feed().announces(stream)
-                ? new Announced(membership.feed().id(), 0, 0, 0)
-                : null;
+    Announced forRecovery(ReplicaState state) {
+        FeedSetting feed = membership.feed();
+        Announced awaiting = Announced.of(state, feed.id()).awaitingRecovery(true);
+        return feed.announces(state.stream()) && !awaiting.equals(state.announced()) ? awaiting : null;
     }
 
     /** What a node inherits with the slice. Live appends carry nothing, and so stay in flights. */
@@ -76,6 +75,9 @@ final class Announcements {
             return announced;
         }
         long position = Math.min(notice.toExclusive(), state.log().last().position());
-        return announced.max(new Announced(announced.feed(), notice.recoveryEpoch(), notice.firstKept(), position));
+        return announced
+                .max(new Announced(announced.feed(), notice.recoveryEpoch(), notice.firstKept(), position))
+                .awaitingRecovery(
+                        announced.awaitsRecovery() && membership.view().needsRecovery(state.record()));
     }
 }
