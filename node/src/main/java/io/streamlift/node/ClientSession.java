@@ -133,6 +133,8 @@ public final class ClientSession {
                         id, Objects.requireNonNull(node.get()).agent().heldEventsOf(owner)));
             case Request.AskWiped ask ->
                 caller.send(Objects.requireNonNull(node.get()).agent().answer(ask));
+            case Request.AskVersion(long id) ->
+                caller.send(new Response.Version(id, context.membership.clusterVersion()));
             case Request.Collect collect ->
                 FeedCollection.answer(Objects.requireNonNull(node.get()).shards(), collect, caller::send);
             case Request.Deadline _ -> caller.send(new Response.Clock(clockMillis));

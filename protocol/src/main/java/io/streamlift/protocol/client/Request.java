@@ -298,6 +298,9 @@ public sealed interface Request {
      */
     record AskWiped(long id, long maxAgeMillis) implements Request {}
 
+    /** Asks this very node which cluster version it has heard of. Answered at once by {@code Version}. */
+    record AskVersion(long id) implements Request {}
+
     /**
      * The feed's collector asks this very node for its notices. Answered by {@code Collected}.
      *

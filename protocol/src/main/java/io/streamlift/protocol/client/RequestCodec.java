@@ -45,6 +45,7 @@ final class RequestCodec {
     private static final int MARKED = 62;
 
     private static final int ASK_WIPED = 63;
+    private static final int ASK_VERSION = 64;
     private static final int COLLECT = 70;
 
     private static final int INSIST = 1;
@@ -147,6 +148,8 @@ final class RequestCodec {
         } else if (request instanceof Request.AskWiped ask) {
             writeHead(ASK_WIPED, ask, out);
             out.varint(ask.maxAgeMillis());
+        } else if (request instanceof Request.AskVersion ask) {
+            writeHead(ASK_VERSION, ask, out);
         } else if (request instanceof Request.Collect collect) {
             writeHead(COLLECT, collect, out);
             out.varint(collect.feed());
@@ -204,6 +207,7 @@ final class RequestCodec {
             case READ_HELD_EVENTS -> new Request.ReadHeldEvents(id, in.varint());
             case SYNC_TOKENS -> new Request.SyncTokens(id, in.varint(), in.varlong(), in.varint());
             case ASK_WIPED -> new Request.AskWiped(id, in.varlong());
+            case ASK_VERSION -> new Request.AskVersion(id);
             case COLLECT -> new Request.Collect(id, in.varlong(), in.list(Notice::read));
             case PING -> new Request.Ping(id);
             case DEADLINE -> new Request.Deadline(in.varlong());
