@@ -66,7 +66,7 @@ public final class FeedSource {
     void settle(ReplicaState sealed, Runnable done) {
         StreamName stream = sealed.stream();
         boolean collecting = collectedMillis > shard.nowMillis() - COLLECTOR_GONE_MILLIS;
-        if (collecting && shard.membership.view().needsRecovery(sealed.record())) {
+        if (collecting && sealed.announced().awaitsRecovery()) {
             shard.records.refresh(stream);
         }
         boolean wanted = !isCurrent(sealed.announced().feed()) || (collecting && canBeLed(sealed.record()));

@@ -33,7 +33,7 @@ public final class CopyReader {
         reading++;
         shard.cache.with(request.stream(), replica -> {
             ReplicaState state = replica.state();
-            if (state.record().lists(shard.self())) {
+            if (state.hasLeft() || state.record().lists(shard.self())) {
                 shard.replicas.awaitRecovery(replica);
             }
             StreamLog log = state.log();

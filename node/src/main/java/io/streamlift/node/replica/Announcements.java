@@ -23,7 +23,7 @@ final class Announcements {
     Announced beforeWriting(ReplicaState state, LogSlice slice, Announced inherited) {
         FeedSetting feed = membership.feed();
         if (!feed.announces(state.stream())) {
-            return null;
+            return state.announced().exists() ? Announced.NONE : null;
         }
         long end = slice.end().position();
         Announced announced = Announced.of(state, feed.id());

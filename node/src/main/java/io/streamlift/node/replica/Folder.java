@@ -2,6 +2,7 @@ package io.streamlift.node.replica;
 
 import static io.streamlift.protocol.Invariants.check;
 
+import io.streamlift.node.log.Announced;
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.Group;
 import io.streamlift.node.log.Growth;
@@ -162,9 +163,10 @@ public final class Folder {
         rows.set(row, Column.LAST_BATCH, replica.lastBatch);
         rows.set(row, Column.OPEN_SLOT, Rows.NOT_OPEN);
         rows.set(row, Column.USED_AT_MILLIS, replica.usedAtMillis);
-        boolean announces = state.announced().exists()
-                && state.announced().feed() == shard.membership.feed().id();
-        rows.announced.set(row, announces ? state.announced().position() : OptionalColumn.ABSENT);
+        Announced announced = state.announced();
+        long position =
+                announced.feed() == shard.membership.feed().id() ? announced.position() : OptionalColumn.OUTDATED;
+        rows.announced.set(row, announced.exists() ? position : OptionalColumn.ABSENT);
         shard.sealer.folded(replica, row);
         shard.cache.accountRowIds(0, idBytesOf(kept));
         shard.stats.count(Stat.REPLICAS_FOLDED);

@@ -90,7 +90,7 @@ public final class Rows {
     public boolean hasRoomFor(int row, EventBlock events) {
         return events.sizeBytes() <= MAX_APPEND_BYTES
                 && !events.hasMarks()
-                && (!shard.membership.feed().isOn() || events.count() == 0 || hasAnnounced(row))
+                && (events.count() == 0 || fitsTheFeed(row))
                 && table.get(row, Column.UNSEALED_BYTES) < Sealer.LARGE_BYTES;
     }
 
@@ -140,13 +140,18 @@ public final class Rows {
         }
     }
 
-    /** For a change of the feed. What the rows' states have stays, under the id of the old one. */
+    /** For a change of the feed. What the rows' states have stays, under the id of the old one, until their next write or sweep. */
     public void forgetAnnounced() {
-        table.announced.clear();
+        table.announced.outdateAll();
     }
 
     private boolean hasAnnounced(int row) {
-        return table.announced.get(row) != OptionalColumn.ABSENT;
+        return table.announced.get(row) >= 0;
+    }
+
+    /** Whether a write needs neither to begin an announced position nor to drop one. */
+    private boolean fitsTheFeed(int row) {
+        return shard.membership.feed().isOn() ? hasAnnounced(row) : table.announced.get(row) == OptionalColumn.ABSENT;
     }
 
     public void markInSync(int row) {

@@ -3,11 +3,15 @@ package io.streamlift.node.row;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A number that some rows have. It takes no memory until one does. */
 public final class OptionalColumn {
     public static final long ABSENT = -1;
+
+    /** The row's state has a value that no longer counts. */
+    public static final long OUTDATED = -2;
 
     private static final int PAGE_ROWS = 256;
 
@@ -36,9 +40,10 @@ public final class OptionalColumn {
         page[row % PAGE_ROWS] = value;
     }
 
-    public void clear() {
-        pages.clear();
-        sizeBytes = 0;
+    public void outdateAll() {
+        pages.stream()
+                .filter(Objects::nonNull)
+                .forEach(page -> Arrays.setAll(page, i -> page[i] == ABSENT ? ABSENT : OUTDATED));
     }
 
     long sizeBytes() {

@@ -113,7 +113,9 @@ public final class RowTable {
 
     /** The seal of that state with the growth, unless it must be decoded for that. */
     public @Nullable Seal splice(int row, StreamName stream, Growth growth, StateSplicer splicer) {
-        return splicer.seal(stream, group(row), states.bytesOf(cells.get(row, STATE)), stateOf(row), growth);
+        return announced.get(row) == OptionalColumn.OUTDATED
+                ? null
+                : splicer.seal(stream, group(row), states.bytesOf(cells.get(row, STATE)), stateOf(row), growth);
     }
 
     /** Takes away what has been added to the row. The caller must then replace its state, or remove it. */
@@ -126,7 +128,7 @@ public final class RowTable {
                 get(row, Column.COMMITTED),
                 get(row, Column.IN_SYNC) != 0,
                 get(row, Column.VERSION),
-                announced.get(row) == OptionalColumn.ABSENT ? Growth.NOT_ANNOUNCED : announced.get(row));
+                announced.get(row) < 0 ? Growth.NOT_ANNOUNCED : announced.get(row));
     }
 
     /** Gives the row a state that has all that was {@linkplain #takeGrowth taken} from it. */

@@ -1,7 +1,6 @@
 package io.streamlift.protocol.feed;
 
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
@@ -49,11 +48,7 @@ public record FeedSetting(long id, int partitions) {
     }
 
     public static FeedSetting read(WireReader in) {
-        FeedSetting setting = new FeedSetting(in.varlong(), in.varint());
-        if (setting.partitions > MAX_PARTITIONS) {
-            throw new MalformedException("a feed of " + setting.partitions + " partitions");
-        }
-        return setting;
+        return new FeedSetting(in.varlong(), in.varint());
     }
 
     public void write(WireWriter out) {

@@ -4,7 +4,6 @@ import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 
@@ -56,10 +55,7 @@ public record Notice(
         long cut = (flags & HAS_CUT) == 0 ? NO_CUT : in.varlong();
         long firstKept = in.varlong();
         long from = in.varlong();
-        long toExclusive = from + in.varlong();
-        if (toExclusive < 0) {
-            throw new MalformedException("a notice beyond the last position");
-        }
+        long toExclusive = in.varlong();
         return new Notice(stream, recoveryEpoch, cut, firstKept, (flags & TRUNCATES) != 0, from, toExclusive);
     }
 
@@ -72,7 +68,7 @@ public record Notice(
         }
         out.varint(firstKept);
         out.varint(from);
-        out.varint(toExclusive - from);
+        out.varint(toExclusive);
     }
 
     public boolean recovers() {

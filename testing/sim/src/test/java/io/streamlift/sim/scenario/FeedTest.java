@@ -242,6 +242,19 @@ class FeedTest {
     }
 
     @Test
+    void aRowKeepsNoDebtToAFeedThatHasEnded() {
+        SimFeed old = start();
+        for (int i = 0; i < 3; i++) {
+            stream.appendAndAwaitAck("event");
+            cluster.runFor(ofSeconds(1));
+        }
+
+        old.disable();
+
+        start().requireNoDebt();
+    }
+
+    @Test
     void workersComeToShareThePartitionsAndTakeOverThoseOfADeadOne() {
         SimFeed feed = start(7, ofDays(1));
         feed.addWorker();
