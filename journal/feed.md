@@ -31,7 +31,7 @@ With recoveries handled so, lowering the position to the cut seems to be redunda
 
 What exists is the rule on nodes, the registry's setting, the collector, groups for Java and the command line, the rights, and backups that leave the feed out. All figures are from a shared machine under heavy load.
 
-- **Seeds.** Of seeds 1 to 400, 206 enabled a feed, and 21 of those had one whose own streams lost events, which excuses it. The first run failed in eight seeds, all for one reason: nobody tells a node that a recovery has chosen its copy, so the group heard of it only when a client came. My first fix covered only salvaged copies, since I took repair to wake every survivor. Seed 398 has a survivor that no repair woke. Now any copy that a recovery reads or fills owes a notice until it has learnt the outcome. Some 3,000 further seeds showed two more faults. A recovery can also choose a copy that has left. And a row that was sealed after its feed had ended kept a debt to that feed, which no sweep saw.
+- **Seeds.** Of seeds 1 to 400, 206 enabled a feed, and 21 of those had one whose own streams lost events, which excuses it. The first run failed in eight seeds, all for one reason: nobody tells a node that a recovery has chosen its copy, so the group heard of it only when a client came. My first fix covered only salvaged copies, since I took repair to wake every survivor. Seed 398 has a survivor that no repair woke. Now any copy that a recovery reads or fills owes a notice until it has learnt the outcome. Some 3,000 further seeds showed three more faults. A stream with no events lost the news of its recovery in a move, since marks alone began no debt. A recovery can also choose a copy that has left. And a row that was sealed after its feed had ended kept a debt to that feed, which no sweep saw.
 - **The codec's round trip** failed on random notices, since a range was written as a length.
 - **The check is not quite after every step.** The simulator checks each announced position that shows in a notice, a copy or a confirmation, and those in the stored states after a storm.
 - **A cluster with no feed is unchanged.** The eleven of seeds 1 to 20 that have no feed gave the same fingerprints as before.

@@ -18,7 +18,7 @@ final class Announcements {
         this.membership = membership;
     }
 
-    /** What must be journalled together with the slice, and before it; or null. A ballot's mark alone begins nothing. */
+    /** What must be journalled together with the slice, and before it; or null. A ballot's mark alone begins nothing, unless the record has news. */
     @Nullable
     Announced beforeWriting(ReplicaState state, LogSlice slice, Announced inherited) {
         FeedSetting feed = membership.feed();
@@ -29,7 +29,7 @@ final class Announcements {
         Announced announced = Announced.of(state, feed.id());
         if (inherited.feed() == feed.id()) {
             announced = announced.max(inherited.at(Math.min(inherited.position(), end)));
-        } else if (end == slice.after().position()) {
+        } else if (end == slice.after().position() && announced.covers(state.record())) {
             return null;
         }
         return announced.equals(state.announced()) ? null : announced;

@@ -255,6 +255,23 @@ class FeedTest {
     }
 
     @Test
+    void theMoveOfAStreamWithNoEventsCarriesTheNewsOfItsRecovery() {
+        SimFeed feed = start();
+        cluster.node("a").crash();
+        cluster.node("a").retire();
+        cluster.healAndVerify();
+        feed.collectors().forEach(FeedProcess::pause);
+
+        stream.salvageOnto("b");
+        stream.confirmReset();
+        stream.moveAndAwaitSettled("c");
+        feed.collectors().forEach(FeedProcess::resume);
+
+        feed.requireNoDebt();
+        assertThat(items).anyMatch(FeedItem.Recovered.class::isInstance);
+    }
+
+    @Test
     void workersComeToShareThePartitionsAndTakeOverThoseOfADeadOne() {
         SimFeed feed = start(7, ofDays(1));
         feed.addWorker();
