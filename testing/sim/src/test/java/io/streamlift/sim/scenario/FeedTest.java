@@ -242,6 +242,36 @@ class FeedTest {
     }
 
     @Test
+    void aRowKeepsNoDebtToAFeedThatHasEnded() {
+        SimFeed old = start();
+        for (int i = 0; i < 3; i++) {
+            stream.appendAndAwaitAck("event");
+            cluster.runFor(ofSeconds(1));
+        }
+
+        old.disable();
+
+        start().requireNoDebt();
+    }
+
+    @Test
+    void theMoveOfAStreamWithNoEventsCarriesTheNewsOfItsRecovery() {
+        SimFeed feed = start();
+        cluster.node("a").crash();
+        cluster.node("a").retire();
+        cluster.healAndVerify();
+        feed.collectors().forEach(FeedProcess::pause);
+
+        stream.salvageOnto("b");
+        stream.confirmReset();
+        stream.moveAndAwaitSettled("c");
+        feed.collectors().forEach(FeedProcess::resume);
+
+        feed.requireNoDebt();
+        assertThat(items).anyMatch(FeedItem.Recovered.class::isInstance);
+    }
+
+    @Test
     void workersComeToShareThePartitionsAndTakeOverThoseOfADeadOne() {
         SimFeed feed = start(7, ofDays(1));
         feed.addWorker();
