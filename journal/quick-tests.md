@@ -77,3 +77,5 @@ Eleven classes ran with `--starved --load 150` on six cores, and 31 more with `-
 | `PowerCutTest` | The test starts six servers one after another while appends wait. That took 90 s, which is the appends' deadline. About 20 s of it, after the second node had begun to serve, are not explained. We suspected the listing from the command line, which took 2 s when timed. | It counts as 3.3 cores. |
 
 Nothing was done that would let the last four pass on one core, and no limit was changed. `CommandLineTest` (258 s) and `KubernetesTest` (241 s) passed within a minute of the guard of 300 s.
+
+On 32 nearly idle cores, `bin/test --fast` then took 89 s without its build, for 3,324 tests.
