@@ -44,8 +44,13 @@ What exists is the rule on nodes, the registry's setting, the collector, groups 
 1. Measure a group of everything in `hearthline.json` at scale 0.05 on a quiet machine. The targets are a second at p99 in the wave, a quarter more processor time at most, and 100,000 events a second for one worker that is catching up. If the reads are too dear, let rows serve them.
 2. Groups over HTTP, in which the node filters by the token's rights. Until then a worker can see all names.
 3. A group's lag as a metric, in seconds, and in the console. Today only `feed status` shows it, in batches.
-4. An indexer in `examples/` that erases one user's messages, a group in the fault runs, and P10 in the promise check.
-5. Ten thousand seeds, and a trial on real processes by someone who wrote none of this.
+4. An indexer in `examples/` that erases one user's messages, and a group in the fault runs.
+5. A longer trial on real processes, with recoveries and a group that falls behind.
 6. Keep waves from taking the feed's own streams below factor 3, and delete those streams after `disable`.
 7. Put the changes above into the model, which still has the plan's rules.
 8. Build the module for Java 17, as the client is.
+
+## A first trial by someone else
+
+The promise check's episode `feed_through_faults` kills and pauses a group's workers among faults and waves on real processes. Promise 156 held in 50,987 comparisons in one run of it, and its judge caught eight doctored records. It recovers no stream by force, and no group falls behind in it.
+By hand, the rights that the guide names, bad options, a backup, a restore and a second feed did what the guide says. One fault is open: `feed follow --limit 0` never ends, and nor does a negative limit.
