@@ -18,7 +18,7 @@ A subscription that is alone on its stream takes 6,516, which includes the part 
 
 **Fix.**
 
-- A call keeps three strings of its headers, and is charged 5 KiB. So that the calls still fit the ports' part of the heap, their limit falls by a fifth.
+- A call keeps three strings of its headers, and is charged 4 KiB.
 - An answer that waits is charged 512 bytes more. A call has one write in Netty at a time, and small messages that wait behind it leave together (`Outbox`).
 - A call keeps its place until nothing waits on its behalf, and the client gives up a read whose caller has gone.
 - New calls are turned away by how many evicted ones are still on the heap. The old test compared all calls with their own limit, which allowed far more when other budgets held the ports' memory.
@@ -36,6 +36,8 @@ The pacer now stands ahead of the codec, holds back its requests for input, and 
 Its second version counted only calls. On two cores of a crowded machine the bystander waited 22.7 s: a node that cannot open 4,000 calls a second never overdraws such an allowance. Calls now cost ten times the time that it took to open them, if that is more.
 
 The metric of open calls at first also counted those that had gone but still kept their place, and two older tests failed on it. It has its old meaning again.
+
+The charge of 5 KiB, which the table shows, left room for only 43,000 calls in 512 MiB. `ManyTailsTest` holds 50,000 there, as the last release did, and failed. The charge is now 4 KiB, and the limit is that release's again. A subscription takes 8% more than that, which at the limit is 3% of the heap.
 
 **Result.** Under the same flood, a bystander's append took under 0.05 s on each of three nodes of 256 MiB, and so it did with 60 connections at 512 MiB. No event loop waited for memory.
 

@@ -80,9 +80,9 @@ public final class HeapPlan {
         return ports.add(part(8, 20 * MIB, 128 * MIB), COPIES_OF_A_BODY);
     }
 
-    /** A call takes from 2.7 KB, if it is idle, to 5 KB for a subscription. See journal/bugs/unread-calls-fill-the-heap.md. */
+    /** A call takes from 2.6 KB, if it is idle, to 4.4 KB for a subscription. See journal/bugs/unread-calls-fill-the-heap.md. */
     public Budget grpcCalls(long most) {
-        return ports.add(part(12_500, 1, most), 5 << 10);
+        return ports.add(part(10_000, 1, most), 4 << 10);
     }
 
     /** A tail is charged half as much again as it takes. */
