@@ -32,6 +32,7 @@ import picocli.CommandLine.Option;
             StressTrials.OfResubscribe.class,
             StressTrials.OfCatchUp.class,
             StressTrials.OfLeaderLoss.class,
+            SlowNodeTrial.class,
             StormTrials.OfStorm.class,
             StormTrials.OfRepair.class,
             StormTrials.OfStampede.class,

@@ -1,7 +1,6 @@
 package io.streamlift.node.outbox;
 
 import io.streamlift.node.loop.Turn;
-import io.streamlift.node.pacing.NodeLoad;
 import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
@@ -10,7 +9,7 @@ import io.streamlift.node.stats.Stats;
  * Detects failure for each node, never for each stream. A peer is pinged only while the shard has dealings with it, and is
  * down from a broken connection or unanswered pings until the next pong. A pong proves both directions of the link.
  *
- * <p>A node that loses packets is seldom down for long. {@link PacketLossDetector} finds that out.
+ * <p>{@link PeerHealth} judges the peers that are not down.
  */
 final class FailureDetector {
     static final long PING_MILLIS = 150;
@@ -28,34 +27,22 @@ final class FailureDetector {
     /** What each pong keeps of the slowest answer before it. Half is forgotten in a second. */
     private static final double ANSWER_DECAY = 0.9;
 
-    /** How many other links are tried when one stalls, to learn which end is at fault. */
-    private static final int LINKS_TO_COMPARE = 3;
-
     private final PeerTable table;
     private final PeerOutbox outbox;
     private final Membership membership;
     private final Turn turn;
     private final Stats stats;
     private final int shard;
-    private final PacketLossDetector packetLoss;
     private long timeQuestion;
     private long returns;
 
-    FailureDetector(
-            PeerTable table,
-            PeerOutbox outbox,
-            Membership membership,
-            Turn turn,
-            Stats stats,
-            int shard,
-            NodeLoad load) {
+    FailureDetector(PeerTable table, PeerOutbox outbox, Membership membership, Turn turn, Stats stats, int shard) {
         this.table = table;
         this.outbox = outbox;
         this.membership = membership;
         this.turn = turn;
         this.stats = stats;
         this.shard = shard;
-        packetLoss = new PacketLossDetector(load, shard);
     }
 
     long returns() {
@@ -88,7 +75,6 @@ final class FailureDetector {
                 peer.stalls.unwatched();
             }
         }
-        judgeLinks();
     }
 
     void pong(int node, PeerMessage.Pong pong) {
@@ -153,13 +139,6 @@ final class FailureDetector {
             } else {
                 outbox.add(peer.pending, ping);
             }
-        }
-    }
-
-    private void judgeLinks() {
-        if (packetLoss.judge(table.all(), table.awakeMillis)) {
-            // Two followers of one leader have no dealings with each other.
-            table.others().filter(table::isListedUp).limit(LINKS_TO_COMPARE).forEach(peer -> table.watched(peer.id));
         }
     }
 }

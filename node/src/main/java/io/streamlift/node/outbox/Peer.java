@@ -17,6 +17,7 @@ final class Peer implements PacketLossDetector.Link {
     boolean everAnswered;
     boolean shunned;
     boolean full;
+    boolean demoted;
     boolean dropsEvents;
     boolean missedEvents;
     boolean reachesRegistry;

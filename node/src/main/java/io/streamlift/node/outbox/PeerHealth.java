@@ -6,19 +6,27 @@ import io.streamlift.node.peer.Sender;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.Fitness;
 
-/** What peers say of their load, links and disks in every frame, and so which of them should be given streams or events. */
+/**
+ * Gives one {@link Verdict} on each node, from what that says of its load and links in every frame, and from its pongs. It also
+ * knows whose disks have room for events.
+ */
 public final class PeerHealth {
+    /** How many other nodes are pinged when this one may be at fault, to learn whether it is. */
+    private static final int PEERS_TO_COMPARE = 3;
+
     private final Peers peers;
     private final PeerTable table;
     private final Membership membership;
     private final NodeLoad load;
+    private final PacketLossDetector packetLoss;
     private int fullPeers;
 
-    PeerHealth(Peers peers, PeerTable table, Membership membership, NodeLoad load) {
+    PeerHealth(Peers peers, PeerTable table, Membership membership, NodeLoad load, int shard) {
         this.peers = peers;
         this.table = table;
         this.membership = membership;
         this.load = load;
+        packetLoss = new PacketLossDetector(load, shard);
     }
 
     void heard(Peer peer, Sender sender) {
@@ -31,20 +39,49 @@ public final class PeerHealth {
         }
     }
 
-    /** Whether the node, which may be this one, should be given streams to lead. */
-    public boolean isFit(int node) {
-        return fitnessOf(node) == Fitness.FIT
-                && !isLossy(node)
-                && (node == membership.self() || peers.isSteady(node, FailureDetector.STEADY_MILLIS));
+    /** Judges this node by comparing it with its peers. They hear of the outcome in its frames. */
+    void tick() {
+        if (packetLoss.judge(table.all(), table.awakeMillis)) {
+            watchOthers();
+        }
     }
 
-    /**
-     * Whether the leader is slow or loses packets, and its streams would be better off with the other node. Either may be
-     * this one. A lossy node sees no peer as steady, and even a busy peer serves better than it does.
-     */
+    /** Two followers of one leader have no dealings with each other. */
+    private void watchOthers() {
+        table.others().filter(table::isListedUp).limit(PEERS_TO_COMPARE).forEach(peer -> table.watched(peer.id));
+    }
+
+    /** The node may be this one. Asking keeps it watched. */
+    Verdict verdictOn(int node) {
+        if (!peers.isAlive(node)) {
+            return Verdict.DOWN;
+        }
+        if (isLossy(node)) {
+            return Verdict.LOSSY;
+        }
+        if (isSlow(node)) {
+            return Verdict.SLOW;
+        }
+        if (isDemoted(node)) {
+            return Verdict.DEMOTED;
+        }
+        boolean steady = node == membership.self() || peers.isSteady(node, FailureDetector.STEADY_MILLIS);
+        return steady && fitnessOf(node) == Fitness.FIT ? Verdict.FIT : Verdict.BUSY;
+    }
+
+    /** Whether the node, which may be this one, should be given streams to lead. */
+    public boolean isFit(int node) {
+        return verdictOn(node) == Verdict.FIT;
+    }
+
+    /** Whether the leader's streams would be better off with the other node. Either may be this one. */
     public boolean shouldRelieve(int leader, int other) {
-        return (fitnessOf(leader) == Fitness.SLOW && isFit(other))
-                || (isLossy(leader) && !isLossy(other) && fitnessOf(other) != Fitness.SLOW && peers.isAlive(other));
+        return verdictOn(leader).yieldsTo(verdictOn(other));
+    }
+
+    /** Whether the node, which may be this one, is so much later than its peers that it leads only where no other member can. */
+    public boolean isDemoted(int node) {
+        return node != membership.self() && table.get(node).demoted;
     }
 
     /**

@@ -97,6 +97,15 @@ class TrialTest {
                         figures.has(fault + "_first_append_p99_ms") && figures.has(fault + "_first_delivery_p99_ms"));
     }
 
+    @Test
+    void appendsAreTimedBesideASlowNode() {
+        JsonNode figures = bench("slow-node --nodes 3 --streams 60 --tails 60 --rate 400 --seconds 2 --onset 1");
+        assertThat(figures.get("append_p99_calm_ms").asDouble()).isPositive();
+        assertThat(figures.get("append_p99_slowed_ms").asDouble())
+                .as("a third of the appends go to a node that is stopped for 8 ms at once")
+                .isGreaterThan(4);
+    }
+
     static JsonNode bench(String arguments) {
         Path dir = ServerLogs.watch(Files.newTemporaryFolder().toPath());
         StringWriter figures = new StringWriter();

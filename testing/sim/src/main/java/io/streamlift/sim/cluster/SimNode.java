@@ -173,6 +173,20 @@ public final class SimNode implements CopyHolder {
         }
     }
 
+    /** See {@link SimProcess#stutter}. It lasts until {@link #stopStuttering}, or the end of the process. */
+    public void stutter(Duration stop, double share) {
+        if (life != null) {
+            world.note(this, "is stopped " + Math.round(100 * share) + "% of the time, for " + stop.toMillis() + " ms");
+            life.process.stutter(stop, share);
+        }
+    }
+
+    public void stopStuttering() {
+        if (life != null) {
+            life.process.stopStuttering();
+        }
+    }
+
     public void resume() {
         if (life != null && life.process.isPaused()) {
             world.note(this, "resumes");

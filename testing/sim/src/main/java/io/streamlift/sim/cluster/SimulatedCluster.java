@@ -309,6 +309,7 @@ public final class SimulatedCluster {
         registry.answerLate(0);
         for (SimNode node : nodes()) {
             node.disk().recover();
+            node.stopStuttering();
             node.endpoint().to(registry.endpoint()).mend();
             registry.endpoint().to(node.endpoint()).mend();
         }

@@ -84,8 +84,10 @@ public final class Simulation {
         Indexer indexer = new Indexer(cluster, mix, seed);
         Maintenance maintenance = new Maintenance(cluster, mix, load, operator.spare());
         Vouches vouches = new Vouches(cluster, mix, load, seed);
+        SlowMachines slowMachines = new SlowMachines(cluster, mix, seed);
         load.preload();
         Runnable rageAndHeal = () -> {
+            slowMachines.beforeStorm();
             cluster.registry().answerLate(hardships.lateShare());
             operator.beginStorm();
             load.beginStorm();

@@ -1,5 +1,6 @@
 package io.streamlift.sim.world;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,10 @@ public final class SimProcess {
     private boolean alive = true;
     private boolean paused;
     private int slowdown = 1;
+    private boolean preempted;
+
+    /** Counts the calls that begin or end stuttering, so that an earlier one's timers do nothing. */
+    private int stutterings;
 
     /** {@code onEscape} is given any exception that escapes a task. */
     public SimProcess(World world, Dice dice, Consumer<RuntimeException> onEscape) {
@@ -55,6 +60,29 @@ public final class SimProcess {
         slowdown = times;
     }
 
+    /** From now on it is stopped for that share of the time, for about so long at once, as on a crowded host. */
+    public void stutter(Duration stop, double share) {
+        preempt(++stutterings, stop.toNanos(), share);
+    }
+
+    public void stopStuttering() {
+        stutterings++;
+        setPreempted(false);
+    }
+
+    private void preempt(int stuttering, long meanNanos, double share) {
+        if (alive && stuttering == stutterings) {
+            setPreempted(!preempted);
+            double nanos = preempted ? (double) meanNanos : (double) meanNanos * (1 - share) / share;
+            world.afterNanos((long) (nanos * dice.between(50, 150) / 100), () -> preempt(stuttering, meanNanos, share));
+        }
+    }
+
+    private void setPreempted(boolean isPreempted) {
+        preempted = isPreempted;
+        loops.forEach(Loop::wake);
+    }
+
     public List<Loop> loops() {
         return List.copyOf(loops);
     }
@@ -83,7 +111,7 @@ public final class SimProcess {
         }
 
         private void wake() {
-            if (!awake && !paused && !tasks.isEmpty()) {
+            if (!awake && !paused && !preempted && !tasks.isEmpty()) {
                 awake = true;
                 // Now and then a thread loses its core, which lets input pile up and other threads overtake it.
                 world.afterNanos(
@@ -93,7 +121,7 @@ public final class SimProcess {
         }
 
         private void runOne() {
-            Runnable task = paused ? null : tasks.poll();
+            Runnable task = paused || preempted ? null : tasks.poll();
             if (task != null) {
                 try {
                     task.run();
