@@ -3,18 +3,20 @@ package io.streamlift.node.pacing;
 /**
  * How often a loop has lately been some milliseconds late, as it is on a machine whose host takes the processor away. That
  * is far too little to make the node {@linkplain LoadMonitor slow}, and still multiplies the p99 of the streams that it leads.
+ * One long stall counts once. Only the loop ticks it, and any loop may read it.
  */
 public final class Jitter {
     /** Twice the longest spacing of turns. */
     private static final long LATE_NANOS = 4_000_000;
 
-    /** About 20 s. */
-    private static final int TICKS_REMEMBERED = 400;
+    /** About 10 s. */
+    private static final int TICKS_REMEMBERED = 200;
 
-    private double lateShare;
+    private volatile double lateShare;
 
     public void ticked(long lateNanos) {
-        lateShare += ((lateNanos >= LATE_NANOS ? 1 : 0) - lateShare) / TICKS_REMEMBERED;
+        double before = lateShare;
+        lateShare = before + ((lateNanos >= LATE_NANOS ? 1 : 0) - before) / TICKS_REMEMBERED;
     }
 
     /** How many ticks in a thousand were late. */

@@ -1,0 +1,97 @@
+package io.streamlift.node.pacing;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Decides whether a node is demoted: whether its {@link Jitter} is so far above its peers' that its streams are better led by them.
+ * It compares, so a cluster that is evenly slow demotes nobody. One loop judges, and any may read. See journal/demotion.md.
+ *
+ * <p>Transitions: a node is demoted once it has stood out for two seconds. It is restored when it no longer stands out by half as
+ * much, but not within a minute. A node may be calm only because it leads nothing, so a relapse doubles that minute.
+ */
+public final class Demotion {
+    private static final int JITTERY_PER_MILLE = 50;
+    private static final int TIMES_THE_PEERS = 3;
+
+    /** Two loops that are equally late differ by this much by chance. */
+    private static final int CHANCE_PER_MILLE = 20;
+
+    /** A median of fewer says nothing of which end is at fault. */
+    private static final int LEAST_PEERS = 2;
+
+    private static final long STANDING_OUT_MILLIS = 2_000;
+
+    /** A new process is late while it compiles its code. */
+    private static final long WARM_UP_MILLIS = 30_000;
+
+    private static final long LEAST_STAY_MILLIS = 60_000;
+    private static final long MOST_STAY_MILLIS = 16 * LEAST_STAY_MILLIS;
+    private static final long RELAPSE_MILLIS = 60_000;
+
+    private final List<Jitter> loops;
+    private volatile boolean inForce;
+    private boolean demoted;
+    private long nowMillis;
+    private long likeItsPeersMillis;
+    private long changedMillis = -RELAPSE_MILLIS;
+    private long stayMillis;
+
+    public Demotion(int loops) {
+        this.loops = Stream.generate(Jitter::new).limit(loops).toList();
+    }
+
+    /** Notes how late a loop's tick was. */
+    public void ticked(int loop, long lateNanos) {
+        loops.get(loop).ticked(lateNanos);
+    }
+
+    /** That of the median loop. A slow machine delays them all, whereas a hot stream would delay one on any machine. */
+    public int jitterPerMille() {
+        int[] sorted = loops.stream().mapToInt(Jitter::perMille).sorted().toArray();
+        return sorted[(sorted.length - 1) / 2];
+    }
+
+    /** Whether the node is late often enough for a comparison to matter. */
+    public boolean needsComparing() {
+        return 2 * jitterPerMille() >= JITTERY_PER_MILLE;
+    }
+
+    /**
+     * Compares the node with its peers.
+     *
+     * @param peers the jitter of those that have just been heard
+     * @param allowed whether the outcome may have any effect
+     */
+    public void judge(long elapsedMillis, int[] peers, boolean allowed) {
+        nowMillis += elapsedMillis;
+        int own = jitterPerMille();
+        if (own < barAmong(peers) || nowMillis < WARM_UP_MILLIS) {
+            likeItsPeersMillis = nowMillis;
+        }
+        long sinceChangeMillis = nowMillis - changedMillis;
+        if (!demoted && nowMillis - likeItsPeersMillis >= STANDING_OUT_MILLIS) {
+            stayMillis = sinceChangeMillis < RELAPSE_MILLIS ? Math.min(2 * stayMillis, MOST_STAY_MILLIS) : LEAST_STAY_MILLIS;
+            demoted = true;
+            changedMillis = nowMillis;
+        } else if (demoted && sinceChangeMillis >= stayMillis && 2 * own < barAmong(peers)) {
+            demoted = false;
+            changedMillis = nowMillis;
+        }
+        inForce = demoted && allowed;
+    }
+
+    public boolean isInForce() {
+        return inForce;
+    }
+
+    /** The jitter at which a node stands out. Of two in the middle the later counts, so one of three must stand out from both others. */
+    private static int barAmong(int[] peers) {
+        if (peers.length < LEAST_PEERS) {
+            return Integer.MAX_VALUE;
+        }
+        int median = Arrays.stream(peers).sorted().toArray()[peers.length / 2];
+        return Math.max(JITTERY_PER_MILLE, TIMES_THE_PEERS * median + CHANCE_PER_MILLE);
+    }
+}
