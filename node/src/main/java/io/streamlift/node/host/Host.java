@@ -51,6 +51,14 @@ public interface Host extends Executor {
 
     SavedCopies savedCopies();
 
+    /**
+     * Turning this off gains nothing. A test does so through the fault file, to time one cluster with and without demotion. See
+     * journal/demotion.md.
+     */
+    default boolean allowsDemotion() {
+        return true;
+    }
+
     /** Is told just before a copy's events are deleted. The simulator then checks that other disks can read them. */
     default void freeing(StreamName stream) {}
 }

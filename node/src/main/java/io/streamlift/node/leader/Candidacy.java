@@ -1,5 +1,6 @@
 package io.streamlift.node.leader;
 
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.move.Move;
 import io.streamlift.node.replica.Replica;
@@ -73,6 +74,10 @@ final class Candidacy implements PreVote.Listener, Election.Listener {
 
     @Override
     public void preVoteWon(Ballot highest) {
+        int last = replica.state().promised().node();
+        if (last != node.self() && last != NodeList.NOBODY) {
+            node.count(Stat.TAKEOVERS);
+        }
         takeOver(highest);
     }
 

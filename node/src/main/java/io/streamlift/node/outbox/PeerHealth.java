@@ -1,5 +1,9 @@
 package io.streamlift.node.outbox;
 
+import io.streamlift.node.pacing.Demotion;
+import io.streamlift.node.stats.Stats;
+import io.streamlift.node.stats.Stat;
+import io.streamlift.node.host.Host;
 import io.streamlift.node.pacing.NodeLoad;
 import io.streamlift.node.peer.Connectivity;
 import io.streamlift.node.peer.Sender;
@@ -14,18 +18,27 @@ public final class PeerHealth {
     /** How many other nodes are pinged when this one may be at fault, to learn whether it is. */
     private static final int PEERS_TO_COMPARE = 3;
 
+    /** The jitter in an older pong is left out of a comparison. */
+    private static final long FRESH_MILLIS = 2_000;
+
     private final Peers peers;
     private final PeerTable table;
     private final Membership membership;
     private final NodeLoad load;
+    private final Host host;
+    private final Stats stats;
+    private final int shard;
     private final PacketLossDetector packetLoss;
     private int fullPeers;
 
-    PeerHealth(Peers peers, PeerTable table, Membership membership, NodeLoad load, int shard) {
+    PeerHealth(Peers peers, PeerTable table, Membership membership, NodeLoad load, Host host, Stats stats, int shard) {
         this.peers = peers;
         this.table = table;
         this.membership = membership;
         this.load = load;
+        this.host = host;
+        this.stats = stats;
+        this.shard = shard;
         packetLoss = new PacketLossDetector(load, shard);
     }
 
@@ -40,10 +53,31 @@ public final class PeerHealth {
     }
 
     /** Judges this node by comparing it with its peers. They hear of the outcome in its frames. */
-    void tick() {
+    void tick(long elapsedMillis) {
         if (packetLoss.judge(table.all(), table.awakeMillis)) {
             watchOthers();
         }
+        if (shard == 0) {
+            judgeDemotion(elapsedMillis);
+        }
+    }
+
+    private void judgeDemotion(long elapsedMillis) {
+        Demotion demotion = load.demotion;
+        boolean before = demotion.isInForce();
+        int[] others = new int[0];
+        if (demotion.needsComparing()) {
+            watchOthers();
+            others = table.select(peer -> peer.everAnswered && table.awakeMillis - peer.heardAt < FRESH_MILLIS).stream()
+                    .map(node -> table.get(node).jitterPerMille)
+                    .toArray();
+        }
+        demotion.judge(elapsedMillis, others, membership.hasFourthVersion() && host.allowsDemotion());
+        if (demotion.isInForce() && !before) {
+            stats.count(Stat.DEMOTIONS);
+        }
+        stats.set(Stat.DEMOTED, demotion.isInForce() ? 1 : 0);
+        stats.set(Stat.LATE_TICKS_PER_MILLE, demotion.jitterPerMille());
     }
 
     /** Two followers of one leader have no dealings with each other. */

@@ -10,13 +10,15 @@ public final class NodeLoad {
     /** What a shard opens in a fraction of a second. The connections that have subscriptions share it equally. */
     private static final int OPENING_PER_SHARD = 1_024;
 
+    public final Demotion demotion;
     private final List<LoadMonitor> shards;
     private Response.Window window = Response.Window.FIRST;
     private int subscribers;
     private Fitness fitness = Fitness.BUSY;
     private Connectivity connectivity = Connectivity.UNKNOWN;
 
-    public NodeLoad(List<LoadMonitor> shards) {
+    public NodeLoad(List<LoadMonitor> shards, Demotion demotion) {
+        this.demotion = demotion;
         this.shards = shards;
     }
 

@@ -1,5 +1,6 @@
 package io.streamlift.node.call;
 
+import io.streamlift.node.pacing.Demotion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.node.pacing.LoadMonitor;
@@ -14,7 +15,7 @@ class KeepingUpTest {
     @CsvSource({"1, 5, 5, true", "1, 32, 32, false", "1, 5, 35, false", "4, 8, 8, false", "4, 2, 2, true"})
     void itKeepsUpOnlyIfNoWindowMayBeFull(int shards, int openCalls, int busiestConnection, boolean keepsUp) {
         NodeLoad load =
-                new NodeLoad(Stream.generate(LoadMonitor::new).limit(shards).toList());
+                new NodeLoad(Stream.generate(LoadMonitor::new).limit(shards).toList(), new Demotion(shards));
         KeepingUp keepingUp = new KeepingUp(0);
         var sample = new LoadMonitor.Sample(50, 0, 300, openCalls, false, false, LoadMonitor.Input.NONE);
 

@@ -7,7 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class NodeLoadTest {
-    private final NodeLoad load = new NodeLoad(List.of(new LoadMonitor()));
+    private final NodeLoad load = new NodeLoad(List.of(new LoadMonitor()), new Demotion(1));
 
     @Test
     void aLateLoopGrantsFewerSubscriptionsThanRequestsUntilItIsPromptAgain() {

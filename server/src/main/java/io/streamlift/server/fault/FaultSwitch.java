@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
  * drop-registry-replies=true
  * disk-mib-per-second=5
  * clock-offset-millis=-3600000     added to the time of day
+ * no-demotion=true                 the node keeps its leads, however late it is
  * </pre>
  *
  * A registry member heeds only {@code drop-frames-to=*}, which cuts it off from the other members and from the nodes.
@@ -36,14 +37,15 @@ public final class FaultSwitch {
 
     private final Path file;
     private String lastText = "";
-    private volatile InForce inForce = new InForce(Set.of(), false, false, 0, 0);
+    private volatile InForce inForce = new InForce(Set.of(), false, false, 0, 0, false);
 
     record InForce(
             Set<String> dropFramesTo,
             boolean dropRequests,
             boolean dropReplies,
             double diskBytesPerSecond,
-            long clockOffsetMillis) {}
+            long clockOffsetMillis,
+ boolean noDemotion) {}
 
     public FaultSwitch(Path file) {
         this.file = file;
@@ -93,6 +95,7 @@ public final class FaultSwitch {
                 Boolean.parseBoolean(keys.getProperty("drop-registry-requests")),
                 Boolean.parseBoolean(keys.getProperty("drop-registry-replies")),
                 Double.parseDouble(keys.getProperty("disk-mib-per-second", "0")) * (1 << 20),
-                Long.parseLong(keys.getProperty("clock-offset-millis", "0")));
+                Long.parseLong(keys.getProperty("clock-offset-millis", "0")),
+ Boolean.parseBoolean(keys.getProperty("no-demotion")));
     }
 }

@@ -83,6 +83,11 @@ record FaultyHost(Host host, FaultSwitch faults) implements Host {
         return host.savedCopies();
     }
 
+    @Override
+    public boolean allowsDemotion() {
+        return !faults.inForce().noDemotion();
+    }
+
     private boolean reaches(NodeInfo peer) {
         Set<String> unreachable = faults.inForce().dropFramesTo();
         return !unreachable.contains(peer.name()) && !unreachable.contains("*");
