@@ -523,7 +523,7 @@ paths:
       responses:
         "200":
           description: It does.
-          content: { application/json: { schema: { type: object, properties: { status: { const: serving }, fitness: { enum: [fit, busy, slow] } } } } }
+          content: { application/json: { schema: { type: object, properties: { status: { const: serving }, fitness: { enum: [fit, busy, slow] }, demoted: { type: boolean } } } } }
         "503": { $ref: "#/components/responses/Error", description: "It is starting or stopping, or is not fit, or is cut off, though fitness was required." }
 
   /readyz:

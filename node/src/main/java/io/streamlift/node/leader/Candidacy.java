@@ -1,6 +1,5 @@
 package io.streamlift.node.leader;
 
-import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.move.Move;
 import io.streamlift.node.replica.Replica;
@@ -8,6 +7,7 @@ import io.streamlift.node.replication.Election;
 import io.streamlift.node.replication.LocalNode;
 import io.streamlift.node.replication.PreVote;
 import io.streamlift.node.stats.Stat;
+import io.streamlift.protocol.cluster.NodeList;
 
 /** How a {@link Leader} comes by its ballots: it holds the pre-vote and the election. One that only resumes a ballot has none. */
 final class Candidacy implements PreVote.Listener, Election.Listener {

@@ -1,12 +1,12 @@
 package io.streamlift.node.outbox;
 
-import io.streamlift.node.pacing.Demotion;
-import io.streamlift.node.stats.Stats;
-import io.streamlift.node.stats.Stat;
 import io.streamlift.node.host.Host;
+import io.streamlift.node.pacing.Demotion;
 import io.streamlift.node.pacing.NodeLoad;
 import io.streamlift.node.peer.Connectivity;
 import io.streamlift.node.peer.Sender;
+import io.streamlift.node.stats.Stat;
+import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.Fitness;
 

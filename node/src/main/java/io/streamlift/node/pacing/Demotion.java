@@ -72,7 +72,8 @@ public final class Demotion {
         }
         long sinceChangeMillis = nowMillis - changedMillis;
         if (!demoted && nowMillis - likeItsPeersMillis >= STANDING_OUT_MILLIS) {
-            stayMillis = sinceChangeMillis < RELAPSE_MILLIS ? Math.min(2 * stayMillis, MOST_STAY_MILLIS) : LEAST_STAY_MILLIS;
+            stayMillis =
+                    sinceChangeMillis < RELAPSE_MILLIS ? Math.min(2 * stayMillis, MOST_STAY_MILLIS) : LEAST_STAY_MILLIS;
             demoted = true;
             changedMillis = nowMillis;
         } else if (demoted && sinceChangeMillis >= stayMillis && 2 * own < barAmong(peers)) {

@@ -1,8 +1,8 @@
 package io.streamlift.node.call;
 
-import io.streamlift.node.pacing.Demotion;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.node.pacing.Demotion;
 import io.streamlift.node.pacing.LoadMonitor;
 import io.streamlift.node.pacing.NodeLoad;
 import java.util.stream.Stream;

@@ -17,7 +17,8 @@ class DemotionTest {
     private static final long LATE_NANOS = 6_000_000;
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final List<Demotion> nodes = Stream.generate(() -> new Demotion(1)).limit(10).toList();
+    private final List<Demotion> nodes =
+            Stream.generate(() -> new Demotion(1)).limit(10).toList();
 
     @Test
     void aNodeThatChangesEveryMinuteIsFoundWithinTwentySecondsEachTime() {
@@ -76,7 +77,9 @@ class DemotionTest {
                 double share = IntStream.of(stopped).anyMatch(node -> node == self) ? STOPPED : lateShare;
                 Demotion node = nodes.get(self);
                 node.ticked(0, random.nextDouble() < share ? LATE_NANOS : 0);
-                int[] peers = IntStream.of(1, 2, 3, 7, 8, 9).map(step -> jitter[(self + step) % 10]).toArray();
+                int[] peers = IntStream.of(1, 2, 3, 7, 8, 9)
+                        .map(step -> jitter[(self + step) % 10])
+                        .toArray();
                 node.judge(50, peers, true);
                 demoted.set(self, demoted.get(self) || node.isInForce());
             }

@@ -24,6 +24,7 @@ import io.streamlift.protocol.wire.WireWriter;
  * @param cut whether it is cut off from its peers
  * @param relayed those of {@code unreachable} that it reaches through a third node. It is empty before the fourth cluster version
  * @param savedCopies how many files it keeps of events that streams went on without after a vouch. It is 0 before that version
+ * @param demoted whether it leaves the lead to other members, because it is much later than its peers. It is false before that version
  */
 public record NodeHealth(
         boolean audited,
@@ -39,12 +40,14 @@ public record NodeHealth(
         NodeList reached,
         PeerCut cut,
         NodeList relayed,
-        int savedCopies) {
+        int savedCopies,
+        boolean demoted) {
     /** Bits of one byte, which in older logs and states is only ever {@code FULL} or 0. */
     private static final int FULL = 1;
 
     private static final int LACKS_TIME = 2;
     private static final int HAS_FOURTH_VERSION_FIELDS = 4;
+    private static final int DEMOTED = 8;
     private static final int PARTIAL_CUT = 32;
     private static final int ISOLATED = 64;
 
@@ -80,26 +83,31 @@ public record NodeHealth(
                 reached,
                 PeerCut.NONE,
                 NodeList.EMPTY,
-                0);
+                0,
+                false);
     }
 
     public NodeHealth withCut(PeerCut found) {
-        return with(lagging, found, relayed, savedCopies);
+        return with(lagging, found, relayed, savedCopies, demoted);
     }
 
     public NodeHealth withLagging(NodeList behind) {
-        return with(behind, cut, relayed, savedCopies);
+        return with(behind, cut, relayed, savedCopies, demoted);
     }
 
     public NodeHealth withRelayed(NodeList peers) {
-        return with(lagging, cut, peers, savedCopies);
+        return with(lagging, cut, peers, savedCopies, demoted);
     }
 
     public NodeHealth withSavedCopies(int files) {
-        return with(lagging, cut, relayed, files);
+        return with(lagging, cut, relayed, files, demoted);
     }
 
-    private NodeHealth with(NodeList behind, PeerCut found, NodeList throughRelays, int files) {
+    public NodeHealth withDemoted(boolean isDemoted) {
+        return with(lagging, cut, relayed, savedCopies, isDemoted);
+    }
+
+    private NodeHealth with(NodeList behind, PeerCut found, NodeList throughRelays, int files, boolean isDemoted) {
         return new NodeHealth(
                 audited,
                 uncompared,
@@ -114,7 +122,8 @@ public record NodeHealth(
                 reached,
                 found,
                 throughRelays,
-                files);
+                files,
+                isDemoted);
     }
 
     private static NodeHealth withoutTrouble(boolean audited) {
@@ -155,7 +164,8 @@ public record NodeHealth(
                 relayed.union(other.relayed)
                         .filter(peer ->
                                 !cutOff().contains(peer) && !other.cutOff().contains(peer)),
-                Math.max(savedCopies, other.savedCopies));
+                Math.max(savedCopies, other.savedCopies),
+                demoted || other.demoted);
     }
 
     public static NodeHealth read(WireReader in) {
@@ -184,7 +194,8 @@ public record NodeHealth(
                         ? PeerCut.ISOLATED
                         : (flags & PARTIAL_CUT) != 0 ? PeerCut.PARTIAL : PeerCut.NONE,
                 hasMore ? NodeList.read(in) : NodeList.EMPTY,
-                hasMore ? in.varint() : 0);
+                hasMore ? in.varint() : 0,
+                (flags & DEMOTED) != 0);
     }
 
     public void write(WireWriter out) {
@@ -198,6 +209,7 @@ public record NodeHealth(
         boolean hasMore = !relayed.isEmpty() || savedCopies != 0;
         out.u8((full ? FULL : 0)
                 | (hasMore ? HAS_FOURTH_VERSION_FIELDS : 0)
+                | (demoted ? DEMOTED : 0)
                 | (lacksTime ? LACKS_TIME : 0)
                 | (cut == PeerCut.PARTIAL ? PARTIAL_CUT : 0)
                 | (cut == PeerCut.ISOLATED ? ISOLATED : 0));

@@ -45,7 +45,7 @@ public final class FaultSwitch {
             boolean dropReplies,
             double diskBytesPerSecond,
             long clockOffsetMillis,
- boolean noDemotion) {}
+            boolean noDemotion) {}
 
     public FaultSwitch(Path file) {
         this.file = file;
@@ -96,6 +96,6 @@ public final class FaultSwitch {
                 Boolean.parseBoolean(keys.getProperty("drop-registry-replies")),
                 Double.parseDouble(keys.getProperty("disk-mib-per-second", "0")) * (1 << 20),
                 Long.parseLong(keys.getProperty("clock-offset-millis", "0")),
- Boolean.parseBoolean(keys.getProperty("no-demotion")));
+                Boolean.parseBoolean(keys.getProperty("no-demotion")));
     }
 }

@@ -186,6 +186,7 @@ final class Routes {
         return Reply.json(out -> {
             out.writeStringProperty("status", "serving");
             out.writeStringProperty("fitness", word);
+            out.writeBooleanProperty("demoted", metrics.get().values().getOrDefault("demoted", 0L) != 0);
         });
     }
 
