@@ -22,6 +22,10 @@ abstract class Call {
 
     long deadlineMillis;
     long queuedMillis;
+
+    /** How many calls were in its {@link SendQueue} when it joined. */
+    int queuedBehind;
+
     long sentMillis;
     long sentTick;
 

@@ -73,10 +73,12 @@ final class SendQueue {
         return !waiting.isEmpty() && taken + refusedThisTick < Math.max(1, kind.roomIn(window, overloaded));
     }
 
-    /** Whether so few calls wait that all leave as soon as the open attempts give back their room. */
+    /**
+     * Whether so few calls wait that they say nothing of the rate at which they come. A few large appends can hold up that many on a
+     * slow disk, so their sizes do not count.
+     */
     boolean holdsOnlyAFew(Response.Window window) {
-        return waiting.size() < Response.Window.LEAST
-                && waiting.stream().mapToInt(Call::weight).sum() <= kind.roomIn(window, false);
+        return waiting.size() <= 2 * Math.min(window.requests(), Response.Window.LEAST);
     }
 
     void sent(Call call) {

@@ -13,9 +13,6 @@ import java.util.stream.Stream;
  * refused or sent elsewhere when it is overloaded.
  */
 final class SendQueues {
-    /** A call that has waited for longer than this, and has less than this left, would be served just too late. */
-    private static final long TOO_LATE_MILLIS = 1_000;
-
     /** Calls wait in their queues, where they can still be withdrawn, while the socket has this much to take. */
     static final int MAX_UNWRITTEN_BYTES = 1 << 20;
 
@@ -52,7 +49,9 @@ final class SendQueues {
             return false;
         }
         call.queuedMillis = nowMillis;
-        queues.get(SendQueue.Kind.of(call).ordinal()).waiting.add(call);
+        Queue<Call> waiting = queues.get(SendQueue.Kind.of(call).ordinal()).waiting;
+        call.queuedBehind = waiting.size();
+        waiting.add(call);
         return true;
     }
 
@@ -63,7 +62,7 @@ final class SendQueues {
     }
 
     boolean isOverloaded(long nowMillis) {
-        return newChanges.isOverloaded(nowMillis) || newReads.isOverloaded(nowMillis);
+        return newChanges.isOverloaded(nowMillis);
     }
 
     boolean isSlow() {
@@ -88,8 +87,7 @@ final class SendQueues {
                     late.add(call);
                 } else if (call.consent.ask() != Consent.Answer.GIVEN) {
                     putOff.add(call);
-                } else if (nowMillis - call.queuedMillis > TOO_LATE_MILLIS
-                        && call.deadlineMillis - nowMillis < TOO_LATE_MILLIS) {
+                } else if (Shedding.isHopeless(call, nowMillis - call.queuedMillis, nowMillis)) {
                     hopeless.add(call);
                 } else if (!call.isDone()) {
                     call.sentMillis = nowMillis;
@@ -126,6 +124,7 @@ final class SendQueues {
     }
 
     void shed(long nowMillis) {
+        newChanges.judge(nowMillis, window, links.incidents.excuseOf(link.node, nowMillis));
         shed(newChanges, nowMillis);
         shed(newReads, nowMillis);
         if (isOverloaded(nowMillis)) {
@@ -175,7 +174,6 @@ final class SendQueues {
     /** Keeps a queue of new calls short. A node that says it is slow loses them to the other members. */
     private void shed(Shedding shedding, long nowMillis) {
         Queue<Call> newCalls = shedding.calls.waiting;
-        shedding.judge(nowMillis, window, links.incidents.excuseOf(link.node, nowMillis));
         while (link.isOpen()
                 && shedding.isBackedUp(nowMillis)
                 && newCalls.element() instanceof StreamCall call
@@ -183,7 +181,7 @@ final class SendQueues {
             newCalls.remove();
             dispatcher.divert(call, link.node);
         }
-        if (link.isOpen() && shedding.isBackedUp(nowMillis)) {
+        if (link.isOpen() && shedding.isOverloaded(nowMillis) && shedding.isBackedUp(nowMillis)) {
             shedding.calls
                     .sweep(call -> shedding.refusesWaiting(call, nowMillis))
                     .forEach(this::refuse);

@@ -6,17 +6,16 @@ import java.util.Queue;
 
 /**
  * Decides when the new calls for one node are refused unsent. A queue that forms in a burst or an outage drains by itself,
- * and is left alone. One that has both stood for a while and grown long is overload, as in CoDel. From then on a call that
- * would have to wait is refused as it arrives, which costs its caller no time.
+ * and is left alone. Once it has stood for a while, a call is refused as it arrives if it would wait for longer than it may.
+ *
+ * <p>Any call may wait until its deadline, but for an impatient append. When those would wait for long the node is overloaded,
+ * and their queue is kept short from then on, as in CoDel. See journal/refusing-in-time.md.
  */
 final class Shedding {
     private static final long SHORT_MILLIS = 10;
-    private static final long STANDING_MILLIS = 1_000;
+    private static final long STANDING_MILLIS = 700;
 
-    /** Subscribers that reconnect all read at once, for some seconds. Those reads hold up no append, so they may wait. */
-    private static final long READS_STANDING_MILLIS = 10_000;
-
-    private static final long LONG_MILLIS = 250;
+    private static final long LONG_MILLIS = 600;
 
     /** This leaves a call time to be answered within two seconds. */
     private static final long LONG_AFTER_SLOWDOWN_MILLIS = 1_500;
@@ -27,42 +26,53 @@ final class Shedding {
     /** Under overload, the queue is kept to about this. */
     private static final long WANTED_MILLIS = 50;
 
+    /** A call that has waited for this long when an overload shows is too old for a prompt refusal, and is served if that can be soon. */
+    private static final long PROMPT_MILLIS = 200;
+
     /** A queue that is short for a moment does not end an overload. It lasts until nothing has been refused for this long. */
     private static final long RELIEF_MILLIS = 2_000;
 
+    /** A queue that has grown more than this many times over while one call waited has met a stall, which shows no pace. */
+    private static final int MOST_GROWTH = 4;
+
+    private static final long TOO_LATE_MILLIS = 1_000;
+
     final SendQueue calls;
     private final Queue<Call> queue;
-    private final long standingMillis;
     private long shortMillis;
+    private long overloadedSinceMillis;
     private long overloadedUntilMillis = Long.MIN_VALUE;
 
     Shedding(SendQueue calls) {
         this.calls = calls;
         this.queue = calls.waiting;
-        this.standingMillis = calls.kind == SendQueue.Kind.READ ? READS_STANDING_MILLIS : STANDING_MILLIS;
     }
 
     /** To be called whenever calls have left the queue, and before one joins it. */
     void observe(long nowMillis) {
-        if (waitMillis(nowMillis) < SHORT_MILLIS) {
+        if (oldestMillis(nowMillis) < SHORT_MILLIS) {
             shortMillis = nowMillis;
         }
     }
 
     /**
-     * Must be called regularly.
+     * Must be called regularly for appends. Reads hold up no append, so only their deadlines bound their queue.
      *
      * @param window if it says that the node is slow, the queue is kept short by other means, so it is enough that it stands
      * @param excuse what else may explain a queue. Nothing explains an overload that began before it
      */
     void judge(long nowMillis, Response.Window window, Excuse excuse) {
-        long longMillis = excuse == Excuse.SLOWDOWN ? LONG_AFTER_SLOWDOWN_MILLIS : LONG_MILLIS;
-        boolean standing = nowMillis - shortMillis > standingMillis
-                && (window.slow() || waitMillis(nowMillis) > longMillis)
-                && !calls.holdsOnlyAFew(window);
-        boolean excused = excuse == Excuse.OUTAGE
-                || (excuse == Excuse.FAILOVER && waitMillis(nowMillis) <= LONG_AFTER_FAILOVER_MILLIS);
-        if (isBackedUp(nowMillis) && ((standing && !excused) || isOverloaded(nowMillis))) {
+        boolean isLong =
+                switch (excuse) {
+                    case NONE -> window.slow() || expectedMillis(nowMillis) > LONG_MILLIS;
+                    // The pace of such a moment says nothing of the next.
+                    case SLOWDOWN -> window.slow() || oldestMillis(nowMillis) > LONG_AFTER_SLOWDOWN_MILLIS;
+                    case FAILOVER -> oldestMillis(nowMillis) > LONG_AFTER_FAILOVER_MILLIS;
+                    case OUTAGE -> false;
+                };
+        boolean begins = isLong && isStanding(nowMillis) && !calls.holdsOnlyAFew(window);
+        if (isBackedUp(nowMillis) && (begins || isOverloaded(nowMillis))) {
+            overloadedSinceMillis = isOverloaded(nowMillis) ? overloadedSinceMillis : nowMillis;
             overloadedUntilMillis = nowMillis + RELIEF_MILLIS;
         }
     }
@@ -73,21 +83,44 @@ final class Shedding {
 
     /** Whether calls are being held back for longer than they should be. */
     boolean isBackedUp(long nowMillis) {
-        return waitMillis(nowMillis) > WANTED_MILLIS;
+        return oldestMillis(nowMillis) > WANTED_MILLIS;
     }
 
     boolean refusesOnArrival(Call call, long nowMillis) {
-        return isOverloaded(nowMillis) && call.isSheddable() && (call.hasWaited || isBackedUp(nowMillis));
+        if (isOverloaded(nowMillis) && call.isSheddable()) {
+            return call.hasWaited || isBackedUp(nowMillis);
+        }
+        return isStanding(nowMillis)
+                && SendQueue.Kind.of(call) == calls.kind
+                && !call.inDoubt
+                && isHopeless(call, expectedMillis(nowMillis), nowMillis + expectedMillis(nowMillis));
     }
 
-    /** Whether a call that is in the queue has waited too long, for an overloaded node or for its own deadline. */
+    /** Whether a call that leaves its queue at that time, after so long a wait, would be served just too late. */
+    static boolean isHopeless(Call call, long waitedMillis, long leavingMillis) {
+        return waitedMillis > TOO_LATE_MILLIS && call.deadlineMillis - leavingMillis < TOO_LATE_MILLIS;
+    }
+
+    /** Whether a call that is in the queue has waited too long for an overloaded node. */
     boolean refusesWaiting(Call call, long nowMillis) {
-        long waitedMillis = nowMillis - call.queuedMillis;
-        return (isOverloaded(nowMillis) && call.isSheddable() && waitedMillis > 3 * WANTED_MILLIS)
-                || waitedMillis > call.deadlineMillis - nowMillis;
+        boolean isSpared = call.queuedMillis < overloadedSinceMillis - PROMPT_MILLIS;
+        return call.isSheddable() && nowMillis - call.queuedMillis > (isSpared ? LONG_MILLIS : 3 * WANTED_MILLIS);
     }
 
-    private long waitMillis(long nowMillis) {
+    private boolean isStanding(long nowMillis) {
+        return nowMillis - shortMillis > STANDING_MILLIS;
+    }
+
+    /** How long a call would wait that joined now, at the pace at which the calls ahead of the oldest have left. */
+    private long expectedMillis(long nowMillis) {
+        Call oldest = queue.peek();
+        if (oldest == null || (long) oldest.queuedBehind * MOST_GROWTH < queue.size()) {
+            return oldestMillis(nowMillis) / 2;
+        }
+        return oldestMillis(nowMillis) * queue.size() / oldest.queuedBehind;
+    }
+
+    private long oldestMillis(long nowMillis) {
         return queue.isEmpty() ? 0 : nowMillis - queue.element().queuedMillis;
     }
 }

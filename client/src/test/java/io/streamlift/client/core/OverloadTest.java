@@ -34,6 +34,7 @@ class OverloadTest {
     private int depth;
     private long flushMillis;
     private long slowestMillis;
+    private long slowestRefusalMillis;
 
     OverloadTest() {
         cluster.node(1).script = request -> {
@@ -156,6 +157,38 @@ class OverloadTest {
     }
 
     @Test
+    void everyRefusalIsPromptFromTheStartOfAnOverload() {
+        cluster.node(1).grants(256, false);
+
+        offer(2 * SERVED_PER_MILLI, 3_000);
+        offer(0, 1_000);
+
+        assertThat(appended()).isBetween(3_000L * SERVED_PER_MILLI, 3_300L * SERVED_PER_MILLI);
+        assertThat(slowestRefusalMillis).isLessThan(250);
+        assertThat(slowestMillis).isLessThan(700);
+    }
+
+    @Test
+    void aFewCallsBehindLargeAppendsToASlowNodeAreNotRefused() {
+        cluster.node(1).grants(Response.Window.LEAST, true);
+        cluster.node(2).redirects(1, 1, 1);
+        cluster.node(3).redirects(1, 1, 1);
+        flushMillis = 900;
+        EventBlock large = ScriptedCluster.events(4_000);
+
+        for (int call = 0; call < 3; call++) {
+            cluster.client.append(ScriptedCluster.STREAM, Request.ANY_POSITION, large, TIMEOUT_MILLIS, answers::add);
+        }
+        for (int call = 0; call < 40; call++) {
+            offer(1, 1);
+            offer(0, 99);
+        }
+        offer(0, 2_000);
+
+        assertThat(appended()).isEqualTo(43);
+    }
+
+    @Test
     void aFewCallsThatWaitForASlowNodeAreNotRefused() {
         cluster.node(1).grants(Response.Window.LEAST, true);
         cluster.node(2).redirects(1, 1, 1);
@@ -257,18 +290,30 @@ class OverloadTest {
     }
 
     @Test
-    void aLastingExcessOfReadsIsRefusedAndAppendsAreNot() {
+    void readsWaitForAsLongAsTheirDeadlinesAllow() {
         cluster.node(1).grants(256, false);
 
-        offerReadsBesideAppends(11_000);
-        List<Response> reads = offerReadsBesideAppends(1_000);
+        List<Response> reads = offerReadsBesideAppends(12_000);
+        offer(0, 18_000);
+
+        assertThat(reads).hasSize(2 * SERVED_PER_MILLI * 12_000).hasOnlyElementsOfType(Response.Page.class);
+    }
+
+    @Test
+    void aLastingExcessOfReadsIsRefusedAndAppendsAreNot() {
+        cluster.node(1).grants(256, false);
+        offerReadsBesideAppends(16_000);
+
+        List<Response> reads = offerReadsBesideAppends(20_000);
         offer(0, 250);
 
-        assertThat(appended()).isEqualTo(2 * 12_000);
+        assertThat(appended()).isEqualTo(2 * 36_000);
         assertThat(reads)
-                .hasSize(2 * SERVED_PER_MILLI * 1_000)
-                .hasAtLeastOneElementOfType(Response.Page.class)
-                .hasAtLeastOneElementOfType(Response.Failure.class);
+                .as("the excess is refused as it comes")
+                .hasSizeGreaterThan(SERVED_PER_MILLI * 20_000)
+                .hasOnlyElementsOfType(Response.Failure.class);
+        offer(0, 30_000);
+        assertThat(reads).hasSize(2 * SERVED_PER_MILLI * 20_000).hasAtLeastOneElementOfType(Response.Page.class);
     }
 
     /** Offers twice as many reads as the node can serve, and a light load of appends. Returns the reads' answers, as they come. */
@@ -438,6 +483,9 @@ class OverloadTest {
                 cluster.client.append(stream, Request.ANY_POSITION, EVENT, TIMEOUT_MILLIS, answer -> {
                     answers.add(answer);
                     slowestMillis = Math.max(slowestMillis, cluster.nowMillis() - beganMillis);
+                    if (answer instanceof Response.Failure) {
+                        slowestRefusalMillis = Math.max(slowestRefusalMillis, cluster.nowMillis() - beganMillis);
+                    }
                 });
             }
             cluster.run(1);
