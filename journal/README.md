@@ -82,6 +82,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [One core to a thread, and no timer for a request](client-core.md)
 - [What a client does when a node has too much](client-overload.md), which was replaced
 - [Slow is not dead: windows, suspect links and fitness](overload.md)
+- [Refusing in time, and only then](refusing-in-time.md)
 - [Reads and reconnecting tails yield to appends](storms.md)
 - [Remembering where moved streams are](route-cache.md)
 - [The process around the core](node-process.md)

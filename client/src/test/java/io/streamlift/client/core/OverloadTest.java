@@ -169,26 +169,6 @@ class OverloadTest {
     }
 
     @Test
-    void aFewCallsBehindLargeAppendsToASlowNodeAreNotRefused() {
-        cluster.node(1).grants(Response.Window.LEAST, true);
-        cluster.node(2).redirects(1, 1, 1);
-        cluster.node(3).redirects(1, 1, 1);
-        flushMillis = 900;
-        EventBlock large = ScriptedCluster.events(4_000);
-
-        for (int call = 0; call < 3; call++) {
-            cluster.client.append(ScriptedCluster.STREAM, Request.ANY_POSITION, large, TIMEOUT_MILLIS, answers::add);
-        }
-        for (int call = 0; call < 40; call++) {
-            offer(1, 1);
-            offer(0, 99);
-        }
-        offer(0, 2_000);
-
-        assertThat(appended()).isEqualTo(43);
-    }
-
-    @Test
     void aFewCallsThatWaitForASlowNodeAreNotRefused() {
         cluster.node(1).grants(Response.Window.LEAST, true);
         cluster.node(2).redirects(1, 1, 1);

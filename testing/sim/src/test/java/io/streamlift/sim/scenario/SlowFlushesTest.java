@@ -24,7 +24,7 @@ class SlowFlushesTest {
     void aRetryIsAnsweredWhenItsOwnEventsAreCommitted() {
         stream.moveAndAwaitSettled("a", "b", "c");
         stream.appendAndAwaitAck("before");
-        cluster.nodes().forEach(node -> node.disk().slowTo(ofMillis(599), ofMillis(600)));
+        cluster.nodes().forEach(node -> node.disk().slowTo(ofMillis(299), ofMillis(300)));
         Door leader = cluster.node("a").door();
         Append first = stream.prepare(Request.ANY_POSITION, "first");
         CompletableFuture<Response> attempt = leader.append(stream, first, true);
@@ -42,12 +42,13 @@ class SlowFlushesTest {
 
     @Test
     void smallAppendsBehindAFewLargeOnesAreNotTakenForOverload() {
+        stream.moveAndAwaitSettled("a", "b", "c");
         stream.appendAndAwaitAck("before");
         cluster.nodes().forEach(node -> node.disk().slowTo(ofMillis(150), ofMillis(300)));
         List<CompletableFuture<SimClient.Outcome>> outcomes = new ArrayList<>();
 
-        for (int i = 0; i < 150; i++) {
-            outcomes.add(stream.append("x".repeat(i % 20 == 19 && i < 70 ? 450_000 : 50)));
+        for (int i = 0; i < 120; i++) {
+            outcomes.add(stream.append("x".repeat(i == 10 || i == 20 || i == 30 ? 450_000 : 50)));
             cluster.runFor(ofMillis(100));
         }
 

@@ -1,0 +1,31 @@
+# Refusing in time, and only then
+
+## Four seeds on slow disks
+
+Seeds 800119, 802302, 804243 and 806160 [failed the drill](check-after-the-losses.md) in which a wave runs on disks that are only slow. There were two causes, and a missing witness was neither.
+
+**A retry waited for the whole log** (800119, 806160). A leader that found a retry's ids in its log, uncommitted, answered it once the log was committed up to its end at that moment. A node keeps a call for 1.5 s.
+Where a commit took longer, and appends kept coming, each retry waited for a later end and timed out. One append was committed after 4 s, and its client was still told "unknown" after 20.
+We first blamed the refusals for want of a witness, which fill the trace. The client had retried all of those. A retry is now answered when its own events are committed.
+
+The traces also show moves that were aborted and planned again every 2.5 s, so that one stream committed nothing for 12 s. That was not changed.
+
+**A few large appends looked like overload** (802302, 804243). An append of 450 KB takes a whole least window for a second. The client spared a queue only if it fitted in one window by weight, so ten small appends a second behind two large ones were refused.
+A queue of up to 64 calls is now never overload, whatever they weigh. In 36 hand-made cases with two to four large appends, five had refusals before, and none has now.
+
+`SlowFlushesTest` has a scenario for each, and both fail without their fix.
+
+## One rule in the client
+
+The client had four rules: a standing queue of appends, one of reads that could stand for 10 s, half the deadline for any waiting call, and the last second before the deadline.
+It now estimates the wait of a new call, from how long the oldest took to get past those ahead of it, and refuses the new one as it arrives if that is longer than it may wait.
+
+| option | why not |
+|---|---|
+| Only the deadline | At twice the ceiling every served append takes nearly its whole deadline. [The first design](client-overload.md) had a median of 12.8 s. |
+| No excuses for failovers | A survivor's pace in its first second says nothing of the next. The estimate would refuse the backlog of every large failover. |
+| Refusing only on arrival, and serving the whole queue | After a failover's 5 s, the queue takes as long again to drain, and all new calls are refused meanwhile. |
+| Refusing the whole queue when overload shows, as before | Those calls have waited for up to 0.5 s, and they were the p99 of refusals. |
+| **The estimate, with a shorter limit for impatient appends** | Overload shows after 0.7 s and not 1 s at twice the ceiling, and later than before at a mild excess. Calls that are too old for a prompt refusal are served. |
+
+Reads now wait until their deadline. With a scripted node that serves 3,000 reads a second, 10,000 a second for 12 s are all answered, where a part was refused after 10 s.
