@@ -62,14 +62,13 @@ final class Shedding {
      * @param excuse what else may explain a queue. Nothing explains an overload that began before it
      */
     void judge(long nowMillis, Response.Window window, Excuse excuse) {
-        boolean isLong =
-                switch (excuse) {
-                    case NONE -> window.slow() || expectedMillis(nowMillis) > LONG_MILLIS;
-                    // The pace of such a moment says nothing of the next.
-                    case SLOWDOWN -> window.slow() || oldestMillis(nowMillis) > LONG_AFTER_SLOWDOWN_MILLIS;
-                    case FAILOVER -> oldestMillis(nowMillis) > LONG_AFTER_FAILOVER_MILLIS;
-                    case OUTAGE -> false;
-                };
+        boolean isLong = switch (excuse) {
+            case NONE -> window.slow() || expectedMillis(nowMillis) > LONG_MILLIS;
+            // The pace of such a moment says nothing of the next.
+            case SLOWDOWN -> window.slow() || oldestMillis(nowMillis) > LONG_AFTER_SLOWDOWN_MILLIS;
+            case FAILOVER -> oldestMillis(nowMillis) > LONG_AFTER_FAILOVER_MILLIS;
+            case OUTAGE -> false;
+        };
         boolean begins = isLong && isStanding(nowMillis) && !calls.holdsOnlyAFew(window);
         if (isBackedUp(nowMillis) && (begins || isOverloaded(nowMillis))) {
             overloadedSinceMillis = isOverloaded(nowMillis) ? overloadedSinceMillis : nowMillis;

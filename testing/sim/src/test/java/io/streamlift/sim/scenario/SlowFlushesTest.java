@@ -28,7 +28,7 @@ class SlowFlushesTest {
         Door leader = cluster.node("a").door();
         Append first = stream.prepare(Request.ANY_POSITION, "first");
         CompletableFuture<Response> attempt = leader.append(stream, first, true);
-        cluster.runFor(ofMillis(100));
+        cluster.runFor(ofMillis(700));
         CompletableFuture<Response> later = leader.append(stream, stream.prepare(Request.ANY_POSITION, "later"), true);
 
         CompletableFuture<Response> retry = leader.append(stream, first, true);
