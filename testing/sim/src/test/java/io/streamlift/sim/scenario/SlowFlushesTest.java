@@ -28,8 +28,10 @@ class SlowFlushesTest {
         Door leader = cluster.node("a").door();
         Append first = stream.prepare(Request.ANY_POSITION, "first");
         CompletableFuture<Response> attempt = leader.append(stream, first, true);
-        cluster.runFor(ofMillis(700));
+        cluster.runFor(ofMillis(400));
         CompletableFuture<Response> later = leader.append(stream, stream.prepare(Request.ANY_POSITION, "later"), true);
+        cluster.runFor(ofMillis(10));
+        assertThat(attempt).isNotDone();
 
         CompletableFuture<Response> retry = leader.append(stream, first, true);
 
