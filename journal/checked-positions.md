@@ -33,6 +33,18 @@ Today's ids are documented as positions, so a tail gets the longer ones only wit
 
 `CheckedTailTest` stores a checkpoint after every event through four recoveries from random earlier copies, and requires "lost" exactly for those whose events are gone. `CheckedPositionsTest` shows the two wrong answers above on real processes, through Java, both kinds of SSE and the command line.
 
+## What a server cannot mend
+
+Two wrong answers of unchecked positions remain. They stood in the guarantees for a while, which excused more than had been agreed, and are now known issues.
+
+| idea, for a bare position from a recovery after the backup | verdict |
+|---|---|
+| A restore tells every bare position "lost" until the reset. | It would end the silent case only until the reset, after which the same number resumes. It would also fail every gRPC subscriber after every restore, which the released manual promises not to do. |
+| A recovery skips positions, so that none is used twice. | Positions are promised to be dense. |
+| The recovery marks the backups. | A cluster does not know where its backups are. |
+
+A position with an epoch could be excused after the reset, but the reset speaks only for bare positions, so that would turn a needless "lost" into a silent skip.
+
 ## What remains
 
 A tail from the end or from a time has no last event until it is given one, so its opening id is as before. gRPC has no field for an event. Two histories that have the same id and time at one position, and differ before it, look alike; only an import can make those.

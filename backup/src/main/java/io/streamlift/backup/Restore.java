@@ -17,6 +17,7 @@ import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.NewStream;
@@ -42,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The positions beyond a backup's end will go to other events. So the record remembers the restore as a {@link ForcedRecovery}, and
  * tails are checked against its cut. A stream that the backup lacks may have had events too, so until the subscribers have been reset,
- * each that is empty or new has its cut at 0.
+ * each that is empty or new has its cut at 0. A complete salvage lacks none, so there that holds only until its restore has ended.
  */
 public final class Restore {
     /** Most streams are short, and wait for an election and a few flushes. */
@@ -96,6 +97,11 @@ public final class Restore {
         if (!isFinal && !isRenaming()) {
             markPrefix(generation.soundManifest().map(Manifest::source));
         }
+        boolean isMarked =
+                isFinal && !isRenaming() && await(client.admin().versions()).cluster() >= ClusterVersion.FOURTH;
+        if (isMarked) {
+            await(client.admin().send(new AdminRequest.MarkSalvage(options.prefix, true), RegistryReply.Done.class));
+        }
         // First, since an application may fill such a stream while the others are restored.
         Predicate<StreamName> isUnsaved = generation.listsInTurn().negate();
         cutEmptyStreams(generation.part(), listed -> isUnsaved.test(listed.stream()));
@@ -115,7 +121,23 @@ public final class Restore {
         Predicate<StreamName> isSaved = generation.listsInTurn();
         cutEmptyStreams(
                 generation.part(), listed -> listed.record().recovery().epoch() == 0 && isSaved.test(listed.stream()));
+        if (isMarked) {
+            endSalvage();
+        }
         awaitEndOfRetries();
+    }
+
+    /** If a stream has failed, it may not exist yet, so the mark stays. What applications have created meanwhile awaits a reset. */
+    private void endSalvage() {
+        if (progress.counts().failed() > 0) {
+            hasCut.set(true);
+            return;
+        }
+        await(client.admin().send(new AdminRequest.MarkSalvage(options.prefix, false), RegistryReply.Done.class));
+        if (Listing.under(client, options.prefix)
+                .anyMatch(listed -> listed.record().recovery().equals(ForcedRecovery.UNSAVED))) {
+            hasCut.set(true);
+        }
     }
 
     /** The record of a stream that was recovered by force has no room for the ids of gone events. */

@@ -308,7 +308,13 @@ public sealed interface AdminRequest extends RegistryRequest {
      */
     record MarkRestored(String prefix) implements AdminRequest {}
 
-    /** Ends every {@link MarkRestored}. Answered {@code Done}. */
+    /**
+     * Says whether a complete salvage is being restored under the prefix. While it is, a stream that an append or a tail creates there
+     * starts {@link ForcedRecovery#UNSAVED}, since the salvage may have it. Answered {@code Done}.
+     */
+    record MarkSalvage(String prefix, boolean isUnderWay) implements AdminRequest {}
+
+    /** Ends every {@link MarkRestored} and {@link MarkSalvage}. Answered {@code Done}. */
     record UnmarkRestored() implements AdminRequest {}
 
     /**

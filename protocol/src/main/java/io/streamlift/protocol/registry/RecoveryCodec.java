@@ -54,6 +54,14 @@ final class RecoveryCodec {
                 (mark, out) -> out.string(mark.prefix()));
         codec.add(187, AdminRequest.UnmarkRestored.class, in -> new AdminRequest.UnmarkRestored(), (unmark, out) -> {});
         codec.add(
+                189,
+                AdminRequest.MarkSalvage.class,
+                in -> new AdminRequest.MarkSalvage(in.string(), in.bool()),
+                (mark, out) -> {
+                    out.string(mark.prefix());
+                    out.bool(mark.isUnderWay());
+                });
+        codec.add(
                 188,
                 AdminRequest.RecordRestore.class,
                 in -> new AdminRequest.RecordRestore(

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the calls that come to this member's port. Never blocks. */
 final class Service {
@@ -124,15 +125,24 @@ final class Service {
         return run.raft().isLeader() || (request instanceof NodeRequest && Registry.isQuery(request));
     }
 
+    /** Not null for a command that a member of the third release could not read in the log. */
+    private static @Nullable String whatNeedsFourthVersion(RegistryRequest request) {
+        return switch (request instanceof AdminRequest admin ? admin.unwrapped() : request) {
+            case AdminRequest.RestoreToken _ -> "tokens can be restored";
+            case AdminRequest.MarkSalvage _ -> "a salvage's restore can be marked";
+            default -> null;
+        };
+    }
+
     private static CompletableFuture<RegistryReply> ask(Member.Run run, RegistryMark seen, RegistryRequest request) {
         String problem = RequestLimits.problemWith(request);
         if (problem != null) {
             return CompletableFuture.completedFuture(new RegistryReply.Rejected(problem));
         }
-        // A member of the third release could not read it in the log.
-        if (request instanceof AdminRequest.RestoreToken && run.registry().clusterVersion() < ClusterVersion.FOURTH) {
+        String later = whatNeedsFourthVersion(request);
+        if (later != null && run.registry().clusterVersion() < ClusterVersion.FOURTH) {
             return CompletableFuture.completedFuture(
-                    new RegistryReply.Rejected("tokens can be restored only after 'cluster finalize'"));
+                    new RegistryReply.Rejected(later + " only after 'cluster finalize'"));
         }
         if (request instanceof AdminRequest admin && admin.unwrapped() instanceof AdminRequest.RemoveMember remove) {
             if (!run.registry().history().holds(seen)) {

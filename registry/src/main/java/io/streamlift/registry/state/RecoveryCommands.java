@@ -212,9 +212,19 @@ final class RecoveryCommands {
         return new RegistryReply.Done("");
     }
 
+    RegistryReply markSalvage(AdminRequest.MarkSalvage mark) {
+        if (mark.isUnderWay()) {
+            require(tables.salvagedPrefixes.add(mark.prefix()), "too many restores of salvages have not ended");
+        } else {
+            tables.salvagedPrefixes.remove(mark.prefix());
+        }
+        return new RegistryReply.Done("");
+    }
+
     RegistryReply unmarkRestored() {
         requireRestoresRecorded();
         tables.restoredPrefixes.clear();
+        tables.salvagedPrefixes.remove("");
         return new RegistryReply.Done("");
     }
 

@@ -5,16 +5,18 @@ import io.streamlift.protocol.wire.WireReader;
 import java.util.List;
 import java.util.TreeSet;
 
-/** The prefixes that have been restored from another cluster's backup since the last reset of subscribers. None begins with another. */
+/** Prefixes under which a new stream may have had events in another cluster. None begins with another. */
 public final class RestoredPrefixes {
     private static final int MAX_PREFIXES = 1_000;
 
     private final Meta meta;
+    private final byte[] key;
     private final TreeSet<String> prefixes = new TreeSet<>();
 
-    RestoredPrefixes(Meta meta) {
+    RestoredPrefixes(Meta meta, Meta.Kind kind) {
         this.meta = meta;
-        meta.load(Meta.Kind.RESTORED_PREFIXES, in -> prefixes.addAll(in.list(WireReader::string)));
+        key = Meta.key(kind, 0);
+        meta.load(kind, in -> prefixes.addAll(in.list(WireReader::string)));
     }
 
     public boolean covers(StreamName stream) {
@@ -31,21 +33,28 @@ public final class RestoredPrefixes {
             return false;
         }
         prefixes.add(prefix);
-        meta.put(key(), out -> out.list(List.copyOf(prefixes), (each, to) -> to.string(each)));
+        save();
         return true;
+    }
+
+    /** Removes it and all that begin with it. */
+    public void remove(String prefix) {
+        if (prefixes.removeIf(longer -> longer.startsWith(prefix))) {
+            save();
+        }
+    }
+
+    private void save() {
+        meta.put(key, out -> out.list(List.copyOf(prefixes), (each, to) -> to.string(each)));
     }
 
     public void clear() {
         prefixes.clear();
-        meta.delete(key());
+        meta.delete(key);
     }
 
     private boolean covers(String name) {
         String below = prefixes.floor(name);
         return below != null && name.startsWith(below);
-    }
-
-    private static byte[] key() {
-        return Meta.key(Meta.Kind.RESTORED_PREFIXES, 0);
     }
 }

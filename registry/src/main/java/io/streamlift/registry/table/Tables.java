@@ -20,7 +20,13 @@ public final class Tables {
     public final TicketTable tickets;
     public final MetadataTable metadata;
     public final RetentionDefaultTable retentionDefaults;
+
+    /** Those that have been restored from another cluster's backup since the last reset of subscribers. */
     public final RestoredPrefixes restoredPrefixes;
+
+    /** Those under which the restore of a complete salvage has begun and not ended. */
+    public final RestoredPrefixes salvagedPrefixes;
+
     public final FeedTable feed;
 
     /** How many records there are of each shape. */
@@ -43,7 +49,8 @@ public final class Tables {
         tickets = new TicketTable(meta);
         metadata = new MetadataTable(meta, globals);
         retentionDefaults = new RetentionDefaultTable(meta);
-        restoredPrefixes = new RestoredPrefixes(meta);
+        restoredPrefixes = new RestoredPrefixes(meta, Meta.Kind.RESTORED_PREFIXES);
+        salvagedPrefixes = new RestoredPrefixes(meta, Meta.Kind.SALVAGED_PREFIXES);
         feed = new FeedTable(meta);
     }
 

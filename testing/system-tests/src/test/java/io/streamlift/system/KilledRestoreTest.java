@@ -3,11 +3,14 @@ package io.streamlift.system;
 import static io.streamlift.system.AfterRecoveryTest.resume;
 import static io.streamlift.system.StreamContents.fill;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.ClientOptions;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.StreamliftException;
 import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,6 +74,23 @@ class KilledRestoreTest {
 
             fill(fresh, "s", 2, 10);
             assertThat(resume(fresh, Integer.toString(ALL_EVENTS))).isEqualTo("id: " + (ALL_EVENTS + 1));
+            fill(fresh, "later", 3, 10);
+            assertThat(fresh.blocking.describe("later").record().recovery()).isEqualTo(ForcedRecovery.NONE);
+        }
+    }
+
+    @Test
+    void aStreamThatIsCreatedBeforeASalvageIsWholeTakesNoBarePosition() throws Exception {
+        Path salvage = copyOf("salvage");
+        try (TestCluster fresh = new TestCluster("killed-salvage-early", 1)) {
+            killRestoreAndSeeAppendsRefused(fresh, salvage);
+
+            fill(fresh, "early", 3, 10);
+
+            assertThatThrownBy(() -> fresh.blocking.subscribe("early", 2).poll(Duration.ofSeconds(10)))
+                    .isInstanceOfSatisfying(
+                            StreamliftException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.LOST));
+            assertThat(fresh.cli("backup restore " + salvage).succeeded().err()).contains("confirm-reset");
         }
     }
 
