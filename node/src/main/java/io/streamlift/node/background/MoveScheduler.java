@@ -2,6 +2,7 @@ package io.streamlift.node.background;
 
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.node.background.MoveTask.Route;
 import io.streamlift.node.leader.Leaders;
 import io.streamlift.node.loop.Countdown;
 import io.streamlift.node.pacing.RateLimits;
@@ -22,13 +23,8 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Starts the moves of one shard's streams as the pacer allows, and keeps only a bounded window of them open. */
+/** Starts the moves of one shard's streams as the pacer and {@link OpenMoves} allow. */
 public final class MoveScheduler {
-    private static final int WINDOW = 1024;
-
-    /** A move that takes longer gives up its place, so that giants and stragglers hold up nobody. */
-    private static final long PLACE_MILLIS = 5_000;
-
     /** A target is waited for this long, so that a blip does not send streams away from their usual nodes. */
     private static final long SILENT_MILLIS = 5_000;
 
@@ -38,46 +34,17 @@ public final class MoveScheduler {
     /** Once this many wait for a node that lags, later ones are left for the next pass, and make room for other nodes' streams. */
     private static final int MAX_BEHIND_LAGGARD = 256;
 
-    private record Task(WorkItem item, Job job, long order, Runnable done) {
-        boolean ahead() {
-            return order == 0;
-        }
-
-        boolean urgent() {
-            return job.kind() == Job.Kind.REPAIR;
-        }
-
-        /** A job that finishes a paused wave's moves is given that wave's plans as soon as it is resumed. */
-        long wave() {
-            return urgent() ? 0 : job.id();
-        }
-
-        /** The job whose cap applies. */
-        long cappedBy() {
-            return urgent() ? RateLimits.EXEMPT : job.id();
-        }
-
-        boolean due() {
-            return job.millisLeft() > 0;
-        }
-    }
-
-    /** The streams that wait for the same other nodes. Those that are left for the next pass still take their turn, which bounds a pass's pace. */
-    private record Route(NodeList nodes, boolean urgent, boolean due, long cappedBy, boolean leftForLater) {}
-
-    private record Open(Task task, long sinceMillis) {}
-
     private final BackgroundContext shard;
     private final Leaders leaders;
     private final ReplicaGc replicaGc;
     private final Exclusions exclusions;
     private final CapLookup capLookup;
     private final Planner planner;
-    private final Map<Route, ArrayDeque<Task>> queues = new LinkedHashMap<>();
+    private final Map<Route, ArrayDeque<MoveTask>> queues = new LinkedHashMap<>();
     private final Set<Route> awaitingPacer = new HashSet<>();
     private final Map<Long, Integer> waitingByJob = new HashMap<>();
     private final Map<Long, Runnable> hungry = new HashMap<>();
-    private final LinkedHashMap<StreamName, Open> open = new LinkedHashMap<>();
+    private final OpenMoves open;
     private long taken;
 
     public MoveScheduler(BackgroundContext shard, Leaders leaders, ReplicaGc replicaGc, Exclusions exclusions) {
@@ -87,6 +54,7 @@ public final class MoveScheduler {
         this.exclusions = exclusions;
         capLookup = new CapLookup(shard);
         planner = new Planner(shard);
+        open = new OpenMoves(shard, this::requestStarts);
     }
 
     /**
@@ -98,9 +66,9 @@ public final class MoveScheduler {
         Runnable one = Countdown.of(items.size(), done);
         for (WorkItem item : items) {
             if (job.kind() == Job.Kind.DROP) {
-                drop(new Task(item, job, ++taken, one));
+                drop(new MoveTask(item, job, ++taken, one));
             } else {
-                enqueue(new Task(item, job, ahead ? 0 : ++taken, one), ahead);
+                enqueue(new MoveTask(item, job, ahead ? 0 : ++taken, one), ahead);
             }
         }
     }
@@ -118,9 +86,12 @@ public final class MoveScheduler {
     public void cancelWaiting(Job job) {
         shard.pacer.cancelStarts(job.id());
         for (Route route : List.copyOf(queues.keySet())) {
-            if (route.cappedBy() == job.id()) {
-                awaitingPacer.remove(route);
-                for (Task task : requireNonNull(queues.remove(route))) {
+            if (route.urgent() ? job.kind() == Job.Kind.REPAIR : route.cappedBy() == job.id()) {
+                // A repair's turn at the pacer stands, and finds nothing to start.
+                if (!route.urgent()) {
+                    awaitingPacer.remove(route);
+                }
+                for (MoveTask task : requireNonNull(queues.remove(route))) {
                     dequeued(task);
                     task.done().run();
                 }
@@ -128,18 +99,18 @@ public final class MoveScheduler {
         }
     }
 
-    private void enqueue(Task task, boolean ahead) {
-        NodeList nodes = task.item().target().filter(node -> node != shard.self() && !task.urgent());
-        Route route = new Route(nodes, task.urgent(), task.due(), task.cappedBy(), false);
-        ArrayDeque<Task> same = queues.get(route);
+    private void enqueue(MoveTask task, boolean ahead) {
+        Route route = task.route(shard.self());
+        ArrayDeque<MoveTask> same = queues.get(route);
         if (!ahead
                 && !task.due()
+&& !task.urgent()
                 && same != null
                 && same.size() >= MAX_BEHIND_LAGGARD
-                && shard.pacer.hasLaggard(nodes)) {
+                && shard.pacer.hasLaggard(route.nodes())) {
             route = new Route(NodeList.EMPTY, false, false, task.cappedBy(), true);
         }
-        ArrayDeque<Task> queue = queues.computeIfAbsent(route, _ -> new ArrayDeque<>());
+        ArrayDeque<MoveTask> queue = queues.computeIfAbsent(route, _ -> new ArrayDeque<>());
         if (ahead) {
             queue.addFirst(task);
         } else {
@@ -149,7 +120,7 @@ public final class MoveScheduler {
         requestStart(route);
     }
 
-    private void dequeued(Task task) {
+    private void dequeued(MoveTask task) {
         Integer waiting =
                 waitingByJob.merge(task.job().id(), -1, (count, less) -> count + less == 0 ? null : count + less);
         Runnable ready = waiting == null || waiting < HUNGRY_BELOW
@@ -164,34 +135,36 @@ public final class MoveScheduler {
         if (replica.record().isMoving()) {
             replica.noteUseByMove();
         }
-        Open move = open.isEmpty() ? null : open.get(replica.stream());
+        MoveTask move = open.taskOf(replica.stream());
         if (move != null
                 && !replica.record().isMoving()
-                && replica.record().epoch() > move.task().item().record().epoch()) {
-            WorkItem item = move.task().item();
-            if (replica.record().quorum().equals(item.record().quorum())) {
+                && replica.record().epoch() > move.item().record().epoch()) {
+            WorkItem item = move.item();
+            boolean aborted = replica.record().quorum().equals(item.record().quorum());
+            if (aborted) {
                 // Another member may have aborted it, and then nothing has been noted here.
                 shard.setbacks.note(item.stream(), replica.record().epoch() - 1, "another of its nodes aborted it");
             } else {
                 shard.setbacks.forget(item.stream());
             }
-            close(move.task());
+            open.close(move, !aborted);
         }
     }
 
     public void tick() {
         capLookup.tick();
         planner.tick();
-        long openedBefore = shard.nowMillis() - PLACE_MILLIS;
-        while (!open.isEmpty() && open.firstEntry().getValue().sinceMillis() < openedBefore) {
-            close(open.firstEntry().getValue().task());
-        }
+        open.tick(queues::containsKey);
         shard.stats.set(Stat.MOVES_OPEN, open.size());
     }
 
+    private void requestStarts() {
+        queues.keySet().forEach(this::requestStart);
+    }
+
     private void requestStart(Route route) {
-        ArrayDeque<Task> queue = queues.get(route);
-        if (queue == null || open.size() >= WINDOW || !awaitingPacer.add(route)) {
+        ArrayDeque<MoveTask> queue = queues.get(route);
+        if (queue == null || !open.hasRoom(route) || !awaitingPacer.add(route)) {
             return;
         }
         if (route.urgent()) {
@@ -208,11 +181,11 @@ public final class MoveScheduler {
 
     private void startNext(Route route) {
         awaitingPacer.remove(route);
-        ArrayDeque<Task> queue = queues.get(route);
+        ArrayDeque<MoveTask> queue = queues.get(route);
         if (queue == null) {
             return;
         }
-        Task task = queue.remove();
+        MoveTask task = queue.remove();
         if (queue.isEmpty()) {
             queues.remove(route);
         }
@@ -220,15 +193,15 @@ public final class MoveScheduler {
         if (route.leftForLater()) {
             task.done().run();
         } else {
-            start(task);
+            start(task, route);
         }
-        if (queues.isEmpty() || task.ahead()) {
+        if (queues.isEmpty() || task.ahead() || !open.hasRoom(route)) {
             planner.flush();
         }
         requestStart(route);
     }
 
-    private void start(Task task) {
+    private void start(MoveTask task, Route route) {
         WorkItem item = task.item();
         boolean plans = !item.record().isMoving() && !item.target().isEmpty();
         if (plans && task.urgent() && item.target().size() < item.record().factor()) {
@@ -238,7 +211,7 @@ public final class MoveScheduler {
                 task.done().run();
             });
         } else if ((plans && !mayPlan(item))
-                || open.putIfAbsent(item.stream(), new Open(task, shard.nowMillis())) != null) {
+                || !open.open(task, route)) {
             task.done().run();
         } else if (item.target().isEmpty()) {
             drive(task, item.record());
@@ -271,7 +244,7 @@ public final class MoveScheduler {
     }
 
     /** Gives up a move whose sync nodes have run out of room. */
-    private void retreat(Task task) {
+    private void retreat(MoveTask task) {
         WorkItem item = task.item();
         NodeList full = item.record().next().filter(node -> !item.target().contains(node));
         // Dropping this copy may give them room enough to be chosen again.
@@ -282,9 +255,9 @@ public final class MoveScheduler {
                 new RecordChange.Abort(item.stream(), item.record().epoch()), record -> drive(task, record));
     }
 
-    private void drive(Task task, @Nullable StreamRecord record) {
+    private void drive(MoveTask task, @Nullable StreamRecord record) {
         if (record == null) {
-            close(task);
+            open.close(task, false);
             return;
         }
         shard.cache.with(task.item().stream(), replica -> {
@@ -296,24 +269,13 @@ public final class MoveScheduler {
             shard.replicas.learn(replica, record);
             leaders.attend(replica, false);
             if (!replica.record().isMoving()) {
-                close(task);
+                open.close(task, false);
             }
         });
     }
 
-    private void close(Task task) {
-        Open move = open.get(task.item().stream());
-        if (move != null && move.task().equals(task)) {
-            open.remove(task.item().stream());
-            task.done().run();
-            if (open.size() == WINDOW - 1) {
-                queues.keySet().forEach(this::requestStart);
-            }
-        }
-    }
-
     /** It counts as waiting until it is done, so that the job asks the quorums no faster than they answer. */
-    private void drop(Task task) {
+    private void drop(MoveTask task) {
         waitingByJob.merge(task.job().id(), 1, Integer::sum);
         shard.pacer.admitCleanUp(
                 task.order(),

@@ -1,0 +1,145 @@
+package io.streamlift.node.background;
+
+import static java.util.Objects.requireNonNull;
+
+import io.streamlift.node.background.MoveTask.Route;
+import io.streamlift.node.replica.Replica;
+import io.streamlift.node.replica.Sealer;
+import io.streamlift.protocol.budget.CompletionWindow;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The moves that one shard has begun and not yet seen end. Each route has a window that follows its promotions. So starved nodes are
+ * given no more than they finish, and a slow target holds up only the streams that go to it.
+ */
+final class OpenMoves {
+    private static final int LEAST_FOR_A_ROUTE = 16;
+    private static final int MOST_FOR_A_ROUTE = 1_024;
+    private static final int MOST = 2 * MOST_FOR_A_ROUTE;
+
+    /** How long a move may take. That covers three answers of a distant registry, and is well within the time after which a joint ballot is aborted. */
+    private static final long WANTED_MILLIS = 2_000;
+
+    /** The job's pass waits no longer for a move, and a long copy then gives up its place, so that giants hold up nobody. */
+    private static final long PASS_MILLIS = 5_000;
+
+    /** Any move gives up its place in the end, since a few that can never finish must not close their route. */
+    private static final long PLACE_MILLIS = 60_000;
+
+    private static final class Open {
+        final MoveTask task;
+        final CompletionWindow window;
+        final long sinceMillis;
+        long reviewedMillis;
+        boolean holdsUpPass = true;
+
+        Open(MoveTask task, CompletionWindow window, long nowMillis) {
+            this.task = task;
+            this.window = window;
+            sinceMillis = nowMillis;
+            reviewedMillis = nowMillis;
+        }
+
+        void releasePass() {
+            if (holdsUpPass) {
+                holdsUpPass = false;
+                task.done().run();
+            }
+        }
+    }
+
+    private final BackgroundContext shard;
+    private final Runnable roomMade;
+    private final Map<Route, CompletionWindow> windows = new HashMap<>();
+
+    /** In the order of their last reviews. */
+    private final LinkedHashMap<StreamName, Open> moves = new LinkedHashMap<>();
+
+    OpenMoves(BackgroundContext shard, Runnable roomMade) {
+        this.shard = shard;
+        this.roomMade = roomMade;
+    }
+
+    boolean hasRoom(Route route) {
+        CompletionWindow window = windows.get(route);
+        return moves.size() < MOST && (window == null || !window.isFull());
+    }
+
+    int size() {
+        return moves.size();
+    }
+
+    @Nullable
+    MoveTask taskOf(StreamName stream) {
+        Open move = moves.isEmpty() ? null : moves.get(stream);
+        return move == null ? null : move.task;
+    }
+
+    /**
+     * Says whether the task is to go ahead, which it is not while its stream's move is young. A move that an earlier pass has stopped
+     * waiting for is taken over, and keeps its place.
+     */
+    boolean open(MoveTask task, Route route) {
+        StreamName stream = task.item().stream();
+        Open earlier = moves.get(stream);
+        if (earlier == null) {
+            CompletionWindow window = windows.computeIfAbsent(
+                    route, _ -> new CompletionWindow(LEAST_FOR_A_ROUTE, MOST_FOR_A_ROUTE));
+            window.began();
+            moves.put(stream, new Open(task, window, shard.nowMillis()));
+        } else if (earlier.holdsUpPass) {
+            return false;
+        } else {
+            Open again = new Open(task, earlier.window, earlier.sinceMillis);
+            again.reviewedMillis = shard.nowMillis();
+            moves.putLast(stream, again);
+        }
+        return true;
+    }
+
+    void close(MoveTask task, boolean promoted) {
+        StreamName stream = task.item().stream();
+        if (task.equals(taskOf(stream))) {
+            Open move = requireNonNull(moves.remove(stream));
+            boolean wasFull = moves.size() == MOST - 1 || move.window.isFull();
+            if (promoted) {
+                move.window.finished((double) (shard.nowMillis() - move.sinceMillis), WANTED_MILLIS);
+            } else {
+                move.window.abandoned();
+            }
+            move.releasePass();
+            if (wasFull) {
+                roomMade.run();
+            }
+        }
+    }
+
+    /** A route with nothing open or {@code awaited} begins afresh. */
+    void tick(Predicate<Route> awaited) {
+        long now = shard.nowMillis();
+        while (!moves.isEmpty() && now - moves.firstEntry().getValue().reviewedMillis > PASS_MILLIS) {
+            Open move = moves.firstEntry().getValue();
+            if (now - move.sinceMillis < PLACE_MILLIS && isShort(move.task)) {
+                move.reviewedMillis = now;
+                moves.putLast(move.task.item().stream(), move);
+                move.releasePass();
+                // Another member may have ended it, and its notice been lost.
+                shard.records.refresh(move.task.item().stream());
+            } else {
+                close(move.task, false);
+            }
+        }
+        windows.entrySet().removeIf(route -> route.getValue().open() == 0 && !awaited.test(route.getKey()));
+    }
+
+    /** A plan that is still with the registry has no replica in memory yet. */
+    private boolean isShort(MoveTask task) {
+        Replica replica = shard.cache.peek(task.item().stream());
+        return replica == null || replica.state().copyBytes() < Sealer.LONG_BYTES;
+    }
+}
