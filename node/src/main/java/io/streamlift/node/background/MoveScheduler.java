@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.streamlift.node.background.MoveTask.Route;
 import io.streamlift.node.leader.Leaders;
 import io.streamlift.node.loop.Countdown;
-import io.streamlift.node.pacing.RateLimits;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.cluster.NodeList;
@@ -13,7 +12,6 @@ import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.Job;
 import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.WorkItem;
-import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -104,7 +102,7 @@ public final class MoveScheduler {
         ArrayDeque<MoveTask> same = queues.get(route);
         if (!ahead
                 && !task.due()
-&& !task.urgent()
+                && !task.urgent()
                 && same != null
                 && same.size() >= MAX_BEHIND_LAGGARD
                 && shard.pacer.hasLaggard(route.nodes())) {
@@ -210,8 +208,7 @@ public final class MoveScheduler {
                 exclusions.begin(replica);
                 task.done().run();
             });
-        } else if ((plans && !mayPlan(item))
-                || !open.open(task, route)) {
+        } else if ((plans && !mayPlan(item)) || !open.open(task, route)) {
             task.done().run();
         } else if (item.target().isEmpty()) {
             drive(task, item.record());
