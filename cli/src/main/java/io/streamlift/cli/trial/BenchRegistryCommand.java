@@ -29,6 +29,12 @@ final class BenchRegistryCommand extends MeasuringCommand {
             description = "Streams looked up a second. Default: ${DEFAULT-VALUE}.")
     int lookups = 20_000;
 
+    @Option(
+            names = "--distance-ms",
+            paramLabel = "N",
+            description = "Added to the round trip between members, and so to each commit. Default: ${DEFAULT-VALUE}.")
+    int distanceMillis;
+
     // Saves two to three minutes. Off, because the failovers are half of what is to be measured. Turn it on to compare
     // the speed of two
     // builds. See journal/registry-scale.md.
@@ -37,6 +43,6 @@ final class BenchRegistryCommand extends MeasuringCommand {
 
     @Override
     Map<String, Object> measure(Display display) throws IOException {
-        return new RegistryTrial(records, nodes, wave, lookups, !noFaults).run(dir, display);
+        return new RegistryTrial(records, nodes, wave, lookups, !noFaults, distanceMillis).run(dir, display);
     }
 }

@@ -21,6 +21,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The standing connections that carry Raft's messages, one to each member, all on one event loop. */
@@ -44,6 +45,9 @@ final class RaftConnections implements RaftSender {
     private final Map<String, Wire> raftConnections = new HashMap<>();
     private final Semaphore relayRoom = new Semaphore(RELAYED_KIB);
 
+    /** See {@link RegistryServer#delayRaftBy}. */
+    volatile LongSupplier delayMillis = () -> 0;
+
     RaftConnections(EventLoop loop, @Nullable SslContext tls, MemberRollbackDetector rollbackDetector) {
         this.rollbackDetector = rollbackDetector;
         this.tls = tls;
@@ -61,7 +65,10 @@ final class RaftConnections implements RaftSender {
                 reply.completeExceptionally(new IOException(address + " did not take the message"));
             }
         });
-        return reply;
+        long millis = delayMillis.getAsLong();
+        return millis == 0
+                ? reply
+                : reply.thenApplyAsync(bytes -> bytes, CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS));
     }
 
     /** Whether the member at that address says that it serves nodes, as it does only once it votes and has caught up. */

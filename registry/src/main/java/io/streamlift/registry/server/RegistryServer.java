@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +42,7 @@ public final class RegistryServer implements AutoCloseable {
     private final EventLoopGroup raftLoop = new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("registry-wires", true), NioIoHandler.newFactory());
 
+    private final RaftConnections raftConnections;
     private final Member member;
     private final Service service;
     private final Port port;
@@ -55,8 +57,8 @@ public final class RegistryServer implements AutoCloseable {
         this.onFailure = onFailure;
         SslContext calling = RegistryTls.calling(settings.tls());
         MemberRollbackDetector rollbackDetector = new MemberRollbackDetector(this::putBack);
-        member = new Member(
-                settings, directory, new RaftConnections(raftLoop.next(), calling, rollbackDetector), kept, this::fail);
+        raftConnections = new RaftConnections(raftLoop.next(), calling, rollbackDetector);
+        member = new Member(settings, directory, raftConnections, kept, this::fail);
         MemberRpc memberRpc = new MemberRpc(loops, calling, settings.members());
         admission = new MemberRejoin(settings, directory, member, memberRpc, this::fail);
         RaftConnections relays = new RaftConnections(loops.next(), calling, rollbackDetector);
@@ -129,6 +131,11 @@ public final class RegistryServer implements AutoCloseable {
                 var _ = loop.scheduleWithFixedDelay(hold, 0, CUT_OFF_POLL_NANOS, TimeUnit.NANOSECONDS);
             }
         }
+    }
+
+    /** For tests: the answers to this member's Raft messages come so much later, as from members that are far away. */
+    public void delayRaftBy(LongSupplier millis) {
+        raftConnections.delayMillis = millis;
     }
 
     @Override

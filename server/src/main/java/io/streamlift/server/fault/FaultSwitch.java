@@ -24,9 +24,10 @@ import org.slf4j.LoggerFactory;
  * drop-registry-replies=true
  * disk-mib-per-second=5
  * clock-offset-millis=-3600000     added to the time of day
+ * raft-delay-millis=30             added to the round trip to other members of the registry
  * </pre>
  *
- * A registry member heeds only {@code drop-frames-to=*}, which cuts it off from the other members and from the nodes.
+ * A registry member heeds only the last, and {@code drop-frames-to=*}, which cuts it off from the other members and from the nodes.
  */
 public final class FaultSwitch {
     /** How often {@link #refresh} is to be called. */
@@ -36,14 +37,15 @@ public final class FaultSwitch {
 
     private final Path file;
     private String lastText = "";
-    private volatile InForce inForce = new InForce(Set.of(), false, false, 0, 0);
+    private volatile InForce inForce = new InForce(Set.of(), false, false, 0, 0, 0);
 
     record InForce(
             Set<String> dropFramesTo,
             boolean dropRequests,
             boolean dropReplies,
             double diskBytesPerSecond,
-            long clockOffsetMillis) {}
+            long clockOffsetMillis,
+ long raftDelayMillis) {}
 
     public FaultSwitch(Path file) {
         this.file = file;
@@ -65,6 +67,7 @@ public final class FaultSwitch {
                         Thread.ofPlatform().name("faults").daemon().factory())
                 .scheduleWithFixedDelay(this::refresh, 0, REFRESH_MILLIS, TimeUnit.MILLISECONDS);
         member.cutOffWhile(() -> inForce.dropFramesTo.contains("*"));
+        member.delayRaftBy(() -> inForce.raftDelayMillis);
     }
 
     /** One thread at a time. */
@@ -93,6 +96,7 @@ public final class FaultSwitch {
                 Boolean.parseBoolean(keys.getProperty("drop-registry-requests")),
                 Boolean.parseBoolean(keys.getProperty("drop-registry-replies")),
                 Double.parseDouble(keys.getProperty("disk-mib-per-second", "0")) * (1 << 20),
-                Long.parseLong(keys.getProperty("clock-offset-millis", "0")));
+                Long.parseLong(keys.getProperty("clock-offset-millis", "0")),
+Long.parseLong(keys.getProperty("raft-delay-millis", "0")));
     }
 }

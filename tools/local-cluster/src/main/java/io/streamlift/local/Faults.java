@@ -27,6 +27,8 @@ public final class Faults {
     private final Map<String, Double> diskMibPerSecond = new HashMap<>();
     private final Map<String, Long> clockOffsetMillis = new HashMap<>();
 
+    private long raftDelayMillis;
+
     private record Cut(String from, String to) {}
 
     Faults(Path dir, Supplier<List<LocalProcess>> processes) {
@@ -76,6 +78,12 @@ public final class Faults {
         publish();
     }
 
+    /** Adds so much to the round trip between any two members of the registry. No healing ends it, but a delay of 0 does. */
+    public synchronized void delayRaft(long millis) {
+        raftDelayMillis = millis;
+        publish();
+    }
+
     /** Ends every fault that was aimed at this node. */
     public synchronized void heal(LocalProcess node) {
         cuts.removeIf(cut -> cut.from.equals(node.name()) || cut.to.equals(node.name()));
@@ -103,7 +111,7 @@ public final class Faults {
                             + "\ndrop-registry-requests=" + unheardByRegistry.contains(name)
                             + "\ndrop-registry-replies=" + deafToRegistry.contains(name)
                             + "\ndisk-mib-per-second=" + diskMibPerSecond.getOrDefault(name, 0.0)
-                            + "\nclock-offset-millis=" + clockOffsetMillis.getOrDefault(name, 0L) + "\n");
+                            + "\nclock-offset-millis=" + clockOffsetMillis.getOrDefault(name, 0L) + "\nraft-delay-millis=" + raftDelayMillis + "\n");
         }
     }
 }

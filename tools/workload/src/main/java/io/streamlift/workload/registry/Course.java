@@ -126,6 +126,7 @@ final class Course {
         ledger.heartbeatMicros.reset();
         ledger.lookupMicros.reset();
         ledger.freshLookupMicros.reset();
+        ledger.refusedChanges.reset();
         long looked = ledger.lookups.sum();
         double seconds = measureChanges("wave", () -> {
             long began = clock.now();
@@ -143,6 +144,7 @@ final class Course {
             }
         });
         note("wave_streams_per_second", trial.wave() / seconds);
+        note("wave_refused_changes", (double) ledger.refusedChanges.sum());
         note("wave_lookups_per_second", (ledger.lookups.sum() - looked) / seconds);
         note(
                 "wave_heartbeat_p99_ms",

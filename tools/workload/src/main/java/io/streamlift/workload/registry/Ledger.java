@@ -32,6 +32,10 @@ final class Ledger {
     final LongAdder changes = new LongAdder();
     final LongAdder promotions = new LongAdder();
     final LongAdder lookups = new LongAdder();
+
+    /** The changes in requests that were refused, or not answered in time. */
+    final LongAdder refusedChanges = new LongAdder();
+
     /** The bytes of views that heartbeats brought, and the changes of state that were in those. */
     final LongAdder viewBytes = new LongAdder();
 

@@ -1,5 +1,6 @@
 package io.streamlift.workload.registry;
 
+import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.registry.link.RegistryLink;
@@ -33,6 +34,9 @@ final class PretendLink implements AutoCloseable {
     <R extends RegistryReply> R insist(RegistryRequest request, Class<R> expected) {
         RegistryReply reply = link.ask(request).join();
         while (reply instanceof RegistryReply.Unavailable) {
+            if (request instanceof NodeRequest.Change change) {
+                ledger.refusedChanges.add(change.changes().size());
+            }
             pause(TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS));
             reply = link.ask(request).join();
         }
