@@ -88,7 +88,7 @@ public final class Pacer {
         }
     }
 
-    /** While the shard's queue at the registry is backed up, only repairs begin. See {@link RegistryWindow}. */
+    /** While the shard's queue at the registry is backed up, only repairs begin. See {@code RegistryWindow}. */
     public interface RegistryQueue {
         boolean isBackedUp(boolean hurried);
     }

@@ -68,7 +68,8 @@ final class RaftConnections implements RaftSender {
         long millis = delayMillis.getAsLong();
         return millis == 0
                 ? reply
-                : reply.thenApplyAsync(bytes -> bytes, CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS));
+                : reply.thenApplyAsync(
+                        bytes -> bytes, CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS));
     }
 
     /** Whether the member at that address says that it serves nodes, as it does only once it votes and has caught up. */

@@ -45,7 +45,7 @@ public final class FaultSwitch {
             boolean dropReplies,
             double diskBytesPerSecond,
             long clockOffsetMillis,
- long raftDelayMillis) {}
+            long raftDelayMillis) {}
 
     public FaultSwitch(Path file) {
         this.file = file;
@@ -97,6 +97,6 @@ public final class FaultSwitch {
                 Boolean.parseBoolean(keys.getProperty("drop-registry-replies")),
                 Double.parseDouble(keys.getProperty("disk-mib-per-second", "0")) * (1 << 20),
                 Long.parseLong(keys.getProperty("clock-offset-millis", "0")),
-Long.parseLong(keys.getProperty("raft-delay-millis", "0")));
+                Long.parseLong(keys.getProperty("raft-delay-millis", "0")));
     }
 }

@@ -111,7 +111,8 @@ public final class Faults {
                             + "\ndrop-registry-requests=" + unheardByRegistry.contains(name)
                             + "\ndrop-registry-replies=" + deafToRegistry.contains(name)
                             + "\ndisk-mib-per-second=" + diskMibPerSecond.getOrDefault(name, 0.0)
-                            + "\nclock-offset-millis=" + clockOffsetMillis.getOrDefault(name, 0L) + "\nraft-delay-millis=" + raftDelayMillis + "\n");
+                            + "\nclock-offset-millis=" + clockOffsetMillis.getOrDefault(name, 0L)
+                            + "\nraft-delay-millis=" + raftDelayMillis + "\n");
         }
     }
 }

@@ -79,7 +79,8 @@ final class Ledger {
     }
 
     /** Only the stream's home changes it, one step at a time. */
-    void confirm(StreamName stream, int epoch) {
+    void confirm(StreamName stream, int home, StreamRecord record, int epoch) {
+        expect(stream, home, record, epoch, epoch);
         EPOCH.setVolatile(epochs, indexOf(stream), (byte) epoch);
         changes.increment();
         if (epoch == PROMOTED) {

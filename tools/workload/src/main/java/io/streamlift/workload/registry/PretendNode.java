@@ -1,31 +1,22 @@
 package io.streamlift.workload.registry;
 
 import io.streamlift.protocol.cluster.ClusterView;
-import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.Job;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Records;
-import io.streamlift.protocol.registry.RegistryReply.Work;
 import io.streamlift.protocol.registry.RegistryRequest;
-import io.streamlift.protocol.registry.WorkItem;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.link.RegistryLink;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 
-/** One node as the registry sees it: its {@link PretendAgent}, lookups, and the plans and promotions of its wave jobs. It copies nothing. */
+/** One node as the registry sees it: its {@link PretendAgent}, lookups, and a {@link PretendMover} for each pass over a job. */
 final class PretendNode implements AutoCloseable {
-    private static final int PAGE = 512;
-
-    /** As many moves as a real node starts together. Smaller batches cost the registry more. */
-    private static final int BATCH = 64;
-
     private static final int STREAMS_A_LOOKUP = 4;
 
     private final PretendLink link;
@@ -60,7 +51,13 @@ final class PretendNode implements AutoCloseable {
     }
 
     void create(List<StreamName> streams) {
-        change(streams.stream().<RecordChange>map(RecordChange.Create::new).toList(), Ledger.CREATED);
+        List<RecordChange> changes =
+                streams.stream().<RecordChange>map(RecordChange.Create::new).toList();
+        List<StreamRecord> records = insist(new NodeRequest.Change(agent.flush(), changes), Records.class)
+                .records();
+        for (int i = 0; i < streams.size(); i++) {
+            ledger.confirm(streams.get(i), id(), records.get(i), Ledger.CREATED);
+        }
     }
 
     void verify(ClusterView view, int[] indexes, boolean fresh) {
@@ -97,66 +94,11 @@ final class PretendNode implements AutoCloseable {
         while (true) {
             for (Job job : agent.jobs()) {
                 working = true;
-                StreamName after = null;
-                do {
-                    Work page =
-                            insist(new NodeRequest.FindWork(id(), job.id(), after, PAGE, NodeList.EMPTY), Work.class);
-                    for (int from = 0; from < page.items().size() && isListed(job); from += BATCH) {
-                        move(
-                                job,
-                                page.items().subList(from, Math.min(page.items().size(), from + BATCH)));
-                    }
-                    after = page.resumeAfter();
-                } while (after != null && isListed(job));
+                new PretendMover(link, agent, ledger, job).run();
                 working = false;
             }
             PretendLink.pause(TimeUnit.MILLISECONDS.toNanos(300));
         }
-    }
-
-    /** Its count of the streams that are left changes with every heartbeat. */
-    private boolean isListed(Job job) {
-        return agent.jobs().stream().anyMatch(other -> other.id() == job.id() && other.kind() == job.kind());
-    }
-
-    private void move(Job job, List<WorkItem> items) {
-        for (WorkItem item : items) {
-            ledger.expect(
-                    item.stream(), id(), item.record(), ledger.epochOf(Ledger.indexOf(item.stream())), Ledger.CREATED);
-        }
-        List<StreamRecord> planned = change(items.stream()
-                .<RecordChange>map(
-                        item -> new RecordChange.Plan(item.stream(), Ledger.CREATED, item.target(), job.id()))
-                .toList());
-        List<RecordChange> promotions = new ArrayList<>();
-        for (int i = 0; i < items.size(); i++) {
-            WorkItem item = items.get(i);
-            if (planned.get(i).isMoving() || !ledger.stoppedWaves.contains(job.id())) {
-                confirm(item.stream(), planned.get(i), Ledger.PLANNED);
-                promotions.add(new RecordChange.Promote(
-                        item.stream(),
-                        Ledger.PLANNED,
-                        item.target().stream().mapToObj(agent::diskOf).toList()));
-            }
-        }
-        change(promotions, Ledger.PROMOTED);
-    }
-
-    private void change(List<RecordChange> changes, int epoch) {
-        List<StreamRecord> records = change(changes);
-        for (int i = 0; i < changes.size(); i++) {
-            confirm(changes.get(i).stream(), records.get(i), epoch);
-        }
-    }
-
-    private List<StreamRecord> change(List<RecordChange> changes) {
-        return insist(new NodeRequest.Change(agent.flush(), changes), Records.class)
-                .records();
-    }
-
-    private void confirm(StreamName stream, StreamRecord record, int epoch) {
-        ledger.expect(stream, id(), record, epoch, epoch);
-        ledger.confirm(stream, epoch);
     }
 
     @Override

@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record RegistryTrial(int records, int nodes, int wave, int lookups, boolean faults, int distanceMillis) {
     public RegistryTrial {
-        if (nodes < Ledger.FACTOR || wave < 1 || wave > records - (faults ? 1 : 0) || lookups < 1 || distanceMillis < 0) {
+        if (nodes < Ledger.FACTOR
+                || wave < 1
+                || wave > records - (faults ? 1 : 0)
+                || lookups < 1
+                || distanceMillis < 0) {
             throw new IllegalArgumentException(
                     "it takes at least 3 nodes, a lookup a second, a distance of 0 or more, and a wave that leaves some records for the faults");
         }
@@ -28,7 +32,8 @@ public record RegistryTrial(int records, int nodes, int wave, int lookups, boole
 
     /** Returns the figures by name, in order. The first two are {@code passed} and the answers that were {@code wrong}. */
     public Map<String, Object> run(@Nullable Path dir, Display display) throws IOException {
-        try (OwnCluster own = OwnCluster.start(ClusterOptions.of(1).withFaults(), new Site.Own(dir, false, false, null), display)) {
+        try (OwnCluster own =
+                OwnCluster.start(ClusterOptions.of(1).withFaults(), new Site.Own(dir, false, false, null), display)) {
             own.processes().faults().delayRaft(distanceMillis);
             Ledger ledger = new Ledger(records);
             Map<String, Object> measured = new Course(this, own.processes(), ledger, display).run();

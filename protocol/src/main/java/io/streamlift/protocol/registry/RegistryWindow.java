@@ -1,4 +1,4 @@
-package io.streamlift.node.pacing;
+package io.streamlift.protocol.registry;
 
 /**
  * Bounds how many steps of one shard's moves and clean-ups may await the registry before no more begin.

@@ -1,0 +1,110 @@
+package io.streamlift.workload.registry;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.Job;
+import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.registry.RecordChange;
+import io.streamlift.protocol.registry.RegistryReply.Records;
+import io.streamlift.protocol.registry.RegistryReply.Work;
+import io.streamlift.protocol.registry.RegistryWindow;
+import io.streamlift.protocol.registry.WorkItem;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One pretend node's pass over a job. Like a loop of a real node, it has one request under way, with the promotions that are due and as
+ * many new plans as its {@link RegistryWindow} allows. Its copies take no time.
+ */
+final class PretendMover {
+    private static final int PAGE = 512;
+    private static final long FULL_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private final PretendLink link;
+    private final PretendAgent agent;
+    private final Ledger ledger;
+    private final Job job;
+    private final RegistryWindow window = new RegistryWindow();
+    private final Queue<WorkItem> waiting = new ArrayDeque<>();
+    private final List<RecordChange> due = new ArrayList<>();
+
+    PretendMover(PretendLink link, PretendAgent agent, Ledger ledger, Job job) {
+        this.link = link;
+        this.agent = agent;
+        this.ledger = ledger;
+        this.job = job;
+    }
+
+    void run() {
+        StreamName after = null;
+        do {
+            Work page = link.insist(
+                    new NodeRequest.FindWork(agent.id(), job.id(), after, PAGE, NodeList.EMPTY), Work.class);
+            waiting.addAll(page.items());
+            after = page.resumeAfter();
+            while (waiting.size() > (after == null ? 0 : PAGE / 2) && isListed()) {
+                plan();
+                send();
+            }
+        } while (after != null && isListed());
+        while (!due.isEmpty()) {
+            send();
+        }
+    }
+
+    /** Its count of the streams that are left changes with every heartbeat. */
+    private boolean isListed() {
+        return agent.jobs().stream().anyMatch(other -> other.id() == job.id() && other.kind() == job.kind());
+    }
+
+    private void plan() {
+        while (!waiting.isEmpty() && !window.isFull(false, nowMillis())) {
+            WorkItem item = waiting.remove();
+            int confirmed = ledger.epochOf(Ledger.indexOf(item.stream()));
+            ledger.expect(item.stream(), agent.id(), item.record(), confirmed, Ledger.CREATED);
+            add(new RecordChange.Plan(item.stream(), Ledger.CREATED, item.target(), job.id()));
+        }
+    }
+
+    private void add(RecordChange step) {
+        window.stepBegan();
+        due.add(step);
+    }
+
+    private void send() {
+        if (due.isEmpty()) {
+            PretendLink.pause(FULL_PAUSE_NANOS);
+            return;
+        }
+        List<RecordChange> steps = List.copyOf(due);
+        due.clear();
+        long sentMillis = nowMillis();
+        List<StreamRecord> records = link.insist(new NodeRequest.Change(agent.flush(), steps), Records.class)
+                .records();
+        window.answeredAfter(nowMillis() - sentMillis);
+        for (int i = 0; i < steps.size(); i++) {
+            window.stepEnded();
+            take(steps.get(i), records.get(i));
+        }
+    }
+
+    private void take(RecordChange step, StreamRecord record) {
+        if (!(step instanceof RecordChange.Plan)) {
+            ledger.confirm(step.stream(), agent.id(), record, Ledger.PROMOTED);
+        } else if (record.isMoving() || !ledger.stoppedWaves.contains(job.id())) {
+            ledger.confirm(step.stream(), agent.id(), record, Ledger.PLANNED);
+            add(new RecordChange.Promote(
+                    step.stream(),
+                    Ledger.PLANNED,
+                    record.next().stream().mapToObj(agent::diskOf).toList()));
+        }
+    }
+
+    private static long nowMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+}
