@@ -56,6 +56,6 @@ public final class RegistryWindow {
     public boolean isFull(boolean hurried, long nowMillis) {
         double size = STEP_MILLIS / Math.max(1, roundTripMillis);
         return nowMillis < restsUntilMillis
-                || steps >= Math.clamp(size, LEAST_STEPS, hurried ? hurriedSteps : MOST_STEPS);
+                || steps >= Math.max(LEAST_STEPS, Math.min(size, hurried ? hurriedSteps : MOST_STEPS));
     }
 }

@@ -1,4 +1,4 @@
-package io.streamlift.node.pacing;
+package io.streamlift.protocol.registry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
