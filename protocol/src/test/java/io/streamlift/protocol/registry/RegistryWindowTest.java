@@ -14,7 +14,7 @@ class RegistryWindowTest {
     @CsvSource({"15,false,256", "15,true,1024", "200,true,103", "1000,false,64"})
     void itNarrowsAsTheRegistrySlows(long roundTripMillis, boolean hurried, int steps) {
         window.stepBegan();
-        IntStream.range(0, 50).forEach(_ -> window.answeredAfter(roundTripMillis));
+        IntStream.range(0, 50).forEach(each -> window.answeredAfter(roundTripMillis));
 
         assertThat(1 + fill(hurried, 0)).isEqualTo(steps);
     }
@@ -24,7 +24,7 @@ class RegistryWindowTest {
         int refused = fill(false, 0);
 
         window.failedAt(5);
-        IntStream.range(0, refused).forEach(_ -> window.stepEnded());
+        IntStream.range(0, refused).forEach(each -> window.stepEnded());
 
         assertThat(fill(true, 900)).isZero();
         assertThat(fill(true, 1_100)).isBetween(1, refused / 2);
