@@ -14,6 +14,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Statuses that an operator can act on](statuses.md)
 - [Pacing a wave](waves-under-load.md), and [the design that replaced it](pacing-by-grants.md); [pacing by the waits that clients see](pacing-by-latency.md); [even waves and quick repair](even-waves.md)
 - [When the registry is a wave's bottleneck](registry-backlog.md)
+- [Windows that follow completions](completion-windows.md)
 - [Fewer steps for the move of a short stream](cheaper-moves.md)
 - [How copied history reaches the disk](catch-up-path.md), and [its own channel](history-channel.md)
 - [Targets that are up but of no use](bad-targets.md)
@@ -82,6 +83,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [One core to a thread, and no timer for a request](client-core.md)
 - [What a client does when a node has too much](client-overload.md), which was replaced
 - [Slow is not dead: windows, suspect links and fitness](overload.md)
+- [Refusing in time, and only then](refusing-in-time.md)
 - [Reads and reconnecting tails yield to appends](storms.md)
 - [Remembering where moved streams are](route-cache.md)
 - [The process around the core](node-process.md)

@@ -22,6 +22,7 @@ public final class Leaders {
     private final List<Leader> toReview = new ArrayList<>();
     public final RowLeaders rows;
     public final Handovers handovers;
+    private final DemotedRows demotedRows;
     final LocalNode node;
     final LeadershipCheck leadershipCheck;
 
@@ -29,6 +30,7 @@ public final class Leaders {
         this.shard = shard;
         rows = new RowLeaders(shard, this);
         handovers = new Handovers(shard);
+        demotedRows = new DemotedRows(shard, this);
         node = new ShardNode(shard.replication);
         leadershipCheck = new LeadershipCheck(shard);
     }
@@ -60,7 +62,7 @@ public final class Leaders {
         Ballot last = replica.state().promised();
         return of(replica) == null
                 && last.node() != NodeList.NOBODY
-                && !shard.peers.isInBoot(last.node(), last.boot())
+                && (!shard.peers.isInBoot(last.node(), last.boot()) || shard.peers.health.isSilent(last.node()))
                 && shard.membership.requiredPeers(replica.state()).isEmpty()
                 && canReachMajority(replica.record());
     }
@@ -208,6 +210,7 @@ public final class Leaders {
 
     public void tick() {
         handovers.tick();
+        demotedRows.tick();
         rows.tick();
         long now = shard.nowMillis();
         for (Leader leader = tickQueue.nextDue(now); leader != null; leader = tickQueue.nextDue(now)) {
@@ -248,6 +251,7 @@ public final class Leaders {
 
     boolean canReachMajority(StreamRecord record) {
         return record.quorum().majority(shard.peers::isAlive)
+                && !shard.peers.health.isCutOffFrom(record)
                 && !shard.membership.awaitsTestimony(record)
                 && (record.factor() == 1 || !shard.journal.isStalled());
     }

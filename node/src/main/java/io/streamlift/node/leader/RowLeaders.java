@@ -59,7 +59,6 @@ public final class RowLeaders {
                 && shard.idBudget.mayGrow(idBytes)
                 && call.ageMillis(shard.nowMillis()) < OpenRow.LOSS_MILLIS
                 && mayGoOnLeading(record)
-                && !leaders.handovers.isHotBesideJitter(record, idBytes)
                 && RetryDetector.isSurelyNew(shard.dedup, record, known, append.events());
         if (plain) {
             EventBlock events = Admission.stamp(shard, call, append, known, end);

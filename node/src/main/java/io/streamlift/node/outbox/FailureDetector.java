@@ -9,11 +9,18 @@ import io.streamlift.node.stats.Stats;
  * Detects failure for each node, never for each stream. A peer is pinged only while the shard has dealings with it, and is
  * down from a broken connection or unanswered pings until the next pong. A pong proves both directions of the link.
  *
- * <p>{@link PeerHealth} judges the peers that are not down.
+ * <p>Long before that it is <em>silent</em>: it has sent no frame for about 200 ms, and has owed a pong for the last half of them.
+ * That takes no more pings, and permits only takeovers. {@link PeerHealth} judges the peers that are not down.
  */
 final class FailureDetector {
     static final long PING_MILLIS = 150;
     static final long DOWN_AFTER_MILLIS = 600;
+
+    /** The least {@link io.streamlift.protocol.Patience}. */
+    static final long SILENT_AFTER_MILLIS = 100;
+
+    /** A silent peer has sent nothing for this much longer than it has owed a pong, so one late pong among other frames is none. */
+    private static final long QUIET_BEFORE_PING_MILLIS = 100;
 
     /** A peer whose link has just come back is not trusted with streams, however fit it says that it is. */
     static final long STEADY_MILLIS = 2_000;
@@ -70,11 +77,22 @@ final class FailureDetector {
                 lose(peer);
             } else if (peer.down || table.awakeMillis < peer.watchedUntil) {
                 ping(peer);
+                listen(peer, elapsedMillis);
             } else {
                 peer.unansweredSince = -1;
+                peer.silent = false;
                 peer.stalls.unwatched();
             }
         }
+    }
+
+    /** Any frame of the peer's has arrived. */
+    void heard(Peer peer) {
+        if (!peer.down) {
+            peer.patience.heardAfter(Math.min(owedMillis(peer), table.awakeMillis - peer.frameAt));
+        }
+        peer.frameAt = table.awakeMillis;
+        peer.silent = false;
     }
 
     void pong(int node, PeerMessage.Pong pong) {
@@ -113,17 +131,30 @@ final class FailureDetector {
     void lose(Peer peer) {
         if (!peer.down) {
             peer.down = true;
+            peer.silent = false;
             peer.changedAt = table.awakeMillis;
             stats.count(Stat.PEERS_LOST);
         }
     }
 
+    private void listen(Peer peer, long elapsedMillis) {
+        peer.patience.tick(elapsedMillis);
+        long silentMillis = Math.min(owedMillis(peer), table.awakeMillis - peer.frameAt - QUIET_BEFORE_PING_MILLIS);
+        peer.silent = silentMillis >= peer.patience.millis()
+                && peer.everAnswered
+                && !peer.down
+                && membership.hasFourthVersion();
+    }
+
+    private long owedMillis(Peer peer) {
+        return peer.unansweredSince < 0 ? 0 : table.awakeMillis - peer.unansweredSince;
+    }
+
     private void ping(Peer peer) {
-        if (peer.down
-                || (peer.unansweredSince >= 0 && table.awakeMillis - peer.unansweredSince >= Stalls.LEAST_MILLIS)) {
+        if (peer.down || owedMillis(peer) >= Stalls.LEAST_MILLIS) {
             peer.stalls.stalled(table.awakeMillis);
         }
-        if (!peer.down && peer.unansweredSince >= 0 && table.awakeMillis - peer.unansweredSince >= DOWN_AFTER_MILLIS) {
+        if (owedMillis(peer) >= DOWN_AFTER_MILLIS) {
             lose(peer);
         }
         if (table.awakeMillis - peer.pingedAt >= PING_MILLIS) {

@@ -1,5 +1,6 @@
 package io.streamlift.node.outbox;
 
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.node.host.Host;
 import io.streamlift.node.pacing.Demotion;
 import io.streamlift.node.pacing.NodeLoad;
@@ -31,6 +32,9 @@ public final class PeerHealth {
     private final PacketLossDetector packetLoss;
     private int fullPeers;
 
+    /** As of the last tick. It spares each append a look at its peers. */
+    private boolean anySilent;
+
     PeerHealth(Peers peers, PeerTable table, Membership membership, NodeLoad load, Host host, Stats stats, int shard) {
         this.peers = peers;
         this.table = table;
@@ -44,6 +48,7 @@ public final class PeerHealth {
 
     void heard(Peer peer, Sender sender) {
         peer.fitness = sender.fitness();
+        peer.demoted = sender.demoted();
         peer.connectivity = sender.connectivity();
         peer.reachesRegistry = sender.reachesRegistry();
         if (peer.full != sender.full()) {
@@ -54,6 +59,13 @@ public final class PeerHealth {
 
     /** Judges this node by comparing it with its peers. They hear of the outcome in its frames. */
     void tick(long elapsedMillis) {
+        anySilent = false;
+        for (Peer peer : table.all()) {
+            anySilent |= peer.silent;
+            if (peer.everAnswered && isFreshlyMissed(peer)) {
+                load.noteLostPeer(shard);
+            }
+        }
         if (packetLoss.judge(table.all(), table.awakeMillis)) {
             watchOthers();
         }
@@ -90,6 +102,9 @@ public final class PeerHealth {
         if (!peers.isAlive(node)) {
             return Verdict.DOWN;
         }
+        if (isSilent(node)) {
+            return Verdict.SILENT;
+        }
         if (isLossy(node)) {
             return Verdict.LOSSY;
         }
@@ -115,7 +130,26 @@ public final class PeerHealth {
 
     /** Whether the node, which may be this one, is so much later than its peers that it leads only where no other member can. */
     public boolean isDemoted(int node) {
-        return node != membership.self() && table.get(node).demoted;
+        return node == membership.self() ? load.demotion.isInForce() : table.get(node).demoted;
+    }
+
+    /** Whether the node has been quiet for long enough to be taken over, though it is not yet down. */
+    public boolean isSilent(int node) {
+        return anySilent && node != membership.self() && table.get(node).silent;
+    }
+
+    /**
+     * Whether a majority has fallen silent, and so may be taking the stream over. This node should then send its clients there,
+     * without waiting until those are down. A move is given the longer time, since giving it up costs more.
+     */
+    public boolean isCutOffFrom(StreamRecord record) {
+        return anySilent
+                && !record.isMoving()
+                && record.quorum().majority(node -> node != membership.self() && isFreshlyMissed(table.get(node)));
+    }
+
+    private boolean isFreshlyMissed(Peer peer) {
+        return peer.silent || (peer.down && table.awakeMillis - peer.changedAt < FailureDetector.DOWN_AFTER_MILLIS);
     }
 
     /**
@@ -133,11 +167,6 @@ public final class PeerHealth {
 
     public boolean isSlow(int node) {
         return fitnessOf(node) == Fitness.SLOW;
-    }
-
-    /** As of the peer's last pong. */
-    public int jitterPerMille(int node) {
-        return table.watched(node).jitterPerMille;
     }
 
     /** Whether peers whose disks are full keep the quorum from having a majority that could take a new event. */

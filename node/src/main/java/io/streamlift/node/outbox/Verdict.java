@@ -20,6 +20,9 @@ enum Verdict {
     /** Its links stall again and again, or are all far longer than its peers'. */
     LOSSY,
 
+    /** It has sent nothing for about 200 ms. See {@link FailureDetector}. */
+    SILENT,
+
     /** Its connection has broken, its pings have long gone unanswered, or it is fenced. */
     DOWN;
 
@@ -30,6 +33,7 @@ enum Verdict {
             case DEMOTED, SLOW, DOWN -> member == FIT;
             // A lossy node sees no peer as steady, and even a busy peer serves better than it does.
             case LOSSY -> member.compareTo(SLOW) < 0;
+            case SILENT -> member.compareTo(SILENT) < 0;
         };
     }
 }

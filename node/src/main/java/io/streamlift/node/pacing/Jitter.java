@@ -5,7 +5,7 @@ package io.streamlift.node.pacing;
  * is far too little to make the node {@linkplain LoadMonitor slow}, and still multiplies the p99 of the streams that it leads.
  * One long stall counts once. Only the loop ticks it, and any loop may read it.
  */
-public final class Jitter {
+final class Jitter {
     /** Twice the longest spacing of turns. */
     private static final long LATE_NANOS = 4_000_000;
 
@@ -14,13 +14,13 @@ public final class Jitter {
 
     private volatile double lateShare;
 
-    public void ticked(long lateNanos) {
+    void ticked(long lateNanos) {
         double before = lateShare;
         lateShare = before + ((lateNanos >= LATE_NANOS ? 1 : 0) - before) / TICKS_REMEMBERED;
     }
 
     /** How many ticks in a thousand were late. */
-    public int perMille() {
+    int perMille() {
         return (int) (1000 * lateShare);
     }
 }

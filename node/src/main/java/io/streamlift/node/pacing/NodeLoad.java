@@ -27,7 +27,7 @@ public final class NodeLoad {
         fitness = shards.stream().map(LoadMonitor::fitness).reduce(Fitness.FIT, Fitness::worse);
         int requests = shards.stream().mapToInt(LoadMonitor::window).min().orElseThrow();
         window = new Response.Window(
-                requests, subscriptionWindow(requests), shards.stream().anyMatch(LoadMonitor::isStruggling));
+                requests, subscriptionWindow(requests), shards.stream().anyMatch(LoadMonitor::isStruggling), demotion.isInForce());
     }
 
     public void judgeLinks(int shard, Connectivity verdict) {
@@ -42,6 +42,11 @@ public final class NodeLoad {
     /** Takes effect at the next {@link #tick}. */
     public void judgeDisk(int shard, DiskWindow.Sample sample) {
         shards.get(shard).judgeDisk(sample, shards.size());
+    }
+
+    /** The shard is about to take a peer's streams over. */
+    public void noteLostPeer(int shard) {
+        shards.get(shard).noteLostPeer();
     }
 
     public void judgeCalls(int shard, boolean keepsUp) {
@@ -65,7 +70,7 @@ public final class NodeLoad {
     /** Counts the connections that have subscriptions on this shard. A crowd arrives between two ticks, so it acts at once. */
     public void countSubscribers(int change) {
         subscribers += change;
-        window = new Response.Window(window.requests(), subscriptionWindow(window.requests()), window.slow());
+        window = new Response.Window(window.requests(), subscriptionWindow(window.requests()), window.slow(), window.demoted());
     }
 
     /** A power of two, so that it seldom changes. It shrinks with the window of requests, so that tails yield to appends. */

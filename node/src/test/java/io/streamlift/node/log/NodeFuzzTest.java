@@ -28,7 +28,7 @@ class NodeFuzzTest {
                                 3,
                                 4,
                                 7,
-                                Fitness.BUSY,
+                                Fitness.BUSY, true,
                                 5,
                                 true,
                                 true,

@@ -59,7 +59,7 @@ class RollbackDetectorTest {
                 sender.telling(beat),
                 0,
                 1,
-                Fitness.FIT,
+                Fitness.FIT, false,
                 0,
                 false,
                 true,

@@ -25,9 +25,10 @@ import org.slf4j.LoggerFactory;
  * disk-mib-per-second=5
  * clock-offset-millis=-3600000     added to the time of day
  * no-demotion=true                 the node keeps its leads, however late it is
+ * raft-delay-millis=30             added to the round trip to other members of the registry
  * </pre>
  *
- * A registry member heeds only {@code drop-frames-to=*}, which cuts it off from the other members and from the nodes.
+ * A registry member heeds only the last, and {@code drop-frames-to=*}, which cuts it off from the other members and from the nodes.
  */
 public final class FaultSwitch {
     /** How often {@link #refresh} is to be called. */
@@ -37,7 +38,7 @@ public final class FaultSwitch {
 
     private final Path file;
     private String lastText = "";
-    private volatile InForce inForce = new InForce(Set.of(), false, false, 0, 0, false);
+    private volatile InForce inForce = new InForce(Set.of(), false, false, 0, 0, false, 0);
 
     record InForce(
             Set<String> dropFramesTo,
@@ -45,7 +46,7 @@ public final class FaultSwitch {
             boolean dropReplies,
             double diskBytesPerSecond,
             long clockOffsetMillis,
-            boolean noDemotion) {}
+boolean noDemotion, long raftDelayMillis) {}
 
     public FaultSwitch(Path file) {
         this.file = file;
@@ -67,6 +68,7 @@ public final class FaultSwitch {
                         Thread.ofPlatform().name("faults").daemon().factory())
                 .scheduleWithFixedDelay(this::refresh, 0, REFRESH_MILLIS, TimeUnit.MILLISECONDS);
         member.cutOffWhile(() -> inForce.dropFramesTo.contains("*"));
+        member.delayRaftBy(() -> inForce.raftDelayMillis);
     }
 
     /** One thread at a time. */
@@ -96,6 +98,6 @@ public final class FaultSwitch {
                 Boolean.parseBoolean(keys.getProperty("drop-registry-replies")),
                 Double.parseDouble(keys.getProperty("disk-mib-per-second", "0")) * (1 << 20),
                 Long.parseLong(keys.getProperty("clock-offset-millis", "0")),
-                Boolean.parseBoolean(keys.getProperty("no-demotion")));
+Boolean.parseBoolean(keys.getProperty("no-demotion")), Long.parseLong(keys.getProperty("raft-delay-millis", "0")));
     }
 }

@@ -366,7 +366,7 @@ public final class SimNode implements CopyHolder {
                 disk.position(),
                 0,
                 1,
-                Fitness.FIT,
+                Fitness.FIT, false,
                 0,
                 false,
                 true,
