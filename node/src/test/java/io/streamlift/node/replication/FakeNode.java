@@ -70,6 +70,11 @@ final class FakeNode implements FollowerNode {
     }
 
     @Override
+    public boolean isSilent(int node) {
+        return false;
+    }
+
+    @Override
     public boolean hasEchoed(int node, long sentMillis) {
         return echoed;
     }
