@@ -88,7 +88,7 @@ final class FailureDetector {
 
     /** Any frame of the peer's has arrived. */
     void heard(Peer peer) {
-        if (!peer.down) {
+        if (peer.everAnswered && !peer.down) {
             peer.patience.heardAfter(Math.min(owedMillis(peer), table.awakeMillis - peer.frameAt));
         }
         peer.frameAt = table.awakeMillis;

@@ -55,7 +55,7 @@ class DemotedNodeTest {
         createAt(3);
         a.stutter(STOP, STOPPED_SHARE);
         p99Over(60);
-        long redirects = count("redirects_total");
+        long redirects = a.stats().get("redirects_total");
         long served = a.stats().get("appends_total");
 
         SimClient newcomer = cluster.addClient();
@@ -63,7 +63,7 @@ class DemotedNodeTest {
             newcomer.append(stream, stream.prepare(Request.ANY_POSITION, "new"), _ -> {});
             cluster.runFor(ofMillis(20));
         }
-        assertThat(count("redirects_total") - redirects).as("until it has heard from the node").isLessThan(5);
+        assertThat(a.stats().get("redirects_total") - redirects).as("until it has heard from the node").isLessThan(3);
         assertThat(a.stats()).containsEntry("appends_total", served);
 
         a.stopStuttering();
