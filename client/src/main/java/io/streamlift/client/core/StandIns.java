@@ -28,6 +28,8 @@ final class StandIns {
             return member;
         }
         if (link.isLate()) {
+            // The member may still hear it, and then only a relay will do.
+            link.paths.want();
             call.insist = true;
             return member;
         }
