@@ -42,6 +42,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Rows and flights](rows.md)
 - [Keeping idle rows](keeping-rows.md)
 - [A hot stream on a jittery machine](jittery-leaders.md)
+- [Demoting a slow machine](demotion.md)
+- [A takeover after 200 ms](takeover-patience.md)
 - [How long to wait to fill a batch](filling-a-batch.md)
 - [Which thread goes first](thread-priorities.md)
 - [Seeing where an append waits](where-an-append-waits.md)

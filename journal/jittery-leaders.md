@@ -1,5 +1,7 @@
 # A hot stream on a jittery machine
 
+This rule has since been replaced by [demotion](demotion.md).
+
 **Problem.** On 17 separate four-core machines, the p99 was set by the two to four whose hosts stole 15 to 35% of their time, for minutes on end. Inside those nodes an append's p99 was 31 to 44 ms, and on the others 7 to 10.
 A hot stream's leader sat on one for 20 minutes, with a loop delay of 15 ms at p99, while both its followers were calm. A node counts as [slow](overload.md) only from 100 ms, so nothing happened.
 A late follower costs nothing, since the other will do. A late leader delays every append twice.

@@ -39,7 +39,7 @@ final class CheckQuorum {
     boolean giveUpIfStuck(boolean inDemand, long nowMillis) {
         StreamRecord record = replica.record();
         LeaderTerm term = leader.term();
-        boolean cutOff = !record.quorum().majority(shard.peers::isAlive) || (inDemand && shard.peers.health.isCutOffFrom(record));
+        boolean cutOff = !record.quorum().majority(shard.peers::isAlive);
         boolean stuck = isStuck(inDemand, nowMillis) || shard.journal.isStalled();
         // A sole owner has nowhere to send anyone. Its requests time out one by one.
         boolean mayDoBetter =

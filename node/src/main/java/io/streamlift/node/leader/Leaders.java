@@ -251,7 +251,6 @@ public final class Leaders {
 
     boolean canReachMajority(StreamRecord record) {
         return record.quorum().majority(shard.peers::isAlive)
-                && !shard.peers.health.isCutOffFrom(record)
                 && !shard.membership.awaitsTestimony(record)
                 && (record.factor() == 1 || !shard.journal.isStalled());
     }

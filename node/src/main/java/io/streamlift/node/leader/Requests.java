@@ -1,5 +1,6 @@
 package io.streamlift.node.leader;
 
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.node.call.Call;
 import io.streamlift.node.call.Subscription;
 import io.streamlift.node.dedup.RecentIds;
@@ -72,6 +73,16 @@ final class Requests {
 
     void redirectAll(int successor) {
         appends.redirectAll(successor);
+        redirectReadsAndTails(successor);
+    }
+
+    /** Has the clients look for another leader, while this one goes on committing what it has written. */
+    void sendAway() {
+        appends.sendAway();
+        redirectReadsAndTails(NodeList.NOBODY);
+    }
+
+    private void redirectReadsAndTails(int successor) {
         reads.takeAll().forEach(call -> call.redirect(replica.record(), successor));
         if (tails != null) {
             tails.redirectAll(successor);

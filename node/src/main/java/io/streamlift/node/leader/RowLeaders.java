@@ -115,6 +115,7 @@ public final class RowLeaders {
             }
         }
         return leaders.canReachMajority(record)
+                && !shard.peers.health.isCutOffFrom(record)
                 && !shard.membership.view().needsRecovery(record)
                 && !Successors.isPreferredReady(shard, record)
                 && !leaders.handovers.wouldAsSlow(record);

@@ -42,6 +42,7 @@ final class FailureDetector {
     private final int shard;
     private long timeQuestion;
     private long returns;
+    private long stallEndedAt;
 
     FailureDetector(PeerTable table, PeerOutbox outbox, Membership membership, Turn turn, Stats stats, int shard) {
         this.table = table;
@@ -88,11 +89,23 @@ final class FailureDetector {
 
     /** Any frame of the peer's has arrived. */
     void heard(Peer peer) {
-        if (peer.everAnswered && !peer.down) {
-            peer.patience.heardAfter(Math.min(owedMillis(peer), table.awakeMillis - peer.frameAt));
+        long waitedMillis = Math.min(owedMillis(peer), table.awakeMillis - peer.frameAt);
+        if (waitedMillis > 0 && peer.everAnswered && !peer.down) {
+            peer.patience.heardAfter(waitedMillis);
+            if (waitedMillis >= SILENT_AFTER_MILLIS) {
+                doubtSilences();
+            }
         }
         peer.frameAt = table.awakeMillis;
         peer.silent = false;
+    }
+
+    /** One link has come back from a stall. If that was the network's, the others are about to, so their silence counts afresh. */
+    private void doubtSilences() {
+        for (Peer peer : table.all()) {
+            peer.silent = false;
+        }
+        stallEndedAt = table.awakeMillis;
     }
 
     void pong(int node, PeerMessage.Pong pong) {
@@ -139,7 +152,7 @@ final class FailureDetector {
 
     private void listen(Peer peer, long elapsedMillis) {
         peer.patience.tick(elapsedMillis);
-        long silentMillis = Math.min(owedMillis(peer), table.awakeMillis - peer.frameAt - QUIET_BEFORE_PING_MILLIS);
+        long silentMillis = Math.min(owedMillis(peer), table.awakeMillis - Math.max(peer.frameAt + QUIET_BEFORE_PING_MILLIS, stallEndedAt));
         peer.silent = silentMillis >= peer.patience.millis()
                 && peer.everAnswered
                 && !peer.down

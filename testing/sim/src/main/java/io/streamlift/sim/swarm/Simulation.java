@@ -134,6 +134,9 @@ public final class Simulation {
         if (drillSometimes(cluster, mix, dice)) {
             return;
         }
+        if (!hardships.rot() && countTakingStreams(cluster) >= 3) {
+            slowMachines.drillSometimes();
+        }
         if (dice.chance(SHARE_WITH_A_LONG_PAUSE)) {
             LongPause.play(cluster, dice);
         }

@@ -48,6 +48,13 @@ final class SlowMachines {
         }
     }
 
+    /** At least three nodes must take streams. */
+    void drillSometimes() {
+        if (active && dice.chance(0.5)) {
+            new DemotionDrill(cluster, dice).play();
+        }
+    }
+
     private void slow(SimNode node) {
         cluster.count("nodes_slowed");
         int stopMillis = dice.chance(0.3) ? dice.between(100, 400) : dice.between(6, 30);
