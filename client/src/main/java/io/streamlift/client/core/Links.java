@@ -263,7 +263,8 @@ final class Links {
         List.copyOf(all).forEach(link -> link.cut(reason));
     }
 
-    @Nullable Link existing(int node) {
+    @Nullable
+    Link existing(int node) {
         return node < byNode.length ? byNode[node] : null;
     }
 

@@ -16,7 +16,10 @@ final class StandIns {
     /** The member to ask in place of that usable leader, or {@link NodeList#NOBODY}. */
     int choose(int leader, StreamCall call) {
         Link link = links.existing(leader);
-        if (link == null || !(link.isLate() || link.detours.isDemoted()) || call.toldOfLeader || !mayTakeOver(leader, call)) {
+        if (link == null
+                || !(link.isLate() || link.detours.isDemoted())
+                || call.toldOfLeader
+                || !mayTakeOver(leader, call)) {
             return NodeList.NOBODY;
         }
         int member = links.likelyMembersOf(call)

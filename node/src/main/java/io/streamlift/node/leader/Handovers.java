@@ -1,6 +1,5 @@
 package io.streamlift.node.leader;
 
-import io.streamlift.node.dedup.EarlyIds;
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replication.LeaderTerm;

@@ -1,12 +1,12 @@
 package io.streamlift.node.leader;
 
-import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.node.call.Call;
 import io.streamlift.node.call.Subscription;
 import io.streamlift.node.dedup.RecentIds;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replication.LeaderTerm;
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import org.jspecify.annotations.Nullable;
 

@@ -152,7 +152,8 @@ final class FailureDetector {
 
     private void listen(Peer peer, long elapsedMillis) {
         peer.patience.tick(elapsedMillis);
-        long silentMillis = Math.min(owedMillis(peer), table.awakeMillis - Math.max(peer.frameAt + QUIET_BEFORE_PING_MILLIS, stallEndedAt));
+        long silentMillis = Math.min(
+                owedMillis(peer), table.awakeMillis - Math.max(peer.frameAt + QUIET_BEFORE_PING_MILLIS, stallEndedAt));
         peer.silent = silentMillis >= peer.patience.millis()
                 && peer.everAnswered
                 && !peer.down

@@ -1,7 +1,7 @@
 package io.streamlift.node.outbox;
 
-import io.streamlift.protocol.Patience;
 import io.streamlift.node.peer.Connectivity;
+import io.streamlift.protocol.Patience;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.Fitness;
 import org.jspecify.annotations.Nullable;

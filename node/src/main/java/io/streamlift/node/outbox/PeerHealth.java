@@ -1,6 +1,5 @@
 package io.streamlift.node.outbox;
 
-import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.node.host.Host;
 import io.streamlift.node.pacing.Demotion;
 import io.streamlift.node.pacing.NodeLoad;
@@ -9,6 +8,7 @@ import io.streamlift.node.peer.Sender;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.Fitness;
 
 /**

@@ -27,7 +27,8 @@ public final class Replies {
             }
             responses.add(response);
             if (response instanceof Response.Pong) {
-                // A client that avoids a demoted node hears nothing else, and another loop may have told it an older window last.
+                // A client that avoids a demoted node hears nothing else, and another loop may have told it an older
+                // window last.
                 granted = null;
             }
         }

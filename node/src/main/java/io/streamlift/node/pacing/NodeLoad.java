@@ -27,7 +27,10 @@ public final class NodeLoad {
         fitness = shards.stream().map(LoadMonitor::fitness).reduce(Fitness.FIT, Fitness::worse);
         int requests = shards.stream().mapToInt(LoadMonitor::window).min().orElseThrow();
         window = new Response.Window(
-                requests, subscriptionWindow(requests), shards.stream().anyMatch(LoadMonitor::isStruggling), demotion.isInForce());
+                requests,
+                subscriptionWindow(requests),
+                shards.stream().anyMatch(LoadMonitor::isStruggling),
+                demotion.isInForce());
     }
 
     public void judgeLinks(int shard, Connectivity verdict) {
@@ -70,7 +73,8 @@ public final class NodeLoad {
     /** Counts the connections that have subscriptions on this shard. A crowd arrives between two ticks, so it acts at once. */
     public void countSubscribers(int change) {
         subscribers += change;
-        window = new Response.Window(window.requests(), subscriptionWindow(window.requests()), window.slow(), window.demoted());
+        window = new Response.Window(
+                window.requests(), subscriptionWindow(window.requests()), window.slow(), window.demoted());
     }
 
     /** A power of two, so that it seldom changes. It shrinks with the window of requests, so that tails yield to appends. */

@@ -46,6 +46,19 @@ class LoadMonitorTest {
         assertThat(monitor.fitness()).isEqualTo(Fitness.BUSY);
     }
 
+    @Test
+    void theBurstAfterALostPeerCutsNoWindowButALastingOverloadDoes() {
+        monitor.noteLostPeer();
+        run(1_500, 80, 0, 3 * MANY_CALLS);
+        assertThat(monitor.window()).isEqualTo(Response.Window.MOST);
+
+        for (int tick = 0; tick < 30; tick++) {
+            monitor.noteLostPeer();
+            run(1, 80, 0, 3 * MANY_CALLS);
+        }
+        assertThat(monitor.window()).isEqualTo(Response.Window.LEAST);
+    }
+
     /** The host takes over half of the time, and a hot stream's requests gather in each stall. */
     @Test
     void frequentStallsLeaveTheWindowOpenWhileTheLoopCatchesUpBetweenThem() {

@@ -44,7 +44,6 @@ final class ResponseCodec {
     private static final int VERSION = 64;
     private static final int COLLECTED = 70;
 
-
     /** A window has flags in place of an id. Clients that know none read past them, whereas a new field would stop them. */
     private static final int DEMOTED = 1;
 

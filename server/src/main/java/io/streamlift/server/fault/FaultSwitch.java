@@ -46,7 +46,8 @@ public final class FaultSwitch {
             boolean dropReplies,
             double diskBytesPerSecond,
             long clockOffsetMillis,
-boolean noDemotion, long raftDelayMillis) {}
+            boolean noDemotion,
+            long raftDelayMillis) {}
 
     public FaultSwitch(Path file) {
         this.file = file;
@@ -98,6 +99,7 @@ boolean noDemotion, long raftDelayMillis) {}
                 Boolean.parseBoolean(keys.getProperty("drop-registry-replies")),
                 Double.parseDouble(keys.getProperty("disk-mib-per-second", "0")) * (1 << 20),
                 Long.parseLong(keys.getProperty("clock-offset-millis", "0")),
-Boolean.parseBoolean(keys.getProperty("no-demotion")), Long.parseLong(keys.getProperty("raft-delay-millis", "0")));
+                Boolean.parseBoolean(keys.getProperty("no-demotion")),
+                Long.parseLong(keys.getProperty("raft-delay-millis", "0")));
     }
 }

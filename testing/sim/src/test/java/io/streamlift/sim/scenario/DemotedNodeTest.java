@@ -63,7 +63,9 @@ class DemotedNodeTest {
             newcomer.append(stream, stream.prepare(Request.ANY_POSITION, "new"), _ -> {});
             cluster.runFor(ofMillis(20));
         }
-        assertThat(a.stats().get("redirects_total") - redirects).as("until it has heard from the node").isLessThan(3);
+        assertThat(a.stats().get("redirects_total") - redirects)
+                .as("until it has heard from the node")
+                .isLessThan(3);
         assertThat(a.stats()).containsEntry("appends_total", served);
 
         a.stopStuttering();
@@ -71,7 +73,9 @@ class DemotedNodeTest {
         assertThat(a.stats()).containsEntry("demoted", 0L);
         served = a.stats().get("appends_total");
         p99Over(20);
-        assertThat(a.stats().get("appends_total") - served).as("about its fifth").isGreaterThan(150);
+        assertThat(a.stats().get("appends_total") - served)
+                .as("about its fifth")
+                .isGreaterThan(150);
         cluster.healAndVerify();
     }
 
@@ -111,11 +115,13 @@ class DemotedNodeTest {
         List<Long> nanos = new ArrayList<>();
         for (int i = 0; i < seconds * APPENDS_A_SECOND; i++) {
             long began = cluster.world().nowNanos();
-            var _ = streams.get(random.nextInt(streams.size())).append("at " + began).thenAccept(outcome -> {
-                if (outcome == SimClient.Outcome.STORED) {
-                    nanos.add(cluster.world().nowNanos() - began);
-                }
-            });
+            var _ = streams.get(random.nextInt(streams.size()))
+                    .append("at " + began)
+                    .thenAccept(outcome -> {
+                        if (outcome == SimClient.Outcome.STORED) {
+                            nanos.add(cluster.world().nowNanos() - began);
+                        }
+                    });
             cluster.runFor(ofSeconds(1).dividedBy(APPENDS_A_SECOND));
         }
         cluster.runFor(ofMillis(200));

@@ -97,7 +97,9 @@ class TakeoverTest {
             scene.cluster.runFor(ofSeconds(10));
             long elections = scene.count("elections_won_total");
             scene.cluster.runFor(ofSeconds(60));
-            assertThat(scene.count("elections_won_total") - elections).as("seed %d", seed).isLessThanOrEqualTo(2);
+            assertThat(scene.count("elections_won_total") - elections)
+                    .as("seed %d", seed)
+                    .isLessThanOrEqualTo(2);
             scene.traffic.finishWithNothingLost();
         }
     }
