@@ -54,6 +54,11 @@ public record WitnessStatement(DiskWatermark disk, int shard, long serial, byte[
         return of(disk, shard, serial);
     }
 
+    /** Whether one loop has made both, in one boot. */
+    public boolean isOfSameLoop(WitnessStatement other) {
+        return disk.node() == other.disk.node() && disk.boot() == other.disk.boot() && shard == other.shard;
+    }
+
     /** Whether a witness that has this one need not store the other. */
     public boolean covers(WitnessStatement other) {
         if (disk.node() != other.disk.node()) {

@@ -4,6 +4,7 @@ import io.streamlift.storage.journal.Journal;
 import io.streamlift.storage.task.Scheduler;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 
 /**
  * Puts witness statements into the journal. Only seals move the point from which the journal is replayed, and a node that does nothing
@@ -33,7 +34,7 @@ final class StatementLog implements WitnessStore.Log {
 
     /** The batch waits for the journal's next write, which {@link Journal#wake} begins if nothing else does. */
     @Override
-    public void append(byte[] batch, Runnable durable) {
+    public void append(Supplier<byte[]> batch, Runnable durable) {
         journal.enqueue(batch, _ -> {
             durable.run();
             if (releaseIsDue.compareAndSet(false, true)) {

@@ -74,7 +74,7 @@ final class Wipe {
     private void pad(Runnable done) {
         lane.until(running.statements::hasRoom, () -> {
             Runnable next = running.journal.needsPadding() ? () -> pad(done) : done;
-            running.statements.append(WitnessStore.padding(paddingBytes), () -> lane.after(REST_MILLIS, next));
+            running.statements.append(() -> WitnessStore.padding(paddingBytes), () -> lane.after(REST_MILLIS, next));
             running.journal.wake();
         });
     }

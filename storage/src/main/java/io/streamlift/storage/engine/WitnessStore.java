@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +35,9 @@ public final class WitnessStore {
     /** A shard's batch begins with the length of a stream's name, which is never 0. */
     private static final byte[] BATCH_PREFIX = "\0witness".getBytes(StandardCharsets.US_ASCII);
 
+    /** Room enough for all of a batch but its events. */
+    private static final int HEAD_BYTES = 64;
+
     /** A disk that hangs must not fill the heap. Whoever gets no answer asks again, and elsewhere. */
     private static final int MAX_WAITING = 4096;
 
@@ -43,11 +47,21 @@ public final class WitnessStore {
     interface Log {
         boolean hasRoom();
 
-        /** The callbacks come in order, and must not block. */
-        void append(byte[] batch, Runnable durable);
+        /** The batch is asked for later, when it is about to be written. The callbacks come in order, and must not block. */
+        void append(Supplier<byte[]> batch, Runnable durable);
     }
 
-    private record Journalled(WitnessStatement statement, List<Runnable> waiters) {}
+    private static final class Journalled {
+        final List<Runnable> waiters = new ArrayList<>(1);
+        WitnessStatement statement;
+
+        /** Whether the journal has taken the statement, which can then change no more. */
+        boolean isFramed;
+
+        Journalled(WitnessStatement statement) {
+            this.statement = statement;
+        }
+    }
 
     private final Executor worker;
 
@@ -78,10 +92,8 @@ public final class WitnessStore {
 
     /** A batch that only takes room. It is a statement that says nothing, which every release can replay. */
     static byte[] padding(int sizeBytes) {
-        WireWriter out = new WireWriter();
-        out.raw(BATCH_PREFIX, 0, BATCH_PREFIX.length);
-        WitnessStatement.of(new DiskWatermark(NodeList.NOBODY, 0, 0), 0, 0).write(out);
-        return Arrays.copyOf(out.toByteArray(), Math.max(sizeBytes, out.size()));
+        byte[] batch = batchOf(WitnessStatement.of(new DiskWatermark(NodeList.NOBODY, 0, 0), 0, 0));
+        return Arrays.copyOf(batch, Math.max(sizeBytes, batch.length));
     }
 
     synchronized List<DiskWatermark> all() {
@@ -133,7 +145,7 @@ public final class WitnessStore {
             if (statement.disk().node() != NodeList.NOBODY
                     && durable.knows(statement.disk().node())
                     && log.hasRoom()) {
-                journal(statement, news, log).waiters().add(done);
+                journal(statement, news, log).waiters.add(done);
             } else {
                 awaitingSave.add(done);
                 saveSoon();
@@ -160,31 +172,51 @@ public final class WitnessStore {
         }
     }
 
-    /** A question is repeated for each read that follows it, and the repeats wait for the first one's flush. */
+    /**
+     * A question is repeated for each read that follows it, and the repeats wait for the first one's flush. A statement also repeats the
+     * events that its owner has yet to flush, so it takes the place of one that is still queued. Otherwise a disk that fell behind would
+     * be given more to write the slower it was.
+     */
     private Journalled journal(WitnessStatement statement, boolean news, Log log) {
-        if (!news) {
-            for (Journalled earlier : journalled.reversed()) {
-                if (earlier.statement().covers(statement)) {
-                    return earlier;
-                }
+        for (Journalled earlier : journalled.reversed()) {
+            if (news && earlier.isFramed) {
+                break;
+            }
+            if (!news && earlier.statement.covers(statement)) {
+                return earlier;
+            }
+            if (!earlier.isFramed && earlier.statement.isOfSameLoop(statement)) {
+                journalledBytes -= earlier.statement.events().length;
+                earlier.statement = statement.mergedWith(earlier.statement);
+                journalledBytes += earlier.statement.events().length;
+                return earlier;
             }
         }
-        WireWriter out = new WireWriter();
-        out.raw(BATCH_PREFIX, 0, BATCH_PREFIX.length);
-        statement.write(out);
-        Journalled entry = new Journalled(statement, new ArrayList<>(1));
+        Journalled entry = new Journalled(statement);
         journalled.add(entry);
         journalledBytes += statement.events().length;
-        log.append(out.toByteArray(), this::flushed);
+        log.append(() -> batchOf(frame(entry)), this::flushed);
         return entry;
+    }
+
+    private synchronized WitnessStatement frame(Journalled entry) {
+        entry.isFramed = true;
+        return entry.statement;
+    }
+
+    private static byte[] batchOf(WitnessStatement statement) {
+        WireWriter out = new WireWriter(HEAD_BYTES + statement.events().length);
+        out.raw(BATCH_PREFIX, 0, BATCH_PREFIX.length);
+        statement.write(out);
+        return out.toByteArray();
     }
 
     private synchronized void flushed() {
         Journalled entry = journalled.remove();
-        durable.raise(entry.statement());
-        journalledBytes -= entry.statement().events().length;
-        waiting -= entry.waiters().size();
-        entry.waiters().forEach(Runnable::run);
+        durable.raise(entry.statement);
+        journalledBytes -= entry.statement.events().length;
+        waiting -= entry.waiters.size();
+        entry.waiters.forEach(Runnable::run);
     }
 
     private void saveSoon() {

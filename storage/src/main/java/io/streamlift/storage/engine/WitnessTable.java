@@ -84,7 +84,7 @@ final class WitnessTable {
 
     private @Nullable WitnessStatement ofSameLoop(WitnessStatement statement) {
         for (WitnessStatement held : of(statement.disk().node())) {
-            if (held.disk().boot() == statement.disk().boot() && held.shard() == statement.shard()) {
+            if (held.isOfSameLoop(statement)) {
                 return held;
             }
         }

@@ -61,6 +61,23 @@ class WitnessJournalTest {
         assertThat(file()).isEqualTo(file);
     }
 
+    @Test
+    void aDiskThatIsBehindWritesOnlyTheLatestStatementOfEachLoop() {
+        List<Long> stored = new ArrayList<>();
+        for (int serial = 1; serial <= 50; serial++) {
+            for (int loop = 0; loop < 2; loop++) {
+                var statement = new WitnessStatement(new DiskWatermark(1, 1, 10), loop, serial, new byte[10 * serial]);
+                shard.witness(statement, stored::add);
+            }
+        }
+        shard.submitWitnessed();
+        tasks.drain();
+
+        assertThat(stored).hasSize(100);
+        assertThat(cutThePower()).isLessThan(2 * (500 + BLOCK));
+        assertThat(storage.heldEvents()).extracting(WitnessStatement::serial).containsExactly(50L, 50L);
+    }
+
     /** A save that failed in its first flush leaves a half that the next process can read, though the disk may never get it. */
     @Test
     void aHalfWrittenFileIsSavedAgainBeforeTheJournalIsRecycled() {
@@ -124,6 +141,42 @@ class WitnessJournalTest {
         }
         assertThat(disk.folder().list()).as("the journal was recycled").doesNotContain("journal-000000000020");
         assertThat(replayed).isEmpty();
+    }
+
+    @Test
+    void answeredEventsOutlastAPowerCutWhileLaterStatementsReplaceQueuedOnes() {
+        for (int boot = 2; boot < 300; boot++) {
+            long[] stated = new long[3];
+            long[] stored = new long[3];
+            for (int step = random.nextInt(300); step > 0; step--) {
+                int loop = random.nextInt(stated.length);
+                if (random.nextInt(3) == 0) {
+                    // Some arrive late or twice, and some fill more than a frame.
+                    long serial = Math.max(1, ++stated[loop] - random.nextInt(3));
+                    var statement = new WitnessStatement(new DiskWatermark(1, boot, serial), loop, serial, eventsOf(serial));
+                    shard.witness(statement, _ -> stored[loop] = Math.max(stored[loop], serial));
+                    shard.submitWitnessed();
+                } else {
+                    tasks.step();
+                }
+            }
+            cutThePower();
+
+            long[] found = new long[3];
+            for (WitnessStatement held : storage.heldEvents()) {
+                assertThat(held.events()).isEqualTo(eventsOf(held.serial()));
+                found[held.shard()] = held.disk().boot() == boot ? held.serial() : 0;
+            }
+            for (int loop = 0; loop < found.length; loop++) {
+                assertThat(found[loop]).as("boot %d", boot).isGreaterThanOrEqualTo(stored[loop]);
+            }
+        }
+    }
+
+    private static byte[] eventsOf(long serial) {
+        byte[] events = new byte[serial % 7 == 0 ? 10_000 : 100];
+        new Random(serial).nextBytes(events);
+        return events;
     }
 
     @Test

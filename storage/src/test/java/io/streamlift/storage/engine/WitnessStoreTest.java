@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** The file by itself, as on a disk that is too full for the journal. {@link WitnessJournalTest} has the usual way. */
@@ -22,7 +23,7 @@ class WitnessStoreTest {
         }
 
         @Override
-        public void append(byte[] batch, Runnable durable) {
+        public void append(Supplier<byte[]> batch, Runnable durable) {
             throw new AssertionError("the journal of a full disk grows");
         }
     };
