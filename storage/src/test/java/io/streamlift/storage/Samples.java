@@ -73,6 +73,20 @@ public final class Samples {
         return new Identity(new UUID(1, 2), boot == 0 ? null : new UUID(3, 4), boot, 10L * boot, boot % 2 == 1);
     }
 
+    public static Identity identity(int boot, int clusterVersion) {
+        Identity plain = identity(boot);
+        return new Identity(
+                plain.token(),
+                plain.cluster(),
+                boot,
+                plain.registryPosition(),
+                plain.nothingToTrim(),
+                plain.clockMillis(),
+                plain.node(),
+                plain.vacated(),
+                clusterVersion);
+    }
+
     /** A copy with a few bits flipped, bytes replaced, or its length changed. */
     public static byte[] mutated(byte[] original, RandomGenerator random) {
         byte[] bytes = random.nextInt(4) == 0

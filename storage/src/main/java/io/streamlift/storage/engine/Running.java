@@ -52,27 +52,19 @@ final class Running implements Flusher.Listener {
     }
 
     Map<String, Long> metrics() {
-        return Map.of(
-                "journal_position_bytes",
-                journal.durablePosition(),
-                "journal_segment_waits_total",
-                journal.segmentWaits(),
-                "store_state_runs",
-                (long) store.runs(Tree.STATES).size(),
-                "store_history_runs",
-                (long) store.runs(Tree.HISTORY).size(),
-                "store_merge_backlog_bytes",
-                upkeep.backlogBytes(),
-                "store_spilled_bytes_total",
-                store.spilledBytes(),
-                "store_merged_bytes_total",
-                upkeep.writtenBytes(),
-                "store_index_cache_bytes",
-                store.cache().sizeBytes(),
-                "store_index_cache_misses_total",
-                store.cache().misses(),
-                "store_scrub_age_seconds",
-                upkeep.scrubAgeMillis() / 1000);
+        return Map.ofEntries(
+                Map.entry("journal_position_bytes", journal.durablePosition()),
+                Map.entry("journal_written_bytes_total", journal.writtenBytes()),
+                Map.entry("journal_flushes_total", journal.flushes()),
+                Map.entry("journal_segment_waits_total", journal.segmentWaits()),
+                Map.entry("store_state_runs", (long) store.runs(Tree.STATES).size()),
+                Map.entry("store_history_runs", (long) store.runs(Tree.HISTORY).size()),
+                Map.entry("store_merge_backlog_bytes", upkeep.backlogBytes()),
+                Map.entry("store_spilled_bytes_total", store.spilledBytes()),
+                Map.entry("store_merged_bytes_total", upkeep.writtenBytes()),
+                Map.entry("store_index_cache_bytes", store.cache().sizeBytes()),
+                Map.entry("store_index_cache_misses_total", store.cache().misses()),
+                Map.entry("store_scrub_age_seconds", upkeep.scrubAgeMillis() / 1000));
     }
 
     boolean hasRoomForAppends(long backlogBytes) {

@@ -3,6 +3,7 @@ package io.streamlift.storage.engine;
 import static io.streamlift.protocol.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.DamagedException;
@@ -96,6 +97,9 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
                 witnesses().createIfMissing();
             }
             runWithRoom(() -> IdentityFile.save(volume.folder(), identity));
+            if (running != null) {
+                followVersion(running.journal, identity);
+            }
             return;
         }
         if (identity() == null) {
@@ -344,7 +348,15 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         reserve.take();
         Journal journal = new Journal(
                 volume.folder(), recovery, workers.gatherer(), workers.journal(), workers.preparer(), workers.pacer());
+        followVersion(journal, requireNonNull(identity()));
         return new Running(journal, store(), witnesses(), volume, settings, workers, clock);
+    }
+
+    /** The identity must be durable, so that no earlier release takes the directory for its own. */
+    private static void followVersion(Journal journal, Identity identity) {
+        if (identity.clusterVersion() >= ClusterVersion.FOURTH) {
+            journal.allowTrailers();
+        }
     }
 
     private SealedStore store() {

@@ -9,14 +9,18 @@ import java.util.Arrays;
  * The format of a frame, which is what one flush writes.
  *
  * <pre>
- * frame   salt 8, position 8, body length 4, body CRC 4, CRC of those 24 bytes 4; body; zeros to the end of the block
+ * frame   salt 8, position 8, body length 4, body CRC 4, CRC of those 24 bytes 4; body; zeros to the end of the block,
+ *         whose last 8 bytes may be a trailer
  * body    pieces
  * piece   length << 2 | first << 1 | last, in 4 bytes; that much of a batch
+ * trailer the fingerprint of the next block, XOR the salt, XOR the position of that block
  * end     twice: the salt's complement 8, position 8; zeros to the end of the block
  * </pre>
  *
- * <p>Each frame is written together with an end marker in the block after it, which the next frame replaces. Without it,
- * a journal whose last frame has been erased would look complete.
+ * <p>Each frame shows that it was the last, or a journal whose last frame has been erased would look complete. It either has a trailer,
+ * or is written together with an end marker in the block after it. The next frame replaces that block, and so takes away either proof.
+ * A marker doubles what a small frame writes, so it is only for a frame that has no room for a trailer, that ends its segment, or whose
+ * next block has no known {@linkplain Fingerprints fingerprint}. Before cluster version 4, every frame has a marker.
  *
  * <p>The position tells a frame from what an earlier use of the file left behind. The salt, which is secret to the
  * directory, tells it from events that happen to look like a frame, or were made to.
@@ -24,6 +28,7 @@ import java.util.Arrays;
 final class Frames {
     static final int HEADER_BYTES = 28;
     static final int PIECE_HEADER_BYTES = 4;
+    static final int TRAILER_BYTES = 8;
 
     private static final int POSITION = 8;
     private static final int BODY_LENGTH = 16;
@@ -63,8 +68,21 @@ final class Frames {
         }
     }
 
+    /** Says, in the padding before {@code offset}, that the journal ends at this position while the block there has that fingerprint. */
+    static void putTrailer(byte[] frame, int offset, long salt, long position, long fingerprint) {
+        Bytes.putLong(frame, offset - TRAILER_BYTES, fingerprint ^ salt ^ position);
+    }
+
+    /** Whether a marker or a trailer shows that the journal ends here, in a whole segment. */
+    static boolean endsAt(byte[] segment, int offset, long salt, long position) {
+        return hasEndMarker(segment, offset, salt, position)
+                || (offset > 0
+                        && Fingerprints.matches(
+                                Bytes.getLong(segment, offset - TRAILER_BYTES) ^ salt ^ position, segment, offset));
+    }
+
     /** Whether either copy of the end marker is here. */
-    static boolean hasEndMarker(byte[] bytes, int offset, long salt, long position) {
+    private static boolean hasEndMarker(byte[] bytes, int offset, long salt, long position) {
         for (int at = offset; at < offset + 2 * MARKER_BYTES && bytes.length - at >= MARKER_BYTES; at += MARKER_BYTES) {
             if (Bytes.getLong(bytes, at) == ~salt && Bytes.getLong(bytes, at + POSITION) == position) {
                 return true;

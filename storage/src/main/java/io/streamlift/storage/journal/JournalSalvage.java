@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads a journal that is not trusted, and goes on past its damage, which it can since each frame names its position.
  * A broken last frame counts as damage too: nothing on the disk says whether it was flushed and acknowledged. So does
- * an end that has no marker, since that is what an erased frame leaves.
+ * an end that no marker or trailer shows, since that is what an erased frame leaves.
  */
 public final class JournalSalvage {
     private final Folder folder;
@@ -64,7 +64,7 @@ public final class JournalSalvage {
             damage.accept("it ends at position " + end + " but had reached " + knownEnd);
         } else if (last.length < geometry.segmentBytes()) {
             damage.accept("the segment with position " + end + " is missing or cannot be read");
-        } else if (!Frames.hasEndMarker(last, geometry.offsetOf(end), salt, end)) {
+        } else if (!Frames.endsAt(last, geometry.offsetOf(end), salt, end)) {
             damage.accept("nothing shows that it ends at position " + end
                     + ": later frames are erased, a write was torn, or an earlier version wrote it");
         }

@@ -3,8 +3,12 @@ package io.streamlift.storage.journal;
 import io.streamlift.storage.file.Folder;
 import io.streamlift.storage.file.OpenFile;
 import io.streamlift.storage.task.WritePacer;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
@@ -20,7 +24,10 @@ import org.jspecify.annotations.Nullable;
 final class Segments {
     private static final String PREFIX = "journal-";
     private static final String DRAFT = "segment.draft";
-    private static final int ZERO_FILL_BYTES = 128 << 10;
+    private static final int FILL_BYTES = 128 << 10;
+
+    /** Each block of a new segment begins with this, so that it differs from one that has been erased. */
+    private static final byte[] UNUSED = "This block of the journal is unused.".getBytes(StandardCharsets.US_ASCII);
 
     /** Of the spares that a journal may keep, at most one in this many is written for the purpose. */
     private static final int WRITTEN_SHARE = 8;
@@ -35,7 +42,9 @@ final class Segments {
 
     // Guarded by this, which is never held during I/O.
     private final NavigableSet<Long> ready;
+    private final Map<Long, Fingerprints> fingerprints = new HashMap<>();
     private long current;
+    private long createdBytes;
     private long releasedBelow;
     private long waits;
 
@@ -85,11 +94,14 @@ final class Segments {
     }
 
     static void create(Folder folder, Geometry geometry, long segment, IntConsumer beforePiece) {
-        byte[] zeros = new byte[Math.min(ZERO_FILL_BYTES, geometry.segmentBytes())];
+        byte[] fill = new byte[Math.min(FILL_BYTES, geometry.segmentBytes())];
+        for (int offset = 0; offset < fill.length; offset += geometry.blockBytes()) {
+            System.arraycopy(UNUSED, 0, fill, offset, UNUSED.length);
+        }
         try (OpenFile file = folder.create(DRAFT)) {
-            for (int offset = 0; offset < geometry.segmentBytes(); offset += zeros.length) {
-                beforePiece.accept(zeros.length);
-                file.write(offset, zeros, Math.min(zeros.length, geometry.segmentBytes() - offset));
+            for (int offset = 0; offset < geometry.segmentBytes(); offset += fill.length) {
+                beforePiece.accept(fill.length);
+                file.write(offset, fill, Math.min(fill.length, geometry.segmentBytes() - offset));
                 // In steps, so that the journal's own flush never queues behind a whole segment.
                 file.writeBack();
             }
@@ -115,6 +127,11 @@ final class Segments {
         return folder.open(name(segment));
     }
 
+    /** They belong to the writer for as long as it is in that segment. */
+    synchronized Fingerprints fingerprintsOf(long segment) {
+        return fingerprints.computeIfAbsent(segment, _ -> new Fingerprints(geometry));
+    }
+
     /** How much may be written at the position. If nothing may, {@code retry} is run once that has changed. */
     synchronized int room(long position, Runnable retry) {
         current = geometry.segmentOf(position);
@@ -135,6 +152,10 @@ final class Segments {
 
     synchronized long waits() {
         return waits;
+    }
+
+    synchronized long createdBytes() {
+        return createdBytes;
     }
 
     synchronized void release(long position) {
@@ -177,6 +198,7 @@ final class Segments {
     private synchronized Runnable nextChore() {
         if (wiping && spares() > wantedSpares) {
             long recycled = ready.removeLast();
+            fingerprints.remove(recycled);
             return () -> delete(recycled);
         }
         long next = ready.last() + 1;
@@ -184,6 +206,7 @@ final class Segments {
         wiping = false;
         if (ready.first() < releasedBelow) {
             long free = ready.removeFirst();
+            Fingerprints left = Objects.requireNonNullElseGet(fingerprints.remove(free), () -> new Fingerprints(geometry));
             if (free < staleBelow || spares() >= geometry.spareSegments()) {
                 return () -> {
                     folder.delete(name(free));
@@ -192,17 +215,19 @@ final class Segments {
             }
             return () -> {
                 folder.rename(name(free), name(next));
-                added(next);
+                added(next, left);
             };
         }
         if (spares() < wantedSpares) {
+            createdBytes += geometry.segmentBytes();
             return () -> {
                 create(folder, geometry, next, bytes -> pacer.awaitTurn(bytes, urgency));
-                added(next);
+                added(next, new Fingerprints(geometry, UNUSED));
             };
         }
         if (shrinking && spares() > 1) {
             long surplus = ready.removeLast();
+            fingerprints.remove(surplus);
             return () -> delete(surplus);
         }
         busy = false;
@@ -219,11 +244,12 @@ final class Segments {
         choreDone();
     }
 
-    private synchronized void added(long segment) {
+    private synchronized void added(long segment, Fingerprints content) {
         if (spares() == 0 && urgency >= WritePacer.BEHIND && !shrinking) {
             wantedSpares = Math.min(2 * wantedSpares, Math.ceilDiv(geometry.spareSegments(), WRITTEN_SHARE));
         }
         ready.add(segment);
+        fingerprints.put(segment, content);
         if (waitingWriter != null) {
             Runnable retry = waitingWriter;
             waitingWriter = null;

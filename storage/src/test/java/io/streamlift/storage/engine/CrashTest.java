@@ -1,6 +1,8 @@
 package io.streamlift.storage.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import io.streamlift.protocol.cluster.ClusterVersion;
 
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.Bytes;
@@ -44,6 +46,15 @@ class CrashTest {
     }
 
     @Test
+    void theyAlsoSurviveOnceFramesEndWithTrailers() {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            Run run = new Run(seed);
+            run.upgradedInLife = seed % LIVES / 2;
+            assertThatCode(run::play).as("seed %d", seed).doesNotThrowAnyException();
+        }
+    }
+
+    @Test
     void aSeedAlwaysGivesTheSameRun() {
         assertThat(new Run(7).play()).isEqualTo(new Run(7).play());
     }
@@ -77,6 +88,7 @@ class CrashTest {
         final List<Log> logs = List.of(new Log(0), new Log(1), new Log(2));
         long position;
         int savedBoot = -1;
+        int upgradedInLife = Integer.MAX_VALUE;
 
         Run(int seed) {
             random = new Random(new SplittableRandom(seed).nextLong());
@@ -112,7 +124,7 @@ class CrashTest {
                     failures::add);
             Identity identity = storage.identity();
             assertThat(identity == null ? -1 : identity.boot()).isBetween(savedBoot, life);
-            storage.save(Samples.identity(life));
+            storage.save(Samples.identity(life, life < upgradedInLife ? 0 : ClusterVersion.FOURTH));
             savedBoot = life;
             recover(storage);
             if (random.nextInt(8) == 0) {

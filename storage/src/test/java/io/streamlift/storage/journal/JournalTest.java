@@ -186,7 +186,7 @@ class JournalTest {
         assertThat(replay(folder, GEOMETRY.frameBytes())).containsExactly(next);
     }
 
-    private Journal resume() {
+    Journal resume() {
         return new Journal(folder, Recovery.scan(folder, GEOMETRY, SALT, 0), tasks, tasks, tasks, WritePacer.NONE);
     }
 
