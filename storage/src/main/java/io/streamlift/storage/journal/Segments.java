@@ -206,7 +206,8 @@ final class Segments {
         wiping = false;
         if (ready.first() < releasedBelow) {
             long free = ready.removeFirst();
-            Fingerprints left = Objects.requireNonNullElseGet(fingerprints.remove(free), () -> new Fingerprints(geometry));
+            Fingerprints left =
+                    Objects.requireNonNullElseGet(fingerprints.remove(free), () -> new Fingerprints(geometry));
             if (free < staleBelow || spares() >= geometry.spareSegments()) {
                 return () -> {
                     folder.delete(name(free));

@@ -2,8 +2,8 @@ package io.streamlift.storage.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import io.streamlift.protocol.cluster.ClusterVersion;
 
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.storage.Chunk;

@@ -1,5 +1,6 @@
 package io.streamlift.storage.engine;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.ClusterVersion;
@@ -34,10 +35,13 @@ class JournalEndTest {
     private long batches;
     private long end;
 
-    @Test
-    void aSmallFrameWritesOneBlockAsSoonAsTheDirectoryHasTheFourthVersion() {
+    JournalEndTest() {
         storage.save(Samples.identity(1, ClusterVersion.FOURTH - 1));
         shard = storage.openShard(tasks.newLoop());
+    }
+
+    @Test
+    void aSmallFrameWritesOneBlockAsSoonAsTheDirectoryHasTheFourthVersion() {
         var _ = blocksWrittenPerFrame();
         assertThat(blocksWrittenPerFrame()).isBetween(2.0, 2.1);
 
@@ -53,7 +57,6 @@ class JournalEndTest {
     @Test
     void aSalvageTellsAJournalThatIsWholeFromOneWhoseLastFrameIsErased() {
         storage.save(Samples.identity(1, ClusterVersion.FOURTH));
-        shard = storage.openShard(tasks.newLoop());
         for (int round = 0; round < 3_000; round++) {
             if (random.nextInt(500) == 0) {
                 cutThePower();
@@ -81,7 +84,7 @@ class JournalEndTest {
     }
 
     private double blocksWrittenPerFrame() {
-        long before = storage.metrics().get("journal_written_bytes_total");
+        long before = writtenBytes();
         int frames = 2_000;
         for (int frame = 0; frame < frames; frame++) {
             append(new byte[] {(byte) frame});
@@ -89,7 +92,11 @@ class JournalEndTest {
                 sealAll();
             }
         }
-        return (storage.metrics().get("journal_written_bytes_total") - before) / (double) (frames * BLOCK);
+        return (writtenBytes() - before) / (double) (frames * BLOCK);
+    }
+
+    private long writtenBytes() {
+        return requireNonNull(storage.metrics().get("journal_written_bytes_total"));
     }
 
     private void append(byte[] batch) {
@@ -106,7 +113,8 @@ class JournalEndTest {
     private void erase(Folder folder, long position) {
         byte[] block = new byte[BLOCK];
         Arrays.fill(block, erasedByte());
-        try (OpenFile file = folder.open(String.format(Locale.ROOT, "journal-%012d", position / GEOMETRY.segmentBytes()))) {
+        try (OpenFile file =
+                folder.open(String.format(Locale.ROOT, "journal-%012d", position / GEOMETRY.segmentBytes()))) {
             file.write(position % GEOMETRY.segmentBytes(), block, BLOCK);
         }
     }

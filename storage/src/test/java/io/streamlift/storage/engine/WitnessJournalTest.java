@@ -74,7 +74,7 @@ class WitnessJournalTest {
         tasks.drain();
 
         assertThat(stored).hasSize(100);
-        assertThat(cutThePower()).isLessThan(2 * (500 + BLOCK));
+        assertThat(cutThePower()).isLessThan(2L * (500 + BLOCK));
         assertThat(storage.heldEvents()).extracting(WitnessStatement::serial).containsExactly(50L, 50L);
     }
 
@@ -153,7 +153,8 @@ class WitnessJournalTest {
                 if (random.nextInt(3) == 0) {
                     // Some arrive late or twice, and some fill more than a frame.
                     long serial = Math.max(1, ++stated[loop] - random.nextInt(3));
-                    var statement = new WitnessStatement(new DiskWatermark(1, boot, serial), loop, serial, eventsOf(serial));
+                    var statement =
+                            new WitnessStatement(new DiskWatermark(1, boot, serial), loop, serial, eventsOf(serial));
                     shard.witness(statement, _ -> stored[loop] = Math.max(stored[loop], serial));
                     shard.submitWitnessed();
                 } else {
