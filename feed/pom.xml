@@ -9,6 +9,10 @@
   <artifactId>streamlift-feed</artifactId>
   <description>The collector and the consumer groups of the feed of all streams</description>
 
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.streamlift</groupId>

@@ -18,6 +18,11 @@
     </dependency>
     <dependency>
       <groupId>io.streamlift</groupId>
+      <artifactId>streamlift-feed</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.streamlift</groupId>
       <artifactId>streamlift-registry</artifactId>
       <version>${project.version}</version>
     </dependency>

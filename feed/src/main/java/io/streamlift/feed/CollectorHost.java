@@ -32,7 +32,7 @@ public final class CollectorHost {
             return;
         }
         setting = present;
-        var _ = end();
+        var unused = end();
         if (present.isOn()) {
             StreamliftClient client = newClient.get();
             Running started = new Running(client, new Ticker(client), new CompletableFuture<>());
@@ -62,7 +62,7 @@ public final class CollectorHost {
         }
         ending.ticker().stop();
         CompletableFuture<Boolean> released = new CompletableFuture<>();
-        ClientHooks.onCore(ending.client(), _ -> ending.collector().join().close(() -> released.complete(true)));
+        ClientHooks.onCore(ending.client(), core -> ending.collector().join().close(() -> released.complete(true)));
         return released.completeOnTimeout(false, RELEASE_MILLIS, TimeUnit.MILLISECONDS)
                 .thenRunAsync(ending.client()::close);
     }

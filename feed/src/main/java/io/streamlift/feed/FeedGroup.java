@@ -5,7 +5,6 @@ import io.streamlift.client.BlockingClient;
 import io.streamlift.client.ClientHooks;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
-import io.streamlift.feed.core.GroupCheckpoint;
 import io.streamlift.feed.core.GroupWorker;
 import io.streamlift.feed.core.LeaseEvent;
 import io.streamlift.feed.item.FeedItem;
@@ -15,8 +14,6 @@ import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.Event;
-import io.streamlift.protocol.stream.StoredEvent;
-import io.streamlift.protocol.stream.StreamName;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
@@ -38,16 +35,9 @@ import java.util.regex.Pattern;
  * }</pre>
  */
 public final class FeedGroup {
-    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9._-]{1,100}");
+    static final Pattern NAME = Pattern.compile("[A-Za-z0-9._-]{1,100}");
 
-    /**
-     * How far the group has got, by its last checkpoints.
-     *
-     * @param partitionsHeld how many partitions a worker has taken and not given back. A worker that has died still counts
-     * @param batchesBehind how many batches of notices the group has yet to take in. A busy partition gains about four a second
-     * @param unfinishedStreams how many streams have news that it has taken in and not yet handled
-     */
-    public record Status(String name, String prefix, int partitionsHeld, long batchesBehind, long unfinishedStreams) {}
+    private static final int DEFAULT_WINDOW = 1_024;
 
     private final StreamliftClient client;
     private final GroupWorker.Group group;
@@ -63,20 +53,7 @@ public final class FeedGroup {
             throw new IllegalArgumentException(
                     "a group's name has 1 to 100 letters, digits, dots, dashes and underscores");
         }
-        return new FeedGroup(client, new GroupWorker.Group(name, "", false));
-    }
-
-    /** Every group of the present feed, by name. */
-    public static List<Status> all(StreamliftClient client) {
-        FeedSetting feed = activeFeed(client);
-        return client.blocking()
-                .list(feed.groupsPrefix())
-                .map(lease ->
-                        lease.name().substring(feed.groupsPrefix().length()).split("/", -1)[0])
-                .distinct()
-                .filter(name -> NAME.matcher(name).matches())
-                .flatMap(name -> of(client, name).status(feed).stream())
-                .toList();
+        return new FeedGroup(client, new GroupWorker.Group(name, "", false, DEFAULT_WINDOW));
     }
 
     /** The group follows only the streams whose names begin so. All its workers must name the same prefix. */
@@ -84,12 +61,23 @@ public final class FeedGroup {
         if (prefix.getBytes(StandardCharsets.UTF_8).length > Limits.MAX_NAME_BYTES) {
             throw new IllegalArgumentException("a prefix has at most " + Limits.MAX_NAME_BYTES + " bytes");
         }
-        return new FeedGroup(client, new GroupWorker.Group(group.name(), prefix, group.fromStart()));
+        return new FeedGroup(client, new GroupWorker.Group(group.name(), prefix, group.fromStart(), group.window()));
     }
 
     /** If the group is new, it begins with the oldest news that the feed keeps, and not with the next. */
     public FeedGroup fromStart() {
-        return new FeedGroup(client, new GroupWorker.Group(group.name(), group.prefix(), true));
+        return new FeedGroup(client, new GroupWorker.Group(group.name(), group.prefix(), true, group.window()));
+    }
+
+    /**
+     * A worker reads or handles about so many streams at once, and at least one for each partition. The default is 1,024. Each may take 64
+     * KiB of memory, or the size of one event if that is more.
+     */
+    public FeedGroup window(int streams) {
+        if (streams < 1) {
+            throw new IllegalArgumentException("a window has at least one stream");
+        }
+        return new FeedGroup(client, new GroupWorker.Group(group.name(), group.prefix(), group.fromStart(), streams));
     }
 
     /**
@@ -107,20 +95,28 @@ public final class FeedGroup {
 
     /** The same, but an item is handled when its stage completes. Meanwhile the handler is given items of other streams. */
     public FeedWorker startAsync(Function<FeedItem, ? extends CompletionStage<?>> handler) {
-        return FeedWorker.start(client, activeFeed(client), group, handler);
+        return BlockingClient.await(activeFeed(client).thenCompose(feed -> join(feed, handler)));
+    }
+
+    /** As {@link #startAsync}, but it does not block. It is for a caller that has just asked the registry for the feed. */
+    public CompletableFuture<FeedWorker> join(
+            RegistryReply.Feed feed, Function<FeedItem, ? extends CompletionStage<?>> handler) {
+        return FeedWorker.start(client, requireActive(feed), group, handler);
     }
 
     /** Empty if there is no such group. */
-    public Optional<Status> status() {
-        return status(activeFeed(client));
+    public Optional<GroupStatus> status() {
+        return BlockingClient.await(
+                activeFeed(client).thenCompose(feed -> new Checkpoints(client, feed.setting()).statusOf(group.name())));
     }
 
     /** Forgets how far the group has got, and says whether it existed. Its workers end. The next to start makes it anew. */
     public boolean delete() {
-        FeedSetting feed = activeFeed(client);
+        FeedSetting feed = BlockingClient.await(activeFeed(client)).setting();
+        Checkpoints checkpoints = new Checkpoints(client, feed);
         boolean existed = false;
         for (int partition = 0; partition < feed.partitions(); partition++) {
-            if (leaseOf(feed, partition).checkpoint().length > 0) {
+            if (BlockingClient.await(checkpoints.exists(group.name(), partition))) {
                 existed = true;
                 Event vacant =
                         new Event(UUID.randomUUID(), LeaseEvent.TYPE, new byte[0], LeaseEvent.VACANT.encode(), false);
@@ -135,50 +131,13 @@ public final class FeedGroup {
         return existed;
     }
 
-    private Optional<Status> status(FeedSetting feed) {
-        String prefix = null;
-        int held = 0;
-        long behind = 0;
-        long unfinished = 0;
-        for (int partition = 0; partition < feed.partitions(); partition++) {
-            LeaseEvent lease = leaseOf(feed, partition);
-            if (lease.checkpoint().length > 0) {
-                GroupCheckpoint checkpoint = GroupCheckpoint.decode(lease.checkpoint());
-                long end = lastOf(feed.partition(partition))
-                        .map(last -> last.position() + 1)
-                        .orElse(0L);
-                prefix = checkpoint.prefix();
-                held += lease.owner() == LeaseEvent.NOBODY ? 0 : 1;
-                behind += Math.max(0, end - checkpoint.cursor());
-                unfinished += checkpoint.unfinished().size();
-            }
-        }
-        return prefix == null
-                ? Optional.empty()
-                : Optional.of(new Status(group.name(), prefix, held, behind, unfinished));
+    private static CompletableFuture<RegistryReply.Feed> activeFeed(StreamliftClient client) {
+        return client.admin()
+                .send(new AdminRequest.GetFeed(), RegistryReply.Feed.class)
+                .thenApply(FeedGroup::requireActive);
     }
 
-    private LeaseEvent leaseOf(FeedSetting feed, int partition) {
-        return lastOf(feed.groupLease(group.name(), partition))
-                .map(last -> LeaseEvent.decode(last.event()))
-                .orElse(LeaseEvent.VACANT);
-    }
-
-    private Optional<StoredEvent> lastOf(StreamName stream) {
-        try {
-            return BlockingClient.await(client.readBackward(stream.toString(), StreamliftClient.END, 1)).stream()
-                    .findFirst();
-        } catch (StreamliftException e) {
-            if (e.code() == ErrorCode.NO_SUCH_STREAM) {
-                return Optional.empty();
-            }
-            throw e;
-        }
-    }
-
-    private static FeedSetting activeFeed(StreamliftClient client) {
-        RegistryReply.Feed feed =
-                BlockingClient.await(client.admin().send(new AdminRequest.GetFeed(), RegistryReply.Feed.class));
+    private static RegistryReply.Feed requireActive(RegistryReply.Feed feed) {
         if (!feed.setting().isOn()) {
             throw ClientHooks.exception(ErrorCode.INVALID, "the feed is off. Run `streamlift feed enable`");
         }
@@ -186,6 +145,6 @@ public final class FeedGroup {
             throw ClientHooks.exception(
                     ErrorCode.REFUSED, "the feed has yet to reach " + String.join(", ", feed.awaited()));
         }
-        return feed.setting();
+        return feed;
     }
 }

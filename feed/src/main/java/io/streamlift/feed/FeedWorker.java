@@ -2,7 +2,6 @@ package io.streamlift.feed;
 
 import static java.util.Objects.requireNonNull;
 
-import io.streamlift.client.BlockingClient;
 import io.streamlift.client.ClientHooks;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.feed.core.Driver;
@@ -11,8 +10,6 @@ import io.streamlift.feed.core.Handler;
 import io.streamlift.feed.item.FeedItem;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
-import io.streamlift.protocol.feed.FeedSetting;
-import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -28,15 +25,14 @@ import org.jspecify.annotations.Nullable;
 public final class FeedWorker implements AutoCloseable {
     private static final long START_MILLIS = 30_000;
     private static final long CLOSE_MILLIS = 10_000;
-    private static final long SETTING_CHECK_MILLIS = 5_000;
 
     private final StreamliftClient client;
     private final Ticker ticker;
     private final Function<FeedItem, ? extends CompletionStage<?>> handler;
 
     /** Its queue is bounded by the steps that the core has under way. */
-    private final ExecutorService handling = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("streamlift-feed-handler").daemon().factory());
+    private final ExecutorService handling =
+            Executors.newSingleThreadExecutor(Ticker.daemons("streamlift-feed-handler"));
 
     private final CompletableFuture<Boolean> groupExists = new CompletableFuture<>();
     private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
@@ -51,27 +47,30 @@ public final class FeedWorker implements AutoCloseable {
         ticker = new Ticker(client);
     }
 
-    static FeedWorker start(
+    /** The result completes once the group exists. */
+    static CompletableFuture<FeedWorker> start(
             StreamliftClient client,
-            FeedSetting feed,
+            RegistryReply.Feed feed,
             GroupWorker.Group group,
             Function<FeedItem, ? extends CompletionStage<?>> handler) {
         FeedWorker worker = new FeedWorker(client, handler);
         ClientHooks.onCore(
-                client, core -> worker.core = new GroupWorker(Ticker.driverOf(core), feed, group, worker.new Bridge()));
+                client,
+                core -> worker.core = new GroupWorker(
+                        Ticker.driverOf(core), feed.setting(), feed.vouches(), group, worker.new Bridge()));
         worker.ticker.every(
                 Driver.TICK_MILLIS, () -> requireNonNull(worker.core).tick());
-        worker.ticker.every(SETTING_CHECK_MILLIS, () -> worker.endUnlessCurrent(feed));
-        try {
-            if (!BlockingClient.await(
-                    worker.groupExists.completeOnTimeout(false, START_MILLIS, TimeUnit.MILLISECONDS))) {
-                throw ClientHooks.exception(ErrorCode.REFUSED, "some of the group's streams do not answer");
-            }
-            return worker;
-        } catch (RuntimeException e) {
-            worker.close();
-            throw e;
-        }
+        return worker.groupExists
+                .completeOnTimeout(false, START_MILLIS, TimeUnit.MILLISECONDS)
+                .thenApply(exists -> {
+                    if (!exists) {
+                        RuntimeException silence =
+                                ClientHooks.exception(ErrorCode.REFUSED, "some of the group's streams do not answer");
+                        worker.end(silence);
+                        throw silence;
+                    }
+                    return worker;
+                });
     }
 
     /**
@@ -85,18 +84,13 @@ public final class FeedWorker implements AutoCloseable {
     /** Hands over nothing more, saves how far it has got, and frees its partitions for the other workers. Items that are not yet handled come again. */
     @Override
     public void close() {
-        end(null);
-        var _ = ended.handle((_, _) -> true).join();
+        stop();
+        var unused = ended.handle((done, failure) -> true).join();
     }
 
-    private void endUnlessCurrent(FeedSetting feed) {
-        var _ = client.admin()
-                .send(new AdminRequest.GetFeed(), RegistryReply.Feed.class)
-                .thenAccept(present -> {
-                    if (present.setting().id() != feed.id()) {
-                        end(ClientHooks.exception(ErrorCode.DELETED, "the feed has been disabled"));
-                    }
-                });
+    /** Begins what {@link #close} does, and returns at once. */
+    public void stop() {
+        end(null);
     }
 
     private void end(@Nullable Throwable failure) {
@@ -104,19 +98,17 @@ public final class FeedWorker implements AutoCloseable {
             return;
         }
         ticker.stop();
-        if (failure != null) {
-            groupExists.completeExceptionally(failure);
-        }
         CompletableFuture<Boolean> released = new CompletableFuture<>();
-        ClientHooks.onCore(client, _ -> {
+        ClientHooks.onCore(client, ignored -> {
             requireNonNull(core).close(() -> released.complete(true));
             handling.shutdown();
         });
-        var _ = released.completeOnTimeout(false, CLOSE_MILLIS, TimeUnit.MILLISECONDS)
+        var unused = released.completeOnTimeout(false, CLOSE_MILLIS, TimeUnit.MILLISECONDS)
                 .thenRunAsync(() -> {
                     if (failure == null) {
                         ended.complete(null);
                     } else {
+                        groupExists.completeExceptionally(failure);
                         ended.completeExceptionally(failure);
                     }
                 });
@@ -129,13 +121,13 @@ public final class FeedWorker implements AutoCloseable {
             if (ending.get()) {
                 return;
             }
-            var _ = CompletableFuture.completedFuture(item)
+            var unused = CompletableFuture.completedFuture(item)
                     .thenComposeAsync(this::handleUnlessEnding, handling)
                     .whenComplete((wasHandled, failure) -> {
                         if (failure != null) {
                             end(failure instanceof CompletionException ? failure.getCause() : failure);
                         } else if (wasHandled) {
-                            ClientHooks.onCore(client, _ -> handled.run());
+                            ClientHooks.onCore(client, ignored -> handled.run());
                         }
                     });
         }
@@ -143,7 +135,7 @@ public final class FeedWorker implements AutoCloseable {
         private CompletionStage<Boolean> handleUnlessEnding(FeedItem item) {
             return ending.get()
                     ? CompletableFuture.completedFuture(false)
-                    : handler.apply(item).thenApply(_ -> true);
+                    : handler.apply(item).thenApply(ignored -> true);
         }
 
         @Override

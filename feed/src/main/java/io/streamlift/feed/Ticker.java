@@ -7,18 +7,27 @@ import io.streamlift.feed.core.Driver;
 import java.security.SecureRandom;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Gives a core its ticks, on the I/O thread of its client. */
 final class Ticker {
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("streamlift-feed-timer").daemon().factory());
+    private final ScheduledExecutorService timer =
+            Executors.newSingleThreadScheduledExecutor(daemons("streamlift-feed-timer"));
 
     private final StreamliftClient client;
 
     Ticker(StreamliftClient client) {
         this.client = client;
+    }
+
+    static ThreadFactory daemons(String name) {
+        return task -> {
+            Thread thread = new Thread(task, name);
+            thread.setDaemon(true);
+            return thread;
+        };
     }
 
     static Driver driverOf(ClientCore core) {
@@ -30,7 +39,7 @@ final class Ticker {
         AtomicBoolean waiting = new AtomicBoolean();
         Runnable post = () -> {
             if (waiting.compareAndSet(false, true)) {
-                ClientHooks.onCore(client, _ -> {
+                ClientHooks.onCore(client, core -> {
                     waiting.set(false);
                     if (!timer.isShutdown()) {
                         tick.run();
@@ -38,7 +47,7 @@ final class Ticker {
                 });
             }
         };
-        var _ = timer.scheduleWithFixedDelay(post, 0, periodMillis, TimeUnit.MILLISECONDS);
+        var unused = timer.scheduleWithFixedDelay(post, 0, periodMillis, TimeUnit.MILLISECONDS);
     }
 
     void stop() {

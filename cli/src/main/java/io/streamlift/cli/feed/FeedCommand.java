@@ -5,12 +5,15 @@ import io.streamlift.cli.session.Exit;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
+import io.streamlift.client.BlockingClient;
 import io.streamlift.feed.FeedGroup;
+import io.streamlift.feed.GroupStatus;
 import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
@@ -31,7 +34,7 @@ public final class FeedCommand {
     private static final Duration POLL = Duration.ofMillis(200);
 
     /** {@code groups} is empty while any node is {@code awaited}. */
-    record Report(boolean on, long id, int partitions, List<String> awaited, List<FeedGroup.Status> groups) {}
+    record Report(boolean on, long id, int partitions, List<String> awaited, List<GroupStatus> groups) {}
 
     @Command(name = "group", header = "Manage the feed's consumer groups.")
     static final class Group {
@@ -104,11 +107,14 @@ public final class FeedCommand {
         try (Session session = target.connect()) {
             RegistryReply.Feed feed = session.ask(new AdminRequest.GetFeed(), RegistryReply.Feed.class);
             boolean active = feed.setting().isOn() && feed.awaited().isEmpty();
-            print(feed, active ? FeedGroup.all(session.client()) : List.of(), output);
+            print(
+                    feed,
+                    active ? BlockingClient.await(GroupStatus.all(session.client(), feed.setting())) : List.of(),
+                    output);
         }
     }
 
-    private static void print(RegistryReply.Feed feed, List<FeedGroup.Status> groups, Output output) {
+    private static void print(RegistryReply.Feed feed, List<GroupStatus> groups, Output output) {
         FeedSetting setting = feed.setting();
         String text = "The feed is off.";
         if (!feed.awaited().isEmpty()) {
@@ -121,12 +127,13 @@ public final class FeedCommand {
         if (!groups.isEmpty()) {
             text += "\n\n"
                     + Output.table(
-                            "GROUP,PREFIX,PARTITIONS HELD,BATCHES BEHIND,UNFINISHED STREAMS",
+                            "GROUP,PREFIX,PARTITIONS HELD,LAG,BATCHES BEHIND,UNFINISHED STREAMS",
                             groups,
                             group -> List.of(
                                     group.name(),
                                     group.prefix(),
                                     group.partitionsHeld(),
+                                    String.format(Locale.ROOT, "%.1f s", group.lagMillis() / 1e3),
                                     group.batchesBehind(),
                                     group.unfinishedStreams()));
         }

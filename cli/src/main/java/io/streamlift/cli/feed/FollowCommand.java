@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
+import io.streamlift.cli.session.Usage;
 import io.streamlift.cli.stream.EventView;
 import io.streamlift.client.BlockingClient;
 import io.streamlift.feed.FeedGroup;
@@ -66,6 +67,7 @@ final class FollowCommand implements Runnable {
 
     @Override
     public void run() {
+        Usage.require(limit >= 1, "--limit must be at least 1");
         try (Session session = target.connect()) {
             FeedGroup named = FeedGroup.of(session.client(), group).prefix(prefix);
             try (FeedWorker worker = (from == From.START ? named.fromStart() : named).startAsync(this::handle)) {
@@ -120,6 +122,11 @@ final class FollowCommand implements Runnable {
                         item,
                         "The group was further behind than the feed keeps, and has missed news in partition "
                                 + partition);
+            case FeedItem.Vouched _ ->
+                print(
+                        "vouched",
+                        item,
+                        "An operator has run `cluster vouch`. If that was false, streams may have gone on without some events");
         }
     }
 

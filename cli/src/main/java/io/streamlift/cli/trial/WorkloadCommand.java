@@ -152,8 +152,15 @@ public final class WorkloadCommand {
         @Option(names = "--secure", description = "Give the cluster TLS, and the load a token.")
         boolean secure;
 
+        // Shows what the feed costs, and how far behind a group stays. Off, so that figures compare with those of
+        // clusters
+        // with no feed. Turn it on to size a cluster that will have one. See journal/feed.md.
+        @Option(names = "--feed", description = "Enable the feed, and follow and check every stream with one group.")
+        boolean feed;
+
         Site site(Load load) {
             Share share = Share.parse(load.share);
+            require(!feed || share.of() == 1, "--feed does not go with --share");
             if (load.seeds.isEmpty()) {
                 require(
                         share.of() == 1 && startAt == null && !preloaded,
@@ -210,6 +217,7 @@ public final class WorkloadCommand {
         require(conduct.capMib >= 0, "--cap-mib cannot be negative");
         Plan plan = load.plan(!conduct.unpaced, (long) Math.ceil(conduct.capMib * (1 << 20)))
                 .withWavesFinishingIn(conduct.finishIn == null ? 0 : Durations.millis("--finish-in", conduct.finishIn));
+        plan = conduct.feed ? plan.with(plan.clients().followingFeed()) : plan;
         Site site = conduct.site(load);
         report.prepare();
         return report.write(Runner.run(plan, site, Display.on(out())), out());

@@ -2,14 +2,21 @@ package io.streamlift.feed.core;
 
 import io.streamlift.protocol.feed.Notice;
 import io.streamlift.protocol.stream.StreamName;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a group has yet to be told of one stream: all its notices so far, merged, less what has been handled. The order of telling is a
  * recovery, a truncation, and then the events.
+ *
+ * <p>A notice of positions that have been handled is nearly always a repeat. But after a false vouch they hold other events, so it is
+ * dropped only once the stream has shown the last handled event again.
  */
 final class Backlog {
     /** No less than its numbers take in a checkpoint. */
     private static final int NUMBER_BYTES = 32;
+
+    private static final long NONE = Long.MAX_VALUE;
 
     final StreamName stream;
     private int recoveryEpoch;
@@ -18,6 +25,23 @@ final class Backlog {
     private boolean truncates;
     private long next;
     private long end;
+
+    /** That of the event before {@code next}, if it was handled. */
+    private @Nullable UUID lastId;
+
+    /** Where the notices begin that wait for a look at that event. */
+    private long doubtedFrom = NONE;
+
+    /** When the oldest notice that is not wholly handled was stored. */
+    private long oldestMillis = NONE;
+
+    /** Of the notices that have come since the last step began: the lowest position, and the earliest time. */
+    private long laterFrom = NONE;
+
+    private long laterMillis = NONE;
+
+    /** The furthest end of the notices that have come since nothing was left to do. */
+    private long recentEnd;
 
     Backlog(Notice notice) {
         stream = notice.stream();
@@ -31,7 +55,7 @@ final class Backlog {
     }
 
     /** A notice of an earlier history is dropped. The stream's nodes announce anew whatever of it the later history has kept. */
-    void add(Notice notice) {
+    void add(Notice notice, long storedMillis) {
         if (notice.recoveryEpoch() < recoveryEpoch) {
             return;
         }
@@ -40,22 +64,64 @@ final class Backlog {
             cut = Math.min(cut, notice.cut());
             next = Math.min(next, notice.from());
             end = notice.toExclusive();
+            recentEnd = end;
+            lastId = null;
         }
         end = Math.max(end, notice.toExclusive());
         if (notice.truncates() && notice.firstKept() > firstKept) {
             firstKept = notice.firstKept();
             truncates = true;
         }
+        recentEnd = Math.max(recentEnd, notice.toExclusive());
+        laterFrom = Math.min(laterFrom, notice.from());
+        laterMillis = Math.min(laterMillis, storedMillis);
+        oldestMillis = Math.min(oldestMillis, storedMillis);
     }
 
     /** What is left, which is also how a checkpoint keeps it. */
     Notice rest() {
-        long from = firstKept == Notice.DELETED ? end : Math.max(next, firstKept);
+        long first = Math.min(next, Math.min(doubtedFrom, laterFrom));
+        long from = firstKept == Notice.DELETED ? end : Math.max(first, firstKept);
         return new Notice(stream, recoveryEpoch, cut, firstKept, truncates, from, Math.max(from, end));
+    }
+
+    /** As {@link #rest}, for a step that begins now. */
+    Notice beginStep() {
+        doubtedFrom = laterFrom < next ? Math.min(doubtedFrom, laterFrom) : doubtedFrom;
+        laterFrom = NONE;
+        laterMillis = NONE;
+        return rest();
+    }
+
+    /** Nothing is left. It is kept a while longer, in order to know repeats. */
+    void finished() {
+        doubtedFrom = NONE;
+        laterFrom = NONE;
+        oldestMillis = NONE;
+        recentEnd = 0;
+    }
+
+    /** The position after the last that was handled. */
+    long next() {
+        return next;
+    }
+
+    long oldestMillis() {
+        return oldestMillis;
     }
 
     int sizeBytes() {
         return stream.utf8().length + NUMBER_BYTES;
+    }
+
+    /** A read that began after the doubted notices had come found this id before {@link #next}, or no event. */
+    void sawLast(@Nullable UUID id) {
+        if (id == null || !id.equals(lastId)) {
+            end = end <= next ? recentEnd : end;
+            next = Math.min(next, doubtedFrom);
+            lastId = null;
+        }
+        doubtedFrom = NONE;
     }
 
     /** The recovery in {@code told} has been handled, and the stream ended there just before. */
@@ -63,6 +129,7 @@ final class Backlog {
         if (told.recoveryEpoch() == recoveryEpoch) {
             cut = Notice.NO_CUT;
             end = Math.max(end, streamEnd);
+            recentEnd = Math.max(recentEnd, streamEnd);
         }
     }
 
@@ -73,10 +140,12 @@ final class Backlog {
         }
     }
 
-    /** The events up to that position have been handled, in the history that {@code told} names. */
-    void reached(Notice told, long position) {
+    /** The events up to that position have been handled, in the history that {@code told} names. The id is that of the last, unless it had gone. */
+    void reached(Notice told, long position, @Nullable UUID id) {
         if (told.recoveryEpoch() == recoveryEpoch) {
-            next = Math.max(next, position);
+            next = position;
+            lastId = id;
+            oldestMillis = position >= told.toExclusive() ? laterMillis : oldestMillis;
         }
     }
 }

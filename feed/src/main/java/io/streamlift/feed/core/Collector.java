@@ -115,7 +115,7 @@ public final class Collector {
                             NodeList.NOBODY,
                             id -> new Request.FetchView(id, view.version()),
                             NODE_TIMEOUT_MILLIS,
-                            _ -> {});
+                            ignored -> {});
         }
         for (NodeInfo node : view.nodes()) {
             if (node.state() == NodeInfo.State.RETIRED) {

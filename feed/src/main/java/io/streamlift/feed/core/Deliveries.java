@@ -5,11 +5,13 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.feed.Notice;
+import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /**
@@ -17,7 +19,6 @@ import java.util.function.Consumer;
  * in order. A stream whose read fails is parked: it is tried again each second, apart from the others, and its later notices wait with it.
  */
 final class Deliveries {
-    private static final int MAX_STEPS = 64;
     private static final int MAX_STEPS_OF_PARKED = 8;
     private static final long PARKED_MILLIS = 1_000;
     private static final long READ_TIMEOUT_MILLIS = 3_000;
@@ -33,11 +34,12 @@ final class Deliveries {
 
     private final Driver driver;
     private final Handler handler;
+    private final int maxSteps;
     private final Runnable roomMade;
     private final Map<StreamName, Backlog> unfinished = new LinkedHashMap<>();
 
     /** The streams that were finished last, by which repeated notices are dropped. */
-    private final LinkedHashMap<StreamName, Backlog> remembered = new LinkedHashMap<>();
+    private final Map<StreamName, Backlog> remembered = new LinkedHashMap<>();
 
     private final ArrayDeque<Backlog> ready = new ArrayDeque<>();
     private final ArrayDeque<Parked> parked = new ArrayDeque<>();
@@ -47,7 +49,8 @@ final class Deliveries {
     private boolean starting;
     private boolean stopped;
 
-    Deliveries(Driver driver, Handler handler, Runnable roomMade) {
+    Deliveries(Driver driver, Handler handler, int maxSteps, Runnable roomMade) {
+        this.maxSteps = maxSteps;
         this.driver = driver;
         this.handler = handler;
         this.roomMade = roomMade;
@@ -58,7 +61,7 @@ final class Deliveries {
     }
 
     /** {@link #startSteps} must follow. */
-    void add(Notice notice) {
+    void add(Notice notice, long storedMillis) {
         Backlog backlog = unfinished.get(notice.stream());
         if (backlog == null) {
             backlog = remembered.remove(notice.stream());
@@ -67,11 +70,18 @@ final class Deliveries {
             unfinishedBytes += backlog.sizeBytes();
             ready.add(backlog);
         }
-        backlog.add(notice);
+        backlog.add(notice, storedMillis);
     }
 
     List<Notice> unfinished() {
         return unfinished.values().stream().map(Backlog::rest).toList();
+    }
+
+    long oldestMillis() {
+        return unfinished.values().stream()
+                .mapToLong(Backlog::oldestMillis)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** Hands over nothing more. What the handler already has still counts once it is handled. */
@@ -86,10 +96,10 @@ final class Deliveries {
         }
         starting = true;
         while (!stopped) {
-            if (steps < MAX_STEPS && !ready.isEmpty()) {
+            if (steps < maxSteps && !ready.isEmpty()) {
                 steps++;
                 new Step(ready.remove(), false).begin();
-            } else if (stepsOfParked < MAX_STEPS_OF_PARKED
+            } else if (stepsOfParked < Math.min(maxSteps, MAX_STEPS_OF_PARKED)
                     && !parked.isEmpty()
                     && parked.element().dueMillis() <= driver.nowMillis()) {
                 stepsOfParked++;
@@ -104,9 +114,10 @@ final class Deliveries {
     private void finish(Backlog backlog) {
         unfinished.remove(backlog.stream);
         unfinishedBytes -= backlog.sizeBytes();
+        backlog.finished();
         remembered.put(backlog.stream, backlog);
         if (remembered.size() > MAX_REMEMBERED) {
-            remembered.pollFirstEntry();
+            remembered.remove(remembered.keySet().iterator().next());
         }
         roomMade.run();
     }
@@ -121,7 +132,7 @@ final class Deliveries {
         Step(Backlog backlog, boolean wasParked) {
             this.backlog = backlog;
             this.wasParked = wasParked;
-            rest = backlog.rest();
+            rest = backlog.beginStep();
             name = backlog.stream.toString();
         }
 
@@ -139,6 +150,8 @@ final class Deliveries {
                                 page.firstPosition() + page.events().count()));
             } else if (rest.truncates()) {
                 tellTruncation(rest.firstKept());
+            } else if (rest.from() < backlog.next()) {
+                checkRepeat(backlog.next() - 1);
             } else {
                 read(rest.from(), (int) Math.min(rest.toExclusive() - rest.from(), READ_EVENTS), false, this::tell);
             }
@@ -163,6 +176,21 @@ final class Deliveries {
             });
         }
 
+        private void checkRepeat(long lastHandled) {
+            read(lastHandled, 1, false, page -> {
+                boolean found = page.events().count() > 0 && page.firstPosition() == lastHandled;
+                backlog.sawLast(
+                        found
+                                ? page.events()
+                                        .toEvents(lastHandled)
+                                        .get(0)
+                                        .event()
+                                        .id()
+                                : null);
+                end(false);
+            });
+        }
+
         private void tellRecovery(long streamEnd) {
             hand(
                     new FeedItem.Recovered(name, rest.recoveryEpoch(), rest.cut()),
@@ -179,10 +207,13 @@ final class Deliveries {
             long first = page.events().count() == 0 ? rest.toExclusive() : page.firstPosition();
             if (first > rest.from()) {
                 long goneBelow = Math.min(first, rest.toExclusive());
-                hand(new FeedItem.Skipped(name, rest.from(), goneBelow), () -> backlog.reached(rest, goneBelow));
+                hand(new FeedItem.Skipped(name, rest.from(), goneBelow), () -> backlog.reached(rest, goneBelow, null));
             } else {
-                long end = first + page.events().count();
-                hand(new FeedItem.Events(name, page.events().toEvents(first)), () -> backlog.reached(rest, end));
+                List<StoredEvent> events = page.events().toEvents(first);
+                UUID lastId = events.get(events.size() - 1).event().id();
+                hand(
+                        new FeedItem.Events(name, events),
+                        () -> backlog.reached(rest, first + page.events().count(), lastId));
             }
         }
 

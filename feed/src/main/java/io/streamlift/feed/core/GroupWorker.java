@@ -6,6 +6,8 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.feed.FeedSetting;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.wire.MalformedException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -24,6 +26,7 @@ public final class GroupWorker {
     /** Long enough for every lease to have been read again. */
     private static final long BALANCE_MILLIS = 3_000;
 
+    private static final long SETTING_CHECK_MILLIS = 5_000;
     private static final long TIMEOUT_MILLIS = 3_000;
 
     /**
@@ -31,22 +34,28 @@ public final class GroupWorker {
      *
      * @param prefix of the streams that the group follows. It never changes
      * @param fromStart whether a group that is new begins with the oldest notice that is kept, and not with the next
+     * @param window about how many streams a worker that has every partition may be reading or handling at once
      */
-    public record Group(String name, String prefix, boolean fromStart) {}
+    public record Group(String name, String prefix, boolean fromStart, int window) {}
 
     private final Driver driver;
     private final FeedSetting feed;
     private final Group group;
     private final Handler handler;
     private final long self;
+    private final int vouchesAtStart;
     private final List<Share> shares;
     private final ArrayDeque<Runnable> afterClosing = new ArrayDeque<>();
     private int releasing;
     private long balanceDueMillis;
+    private long settingDueMillis = Long.MIN_VALUE;
+    private int vouches;
     private boolean exists;
     private boolean stopped;
 
-    public GroupWorker(Driver driver, FeedSetting feed, Group group, Handler application) {
+    /** A group that this worker makes is not told of the first {@code vouchesSoFar}, unless it begins from the start. */
+    public GroupWorker(Driver driver, FeedSetting feed, int vouchesSoFar, Group group, Handler application) {
+        vouchesAtStart = group.fromStart() ? 0 : vouchesSoFar;
         this.driver = driver;
         this.feed = feed;
         this.group = group;
@@ -86,6 +95,10 @@ public final class GroupWorker {
             balanceDueMillis = driver.nowMillis() + BALANCE_MILLIS;
             balance();
         }
+        if (!stopped && driver.nowMillis() >= settingDueMillis) {
+            settingDueMillis = driver.nowMillis() + SETTING_CHECK_MILLIS;
+            driver.client().administer(new AdminRequest.GetFeed(), TIMEOUT_MILLIS, this::takeSetting);
+        }
     }
 
     /** How many partitions it follows now. */
@@ -110,6 +123,17 @@ public final class GroupWorker {
                 releasing--;
                 runIfClosed();
             });
+        }
+    }
+
+    private void takeSetting(Response answer) {
+        if (answer instanceof Response.Administered administered
+                && administered.reply() instanceof RegistryReply.Feed present) {
+            if (present.setting().id() == feed.id()) {
+                vouches = Math.max(vouches, present.vouches());
+            } else {
+                handler.failed(new Response.Failure(0, ErrorCode.DELETED, "the feed has been disabled"));
+            }
         }
     }
 
@@ -147,9 +171,12 @@ public final class GroupWorker {
             lease.tick();
             if (lease.exists() && !existed) {
                 existed = true;
-                var _ = decode(lease.lastCheckpoint());
+                var unused = decode(lease.lastCheckpoint());
             }
             if (reader != null) {
+                if (index == 0) {
+                    reader.noteVouches(vouches);
+                }
                 reader.tick();
             } else if (lease.isNew() && existed) {
                 handler.failed(new Response.Failure(
@@ -176,7 +203,9 @@ public final class GroupWorker {
                                 seekingStart = false;
                                 if (answer instanceof Response.Retained kept && lease.isNew()) {
                                     long cursor = group.fromStart() ? kept.firstPosition() : kept.nextPosition();
-                                    lease.take(new GroupCheckpoint(group.prefix(), cursor, List.of()).encode());
+                                    lease.take(new GroupCheckpoint(
+                                                    group.prefix(), cursor, List.of(), Long.MAX_VALUE, vouchesAtStart)
+                                            .encode());
                                 } else if (answer instanceof Response.Failure failure && !Failures.mayPass(failure)) {
                                     handler.failed(failure);
                                 }
@@ -187,7 +216,8 @@ public final class GroupWorker {
         public void acquired(byte[] bytes) {
             GroupCheckpoint checkpoint = decode(bytes);
             if (checkpoint != null) {
-                reader = new PartitionReader(driver, feed, index, checkpoint, handler);
+                int maxSteps = Math.max(1, group.window() / feed.partitions());
+                reader = new PartitionReader(driver, feed, index, checkpoint, maxSteps, handler);
             }
         }
 

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Lease {
     private static final long RENEW_MILLIS = 2_000;
-    private static final long EXPIRY_MILLIS = 10_000;
     private static final long TIMEOUT_MILLIS = 3_000;
     private static final long UNKNOWN = -1;
 
@@ -71,7 +70,9 @@ final class Lease {
     }
 
     boolean isFree() {
-        return end != UNKNOWN && !held && (owner == LeaseEvent.NOBODY || seenMillis - changedMillis >= EXPIRY_MILLIS);
+        return end != UNKNOWN
+                && !held
+                && (owner == LeaseEvent.NOBODY || seenMillis - changedMillis >= LeaseEvent.EXPIRY_MILLIS);
     }
 
     long owner() {
@@ -147,7 +148,9 @@ final class Lease {
     /** Says whether the answer shows how the stream stands. */
     private boolean take(Response response) {
         if (response instanceof Response.Page page && page.events().count() > 0) {
-            return take(page.events().toEvents(page.firstPosition()).getLast());
+            return take(page.events()
+                    .toEvents(page.firstPosition())
+                    .get(page.events().count() - 1));
         }
         if (response instanceof Response.Page
                 || (response instanceof Response.Failure failure && failure.code() == ErrorCode.NO_SUCH_STREAM)) {

@@ -4,6 +4,7 @@ import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
+import java.util.Arrays;
 
 /**
  * One event of a lease's stream.
@@ -16,6 +17,9 @@ public record LeaseEvent(long owner, byte[] checkpoint) {
     public static final LeaseEvent VACANT = new LeaseEvent(NOBODY, new byte[0]);
     public static final String TYPE = "lease";
 
+    /** A lease is free once its stream has stood still for this long. */
+    public static final long EXPIRY_MILLIS = 10_000;
+
     private static final int FORMAT = 1;
 
     /** Throws {@link MalformedException} unless the event is a lease. */
@@ -25,6 +29,10 @@ public record LeaseEvent(long owner, byte[] checkpoint) {
             throw new MalformedException("its format is unknown");
         }
         return new LeaseEvent(in.varlong(), in.bytes());
+    }
+
+    public static boolean isVacant(Event event) {
+        return event.type().equals(TYPE) && Arrays.equals(event.data(), VACANT.encode());
     }
 
     public byte[] encode() {

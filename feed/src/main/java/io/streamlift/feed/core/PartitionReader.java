@@ -6,7 +6,6 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.feed.Notice;
-import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.MalformedException;
@@ -39,13 +38,16 @@ final class PartitionReader {
     private long cursor;
     private @Nullable Tail tail;
     private long reopenMillis = Long.MIN_VALUE;
+    private int toldVouches;
+    private boolean tellingOfVouch;
     private boolean tellingOfGap;
     private boolean stopped;
 
     /** With no event, it says where the tail goes on. The tail is given the credit back once the event has been taken in. */
-    private record Arrival(long position, @Nullable Event event, int creditBytes) {}
+    private record Arrival(long position, @Nullable StoredEvent event, int creditBytes) {}
 
-    PartitionReader(Driver driver, FeedSetting feed, int index, GroupCheckpoint checkpoint, Handler handler) {
+    PartitionReader(
+            Driver driver, FeedSetting feed, int index, GroupCheckpoint checkpoint, int maxSteps, Handler handler) {
         this.driver = driver;
         this.index = index;
         this.handler = handler;
@@ -53,12 +55,24 @@ final class PartitionReader {
         prefix = checkpoint.prefix();
         prefixUtf8 = prefix.getBytes(StandardCharsets.UTF_8);
         cursor = checkpoint.cursor();
-        deliveries = new Deliveries(driver, handler, this::takeIn);
-        checkpoint.unfinished().forEach(deliveries::add);
+        toldVouches = checkpoint.vouches();
+        deliveries = new Deliveries(driver, handler, maxSteps, this::takeIn);
+        checkpoint.unfinished().forEach(notice -> deliveries.add(notice, checkpoint.oldestMillis()));
     }
 
     GroupCheckpoint checkpoint() {
-        return new GroupCheckpoint(prefix, cursor, deliveries.unfinished());
+        return new GroupCheckpoint(prefix, cursor, deliveries.unfinished(), deliveries.oldestMillis(), toldVouches);
+    }
+
+    /** Tells the group of them, unless it has been told. */
+    void noteVouches(int vouches) {
+        if (vouches > toldVouches && !tellingOfVouch && !stopped) {
+            tellingOfVouch = true;
+            handler.handle(new FeedItem.Vouched(vouches), () -> {
+                toldVouches = vouches;
+                tellingOfVouch = false;
+            });
+        }
     }
 
     void tick() {
@@ -93,7 +107,7 @@ final class PartitionReader {
             List<StoredEvent> events = delivery.events().toEvents(delivery.firstPosition());
             for (int i = 0; i < events.size(); i++) {
                 int credit = i == events.size() - 1 ? delivery.events().sizeBytes() : 0;
-                arrived.add(new Arrival(events.get(i).position(), events.get(i).event(), credit));
+                arrived.add(new Arrival(events.get(i).position(), events.get(i), credit));
             }
         } else if (response instanceof Response.Subscribed subscribed) {
             arrived.add(new Arrival(subscribed.from(), null, 0));
@@ -129,12 +143,14 @@ final class PartitionReader {
     }
 
     private void takeIn(Arrival arrival) {
-        Event event = arrival.event();
+        StoredEvent event = arrival.event();
         if (event == null) {
             return;
         }
         try {
-            NoticeEvents.decode(event).stream().filter(this::isWanted).forEach(deliveries::add);
+            NoticeEvents.decode(event.event()).stream()
+                    .filter(this::isWanted)
+                    .forEach(notice -> deliveries.add(notice, event.timeMillis()));
         } catch (MalformedException e) {
             handler.failed(
                     new Response.Failure(0, ErrorCode.INVALID, stream + " has " + e.getMessage() + " at " + cursor));

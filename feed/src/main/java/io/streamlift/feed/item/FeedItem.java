@@ -32,4 +32,12 @@ public sealed interface FeedItem {
 
     /** The group was further behind than the feed keeps, and has missed news of any stream of this partition. */
     record FellBehind(int partition) implements FeedItem {}
+
+    /**
+     * An operator has run {@code cluster vouch}. If its word was false, any stream may have gone on without events that the group was
+     * given, and the group may have missed others. No server can tell.
+     *
+     * @param count how many vouches there have been since the feed began, so a handler can tell a repeat
+     */
+    record Vouched(int count) implements FeedItem {}
 }

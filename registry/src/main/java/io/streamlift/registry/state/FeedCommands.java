@@ -17,8 +17,6 @@ final class FeedCommands {
     /** A lease is the last event of its stream. */
     static final Retention OF_LEASES = new Retention(0, Retention.UNLIMITED, 1, false);
 
-    private static final int FACTOR = 3;
-
     private final Tables tables;
 
     FeedCommands(Tables tables) {
@@ -30,7 +28,7 @@ final class FeedCommands {
         long nodes = tables.nodes.all().stream()
                 .filter(node -> !node.isRetired() && !node.draining)
                 .count();
-        return Math.clamp(nodes, 1, FACTOR);
+        return Math.clamp(nodes, 1, FeedSetting.FACTOR);
     }
 
     RegistryReply.Feed enable(AdminRequest.EnableFeed request, RecordChanges changes, ClusterReports reports) {
@@ -64,8 +62,9 @@ final class FeedCommands {
                         .noneMatch(each ->
                                 tables.records.current(each.stream()).record().exists()),
                 "an application has made a stream with the name of a partition. Try again");
-        changes.create(partitions);
+        // First, so that a wave which is running knows them for the feed's.
         tables.feed.set(setting);
+        changes.create(partitions);
         return status();
     }
 
@@ -87,7 +86,8 @@ final class FeedCommands {
                                 && !node.farewell
                                 && node.reportedPosition <= setting.id())
                         .map(NodeEntry::name)
-                        .toList());
+                        .toList(),
+                tables.feed.vouches());
     }
 
     /** One command may hold several changes. */

@@ -7,10 +7,14 @@ import io.streamlift.protocol.stream.StreamName;
 public final class FeedTable {
     private final Meta meta;
     private FeedSetting setting = FeedSetting.NEVER;
+    private int vouches;
 
     FeedTable(Meta meta) {
         this.meta = meta;
-        meta.load(Meta.Kind.FEED, in -> setting = FeedSetting.read(in));
+        meta.load(Meta.Kind.FEED, in -> {
+            setting = FeedSetting.read(in);
+            vouches = in.varint();
+        });
     }
 
     public FeedSetting setting() {
@@ -19,11 +23,32 @@ public final class FeedTable {
 
     public void set(FeedSetting changed) {
         setting = changed;
-        meta.put(Meta.key(Meta.Kind.FEED, 0), changed::write);
+        vouches = 0;
+        save();
+    }
+
+    /** How often an operator has vouched for disks since the feed began. */
+    public int vouches() {
+        return vouches;
+    }
+
+    /** P10: a false vouch loses events with no trace in any record, so groups are told of every vouch. */
+    public void noteVouch() {
+        if (setting.isOn()) {
+            vouches++;
+            save();
+        }
     }
 
     /** Whether the stream is one of a feed's own. Until the first feed, applications may use such names. */
     public boolean owns(StreamName stream) {
         return setting.id() != 0 && FeedSetting.owns(stream);
+    }
+
+    private void save() {
+        meta.put(Meta.key(Meta.Kind.FEED, 0), out -> {
+            setting.write(out);
+            out.varint(vouches);
+        });
     }
 }

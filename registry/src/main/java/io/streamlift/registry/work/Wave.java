@@ -2,6 +2,7 @@ package io.streamlift.registry.work;
 
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus.Kind;
 import io.streamlift.protocol.registry.WaveStatus.State;
@@ -11,6 +12,7 @@ import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.placement.Placement;
 import io.streamlift.registry.placement.SlotTables;
 import io.streamlift.registry.replay.OldRule;
+import io.streamlift.registry.table.FeedTable;
 import io.streamlift.registry.table.Meta;
 import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.NodeTable;
@@ -86,6 +88,7 @@ public final class Wave {
 
     private final Set<String> onto;
     private final NodeTable nodes;
+    private final FeedTable feed;
 
     /** Queries fill this in, perhaps several at once, and all with the same. */
     private volatile @Nullable OwnSlots ownSlots;
@@ -102,6 +105,7 @@ public final class Wave {
         range = NameRange.of(spec.selection());
         onto = new HashSet<>(spec.onto());
         nodes = tables.nodes;
+        feed = tables.feed;
         moved = tables.globals.replays(OldRule.WAVES_KEEP_NO_ACCOUNT) ? UNCOUNTED : 0;
         pending = new RecordCounts(tables.meta, Meta.key(Meta.Kind.WAVE_TALLY, id));
         overruled = new RecordCounts(tables.meta, Meta.key(Meta.Kind.WAVE_OVERRULED, id));
@@ -141,13 +145,20 @@ public final class Wave {
      * and go, and the counters stay right.
      */
     boolean selects(StreamName stream, Row row) {
-        if (row.born() > endRank || !range.contains(stream)) {
+        if (row.born() > endRank || !range.contains(stream) || (feed.owns(stream) && sparesTheFeed())) {
             return false;
         }
         return spec.selection().node() == null
                 || row.wave() == id
                 || row.overruled().contains(id)
                 || (row.changed() <= endRank && listsItsNode(row.record().quorum()));
+    }
+
+    /** One lost disk must not end the feed, so only a wave that names its streams takes them below their factor. */
+    boolean sparesTheFeed() {
+        return kind == Kind.UPGRADE
+                && spec.factor() < FeedSetting.FACTOR
+                && !spec.selection().prefix().startsWith(FeedSetting.PREFIX);
     }
 
     /** Whether the quorum has the node by which the wave selects. */

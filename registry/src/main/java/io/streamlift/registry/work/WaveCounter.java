@@ -37,7 +37,8 @@ final class WaveCounter {
             return;
         }
         upgrade.sweepsNode = upgrade.spec.selection().node() != null;
-        if (upgrade.spec.selection().equals(Selection.EVERYTHING) && !wouldAmendAny(upgrade)) {
+        boolean sparesAny = upgrade.sparesTheFeed() && tables.feed.setting().id() != 0;
+        if (upgrade.spec.selection().equals(Selection.EVERYTHING) && !sparesAny && !wouldAmendAny(upgrade)) {
             tables.census.forEach((shape, count) ->
                     (upgrade.isShortOfUpgrade(shape) ? upgrade.pending : upgrade.reached).add(shape, count));
             upgrade.selected = tables.census.total();

@@ -69,7 +69,7 @@ class ArchitectureTest {
         mayUse("backup", "protocol", "client");
         mayUse("authority", "protocol");
         mayUse("local", "protocol", "client", "authority");
-        mayUse("workload", "protocol", "client", "local", "registry\\.link");
+        mayUse("workload", "protocol", "client", "feed", "local", "registry\\.link");
         mayUse("faults", "protocol", "client", "local");
         mayUse(
                 "cli",

@@ -90,6 +90,8 @@ class FeedGroupTest {
         try (TestCluster cluster = new TestCluster("feed-commands", 3)) {
             cluster.cli("feed follow --group all").failedSaying("the feed is off");
             cluster.cli("feed enable --partitions 2").succeeded();
+            cluster.cli("feed follow --group all --limit 0").failedSaying("at least 1");
+            cluster.cli("feed follow --group all --limit -1").failedSaying("at least 1");
             cluster.cli("feed enable --partitions 2").succeeded();
             cluster.cli("feed enable --partitions 3").failedSaying("on already");
             cluster.cli("append chat/1 one two").succeeded();

@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
 
 /**
  * P10 for one stream and one group. The promise begins with the first event whose append began after the group was made. It ends if the
- * stream loses events with no recovery in its record, as after a false vouch, since nobody can know of that.
+ * stream loses events with no recovery in its record, as after a false vouch, of which the group is told.
  */
 public final class FeedHistory {
     private final StreamHistory history;
@@ -75,7 +75,7 @@ public final class FeedHistory {
             case FeedItem.Deleted _ -> history.keeping().saidDeleted();
             case FeedItem.Recovered(var _, int epoch, long _) ->
                 require(epoch <= record.recovery().epoch(), "it was said to be recovered in epoch " + epoch);
-            case FeedItem.FellBehind _ -> {}
+            case FeedItem.FellBehind _, FeedItem.Vouched _ -> {}
         }
     }
 
@@ -103,7 +103,7 @@ public final class FeedHistory {
                     handled.keySet().removeIf(position -> position >= cut);
                 }
             }
-            case FeedItem.FellBehind _ -> {}
+            case FeedItem.FellBehind _, FeedItem.Vouched _ -> {}
         }
         return repeats;
     }

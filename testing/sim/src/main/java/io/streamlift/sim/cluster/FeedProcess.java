@@ -69,7 +69,7 @@ public final class FeedProcess {
             }
         };
         GroupWorker worker =
-                new GroupWorker(process.client.driver(dice.anyLong()), feed.setting(), SimFeed.GROUP, handler);
+                new GroupWorker(process.client.driver(dice.anyLong()), feed.setting(), 0, SimFeed.GROUP, handler);
         process.tick = worker::tick;
         process.close = worker::close;
         process.partitionsHeld = worker::partitionsHeld;

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * position that a node shows in a notice or a copy, or is told in a confirmation.
  */
 public final class SimFeed {
-    static final GroupWorker.Group GROUP = new GroupWorker.Group("checker", "", false);
+    static final GroupWorker.Group GROUP = new GroupWorker.Group("checker", "", false, 64);
 
     /** Until every replica's last change has been sealed, so that its state shows any debt. */
     private static final Duration TIME_TO_SEAL = Duration.ofSeconds(11);
@@ -48,6 +48,7 @@ public final class SimFeed {
     private long madeNanos = Long.MAX_VALUE;
     private Response.@Nullable Failure failure;
     private int processes;
+    private int toldVouches;
     private boolean broken;
 
     private SimFeed(SimulatedCluster cluster, FeedSetting setting) {
@@ -59,7 +60,7 @@ public final class SimFeed {
     /** Null if the registry refuses, as it does when too few nodes take streams. */
     public static @Nullable SimFeed enable(SimulatedCluster cluster, int partitions, Duration keep) {
         RegistryReply reply = cluster.registry().administer(new AdminRequest.EnableFeed(partitions, keep.toMillis()));
-        if (!(reply instanceof RegistryReply.Feed(FeedSetting setting, var _))) {
+        if (!(reply instanceof RegistryReply.Feed(FeedSetting setting, var _, int _))) {
             return null;
         }
         cluster.count("feeds_enabled");
@@ -82,6 +83,13 @@ public final class SimFeed {
     public boolean isActive() {
         return cluster.registry().ask(new AdminRequest.GetFeed()) instanceof RegistryReply.Feed feed
                 && feed.awaited().isEmpty();
+    }
+
+    /** How many vouches the registry has counted. */
+    private int vouches() {
+        return cluster.registry().ask(new AdminRequest.GetFeed()) instanceof RegistryReply.Feed feed
+                ? feed.vouches()
+                : 0;
     }
 
     public boolean hasGroup() {
@@ -150,7 +158,7 @@ public final class SimFeed {
         }
         if (stream != null && !isBroken()) {
             historyOf(stream).handing(item, cluster.stream(stream).record());
-        } else if (stream == null) {
+        } else if (item instanceof FeedItem.FellBehind) {
             broken = true;
         }
     }
@@ -160,6 +168,9 @@ public final class SimFeed {
         StreamName stream = streamOf(item);
         if (stream != null && historyOf(stream).handled(item) > 0) {
             cluster.count("feed_repeats");
+        }
+        if (item instanceof FeedItem.Vouched(int vouches)) {
+            toldVouches = Math.max(toldVouches, vouches);
         }
         listener.accept(item);
     }
@@ -213,6 +224,9 @@ public final class SimFeed {
         }
         if (!hasGroup()) {
             return Optional.of("the group has not been made");
+        }
+        if (toldVouches < vouches()) {
+            return Optional.of("the group has not been told of a vouch");
         }
         return cluster.streams().stream()
                 .filter(stream -> !historyOf(stream.name()).isExcused())

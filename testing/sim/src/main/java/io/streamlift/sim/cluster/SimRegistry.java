@@ -435,7 +435,7 @@ public final class SimRegistry {
             } else if (request instanceof AdminRequest.RecordRestore restore) {
                 observe(cluster.stream(restore.stream()), records.getFirst());
             }
-        } else if (reply instanceof RegistryReply.Feed(FeedSetting feed, var _)) {
+        } else if (reply instanceof RegistryReply.Feed(FeedSetting feed, var _, int _)) {
             for (int index = 0; index < feed.partitions(); index++) {
                 var described = (RegistryReply.Records) state.query(new AdminRequest.Describe(feed.partition(index)));
                 observe(

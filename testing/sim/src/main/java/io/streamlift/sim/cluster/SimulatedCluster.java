@@ -202,7 +202,7 @@ public final class SimulatedCluster {
     }
 
     /** The partitions and leases of every feed that there has been. Their events are in no history. */
-    List<SimStream> feedStreams() {
+    public List<SimStream> feedStreams() {
         return List.copyOf(feedStreams.values());
     }
 

@@ -15,6 +15,7 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.sim.cluster.Backup;
 import io.streamlift.sim.cluster.FeedProcess;
 import io.streamlift.sim.cluster.SimFeed;
 import io.streamlift.sim.cluster.SimStream;
@@ -224,6 +225,72 @@ class FeedTest {
 
         feed.requireNoDebt();
         assertThat(delivered()).endsWith("new");
+    }
+
+    @Test
+    void aFalseVouchIsToldOfAndHidesNoEventThatTakesALostPosition() {
+        stream.moveAndAwaitSettled("b", "c", "a");
+        SimFeed feed = start();
+        stream.appendAndAwaitAck("kept");
+        cluster.runFor(ofSeconds(3));
+        cluster.registry().stop();
+        cluster.node("a").crash();
+        Backup old = cluster.node("b").backUp();
+        stream.appendAndAwaitAck("lost", "lost too");
+        cluster.runUntil(() -> delivered().contains("lost too"));
+        cluster.node("c").crash();
+        cluster.node("b").restore(old);
+        cluster.registry().start();
+        List.of("a", "b").forEach(name -> cluster.node(name).start());
+        cluster.runFor(ofSeconds(10));
+
+        var _ = cluster.vouching().vouch();
+        cluster.runFor(ofSeconds(1));
+        stream.appendAndAwaitAck("new");
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(stream.readAll()).containsExactly("kept", "new");
+        assertThat(delivered()).endsWith("new");
+        assertThat(items).noneMatch(FeedItem.Skipped.class::isInstance).containsOnlyOnce(new FeedItem.Vouched(1));
+        feed.workers().removeFirst().stop();
+        feed.addWorker();
+        cluster.runFor(ofSeconds(20));
+        assertThat(items).containsOnlyOnce(new FeedItem.Vouched(1));
+    }
+
+    @Test
+    void aWaveOfAllStreamsToFactorOneLeavesTheFeedItsCopies() {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        SimFeed feed = start(2, ofDays(1));
+
+        long wave = cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 1));
+        cluster.runUntil(() -> cluster.wave(wave).hasEnded());
+
+        assertThat(stream.record().factor()).isOne();
+        assertThat(cluster.wave(wave).selected()).isOne();
+        assertThat(cluster.feedStreams())
+                .hasSize(5)
+                .allMatch(own -> own.record().factor() == 3);
+        cluster.node("d").crash();
+        cluster.node("d").retire();
+        stream.appendAndAwaitAck("event");
+        feed.requireNoDebt();
+        assertThat(delivered()).containsExactly("event");
+    }
+
+    @Test
+    void aFeedThatBeginsInSuchAWaveKeepsItsCopiesUntilAWaveNamesIt() {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        long wave = cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 1));
+
+        SimFeed feed = requireNonNull(SimFeed.enable(cluster, 1, ofDays(1)));
+        cluster.runUntil(() -> cluster.wave(wave).hasEnded());
+        SimStream partition = cluster.stream(feed.setting().partition(0));
+        assertThat(partition.record().factor()).isEqualTo(3);
+
+        long named = cluster.startWave(WaveSpec.of(Selection.ofPrefix(FeedSetting.PREFIX), 1));
+        cluster.runUntil(() -> cluster.wave(named).hasEnded());
+        assertThat(partition.record().factor()).isOne();
     }
 
     @Test

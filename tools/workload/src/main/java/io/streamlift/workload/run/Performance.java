@@ -12,6 +12,7 @@ import io.streamlift.workload.report.Verdict;
 import io.streamlift.workload.report.Words;
 import io.streamlift.workload.schedule.Schedule;
 import io.streamlift.workload.traffic.Connections;
+import io.streamlift.workload.traffic.FeedFollower;
 import io.streamlift.workload.traffic.ReadBack;
 import io.streamlift.workload.traffic.RunClock;
 import io.streamlift.workload.traffic.Stage;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The timed part of a run and its aftermath. The calling thread is the one that starts every arrival. */
 final class Performance {
@@ -34,6 +36,7 @@ final class Performance {
     private final Schedule schedule;
     private final Operator operator;
     private final List<Window> phaseWindows = new ArrayList<>();
+    private final @Nullable FeedFollower follower;
     private long endedAt;
 
     Performance(Stage stage, Connections connections, Desk desk, Plan plan) {
@@ -44,6 +47,7 @@ final class Performance {
         this.traffic = new Traffic(stage, connections, subscribers);
         this.schedule = new Schedule(stage.workload().seed(), stage.population(), traffic);
         this.operator = new Operator(stage, desk, schedule::streams);
+        this.follower = plan.clients().followsFeed() ? new FeedFollower(stage, connections) : null;
     }
 
     /** Plays the phases, and returns when every action has finished and every request has been answered. */
@@ -92,6 +96,9 @@ final class Performance {
     }
 
     Verdict readBack(double sampledShare, Display display, Dashboard dashboard) {
+        if (follower != null) {
+            finishFeed(follower, display);
+        }
         display.say(
                 sampledShare < 1
                         ? "Reading back what was written, and a sample of the rest."
@@ -121,6 +128,25 @@ final class Performance {
                 operator.happenings(),
                 subscribers.summary(),
                 verdict);
+    }
+
+    /** Says how far behind the group was, and then times another that catches up with the whole run. */
+    private void finishFeed(FeedFollower live, Display display) {
+        try (live) {
+            live.awaitAll(schedule.streams());
+        }
+        display.say("The feed's group was given " + live.totals() + ".");
+        for (int i = 0; i < phaseWindows.size(); i++) {
+            display.say("The feed's lag in the phase '"
+                    + stage.workload().phases().get(i).name() + "': " + live.lagIn(phaseWindows.get(i)) + ".");
+        }
+        operator.waves()
+                .forEach(wave ->
+                        display.say("The feed's lag in " + wave.name() + ": " + live.lagIn(wave.window()) + "."));
+        try (FeedFollower late = new FeedFollower(stage, connections)) {
+            late.awaitAll(schedule.streams());
+            display.say("A new group caught up with " + late.totals() + ".");
+        }
     }
 
     private void offer(Phase phase, long from, long until) {

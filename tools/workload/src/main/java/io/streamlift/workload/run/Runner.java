@@ -23,6 +23,7 @@ import io.streamlift.workload.report.Recording;
 import io.streamlift.workload.report.Verdict;
 import io.streamlift.workload.report.Words;
 import io.streamlift.workload.traffic.Connections;
+import io.streamlift.workload.traffic.FeedFollower;
 import io.streamlift.workload.traffic.Preloader;
 import io.streamlift.workload.traffic.Remarks;
 import io.streamlift.workload.traffic.RunClock;
@@ -152,6 +153,9 @@ public final class Runner implements AutoCloseable {
         }
         Remarks remarks = new Remarks();
         int nodes = confirmPreload(remarks);
+        if (plan.clients().followsFeed()) {
+            FeedFollower.enableFeed(connections.operator());
+        }
         RunClock clock = new RunClock();
         try (Recorder recorder = Recorder.start()) {
             recorder.factors().set(0, 0, population.size(), workload.factor());
