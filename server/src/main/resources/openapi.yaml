@@ -431,6 +431,97 @@ paths:
                   tails: { $ref: "#/components/schemas/Count", description: How many the set has now. }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/feed:
+    get:
+      operationId: getFeed
+      tags: [feed]
+      summary: Whether the feed of all streams is on, and how far its groups have got.
+      description: It lists the groups whose own streams the token may read or append to.
+      responses:
+        "200":
+          description: The feed, and each group as of its last save.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: ["on", id, partitions, awaited, groups]
+                properties:
+                  "on": { type: boolean }
+                  id: { $ref: "#/components/schemas/Count", description: The feed's own streams are under $feed/ID/. }
+                  partitions: { $ref: "#/components/schemas/Count" }
+                  awaited: { $ref: "#/components/schemas/Names", description: No worker starts until these nodes know of the feed. }
+                  groups:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, prefix, partitions_held, lag_millis, batches_behind, unfinished_streams]
+                      properties:
+                        name: { type: string }
+                        prefix: { type: string }
+                        partitions_held: { $ref: "#/components/schemas/Count", description: Those that have a live worker. }
+                        lag_millis: { $ref: "#/components/schemas/Count", description: The age of the oldest news that is not yet handled. }
+                        batches_behind: { $ref: "#/components/schemas/Count" }
+                        unfinished_streams: { $ref: "#/components/schemas/Count" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/feed/groups/{name}/workers:
+    parameters: [{ name: name, in: path, required: true, description: The group is made if it is new., schema: { type: string, pattern: "^[A-Za-z0-9._-]{1,100}$" } }]
+    post:
+      operationId: startFeedWorker
+      tags: [feed]
+      summary: Work for a consumer group, for as long as the connection lasts.
+      description: Needs the read right on the whole prefix, and the append right on $feed/ID/groups/NAME/.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                prefix: { type: string, default: "", description: Of the streams that the group follows. All its workers must give the same. }
+                from: { enum: [start, end], default: end, description: Where a new group begins. }
+      responses:
+        "200":
+          description: Server-sent events, whose data is one line of JSON. The group exists by now.
+          content:
+            text/event-stream:
+              schema:
+                type: string
+                description: >-
+                  The first is "worker", with the worker's id. Each item then has its number as its id, counted from 1. They are "events"
+                  (stream, events), "skipped" (stream, from, to_exclusive), "truncated" (stream, first_kept), "deleted" (stream), "recovered"
+                  (stream, recovery_epoch, cut), "fell_behind" (partition) and "vouched" (count). A stream's next item comes only once its last
+                  has been acknowledged. An "error" ends the answer.
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/feed/workers/{id}/ack:
+    parameters: [{ name: id, in: path, required: true, description: From the "worker" message., schema: { type: string } }]
+    post:
+      operationId: acknowledgeFeedItems
+      tags: [feed]
+      summary: Say that every item up to a number has been handled.
+      description: >-
+        It must go to the node that runs the worker, with the same token. It is safe to repeat. A worker ends if it has items and none is acknowledged for 60 s.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [through]
+              properties:
+                through: { $ref: "#/components/schemas/Count" }
+      responses:
+        "200":
+          description: The group's next save will have it.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [unacknowledged]
+                properties:
+                  unacknowledged: { $ref: "#/components/schemas/Count", description: How many later items have been sent. }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/waves:
     post:
       operationId: startWave

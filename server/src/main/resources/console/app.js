@@ -2,6 +2,7 @@
 
 import { token } from "./api.js";
 import { h, show } from "./dom.js";
+import { feedPage } from "./feed.js";
 import { clock } from "./format.js";
 import { judge } from "./judge.js";
 import { nodesPage } from "./nodes.js";
@@ -14,6 +15,7 @@ const TABS = [
   ["Overview", ""],
   ["Nodes", "nodes"],
   ["Streams", "streams"],
+  ["Feed", "feed"],
 ];
 const main = document.querySelector("main");
 
@@ -28,6 +30,7 @@ function open() {
   if (section === "stream") page = streamPage(subject);
   else if (section === "streams") page = streamsPage(subject || "syncing", id);
   else if (section === "nodes") page = nodesPage(subject);
+  else if (section === "feed") page = feedPage();
   else page = { draw: overview };
   main.replaceChildren();
   page.start?.();

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One look at the checkpoints of a feed's groups, from outside their workers. Nothing here blocks. */
@@ -41,11 +42,11 @@ final class Checkpoints {
     }
 
     /** It reads one group at a time, since a checkpoint may take half a megabyte. */
-    CompletableFuture<List<GroupStatus>> statusOfAll() {
+    CompletableFuture<List<GroupStatus>> statusOfAll(Predicate<String> wanted) {
         return names(null, new ArrayList<>()).thenCompose(names -> {
             List<GroupStatus> all = new ArrayList<>();
             CompletableFuture<?> last = completedFuture(all);
-            for (String name : names) {
+            for (String name : names.stream().filter(wanted).toList()) {
                 last = last.thenCompose(ignored -> statusOf(name)).thenAccept(status -> status.ifPresent(all::add));
             }
             return last.thenApply(ignored -> all);
@@ -119,10 +120,9 @@ final class Checkpoints {
             return lease.checkpoint().length == 0
                     ? Optional.empty()
                     : Optional.of(new Saved(
-                                    last.timeMillis(),
-                                    lease.owner() != LeaseEvent.NOBODY,
-                                    GroupCheckpoint.decode(lease.checkpoint())))
-                            .filter(saved -> saved.checkpoint().cursor() >= 0);
+                            last.timeMillis(),
+                            lease.owner() != LeaseEvent.NOBODY,
+                            GroupCheckpoint.decode(lease.checkpoint())));
         } catch (MalformedException e) {
             return Optional.empty();
         }

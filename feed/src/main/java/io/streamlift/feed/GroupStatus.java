@@ -4,6 +4,7 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.feed.FeedSetting;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * How far a group has got, by its last checkpoints.
@@ -17,7 +18,15 @@ public record GroupStatus(
         String name, String prefix, int partitionsHeld, long lagMillis, long batchesBehind, long unfinishedStreams) {
     /** Every group of the feed, by name. A feed that is off has none. */
     public static CompletableFuture<List<GroupStatus>> all(StreamliftClient client, FeedSetting feed) {
-        return feed.isOn() ? new Checkpoints(client, feed).statusOfAll() : CompletableFuture.completedFuture(List.of());
+        return all(client, feed, name -> true);
+    }
+
+    /** The same, of those whose names pass the test. */
+    public static CompletableFuture<List<GroupStatus>> all(
+            StreamliftClient client, FeedSetting feed, Predicate<String> wanted) {
+        return feed.isOn()
+                ? new Checkpoints(client, feed).statusOfAll(wanted)
+                : CompletableFuture.completedFuture(List.of());
     }
 
     /** That of two sets of partitions together. */

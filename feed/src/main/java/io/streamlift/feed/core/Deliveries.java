@@ -1,6 +1,7 @@
 package io.streamlift.feed.core;
 
 import io.streamlift.feed.item.FeedItem;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
@@ -28,7 +29,7 @@ final class Deliveries {
     /** All that is unfinished goes into each checkpoint, which is one event. */
     private static final int MAX_UNFINISHED_BYTES = 512 << 10;
 
-    private static final int MAX_REMEMBERED = 8_192;
+    private static final int REMEMBERED_PER_STEP = 128;
 
     private record Parked(Backlog backlog, long dueMillis) {}
 
@@ -45,6 +46,10 @@ final class Deliveries {
     private final ArrayDeque<Parked> parked = new ArrayDeque<>();
     private int unfinishedBytes;
     private int steps;
+
+    /** The size of the largest recent page, which fades. One event can make a page far larger than was asked for. */
+    private long pageBytes = Limits.MAX_EVENT_BYTES;
+
     private int stepsOfParked;
     private boolean starting;
     private boolean stopped;
@@ -96,10 +101,10 @@ final class Deliveries {
         }
         starting = true;
         while (!stopped) {
-            if (steps < maxSteps && !ready.isEmpty()) {
+            if (steps < allowedSteps() && !ready.isEmpty()) {
                 steps++;
                 new Step(ready.remove(), false).begin();
-            } else if (stepsOfParked < Math.min(maxSteps, MAX_STEPS_OF_PARKED)
+            } else if (stepsOfParked < Math.min(allowedSteps(), MAX_STEPS_OF_PARKED)
                     && !parked.isEmpty()
                     && parked.element().dueMillis() <= driver.nowMillis()) {
                 stepsOfParked++;
@@ -111,12 +116,16 @@ final class Deliveries {
         starting = false;
     }
 
+    private long allowedSteps() {
+        return Math.max(1, (long) maxSteps * READ_BYTES / Math.max(pageBytes, READ_BYTES));
+    }
+
     private void finish(Backlog backlog) {
         unfinished.remove(backlog.stream);
         unfinishedBytes -= backlog.sizeBytes();
         backlog.finished();
         remembered.put(backlog.stream, backlog);
-        if (remembered.size() > MAX_REMEMBERED) {
+        if (remembered.size() > (long) REMEMBERED_PER_STEP * maxSteps) {
             remembered.remove(remembered.keySet().iterator().next());
         }
         roomMade.run();
@@ -160,6 +169,7 @@ final class Deliveries {
         private void read(long from, int limit, boolean backward, Consumer<Response.Page> done) {
             driver.client().read(backlog.stream, from, limit, backward, READ_BYTES, READ_TIMEOUT_MILLIS, answer -> {
                 if (answer instanceof Response.Page page) {
+                    pageBytes = Math.max(page.events().sizeBytes(), pageBytes - pageBytes / 8);
                     done.accept(page);
                 } else if (answer instanceof Response.Failure failure && failure.code() == ErrorCode.DELETED) {
                     backlog.recovered(rest, 0);
@@ -210,10 +220,9 @@ final class Deliveries {
                 hand(new FeedItem.Skipped(name, rest.from(), goneBelow), () -> backlog.reached(rest, goneBelow, null));
             } else {
                 List<StoredEvent> events = page.events().toEvents(first);
+                long end = first + events.size();
                 UUID lastId = events.get(events.size() - 1).event().id();
-                hand(
-                        new FeedItem.Events(name, events),
-                        () -> backlog.reached(rest, first + page.events().count(), lastId));
+                hand(new FeedItem.Events(name, events), () -> backlog.reached(rest, end, lastId));
             }
         }
 

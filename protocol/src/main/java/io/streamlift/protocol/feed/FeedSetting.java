@@ -83,7 +83,12 @@ public record FeedSetting(long id, int partitions) {
 
     /** The stream that says which worker of the group has the partition, and how far it has got. */
     public StreamName groupLease(String group, int partition) {
-        return StreamName.of(groupsPrefix() + group + "/" + partition);
+        return StreamName.of(leasesPrefix(group) + partition);
+    }
+
+    /** A worker of the group needs the append right on this. */
+    public String leasesPrefix(String group) {
+        return groupsPrefix() + group + "/";
     }
 
     public String groupsPrefix() {

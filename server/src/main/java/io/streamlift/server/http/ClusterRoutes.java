@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.streamlift.client.Admin;
 import io.streamlift.client.ClusterReport;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.feed.GroupStatus;
 import io.streamlift.gateway.access.Caller;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.access.Right;
@@ -25,8 +26,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -37,6 +40,8 @@ import tools.jackson.core.JsonGenerator;
 record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller) {
     /** Leaves time for the registry to elect a leader. */
     private static final Duration DEADLINE = Duration.ofSeconds(8);
+
+    private static final Duration FEED_DEADLINE = Duration.ofSeconds(3);
 
     /** More names than this could not fit in the 8 KiB that the registry takes. */
     private static final int MAX_ONTO = 8 << 10;
@@ -91,15 +96,25 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
     }
 
     CompletableFuture<Reply> metrics() {
+        CompletableFuture<Optional<List<GroupStatus>>> groups = feedGroups();
         return admin().report()
                 .thenCombine(admin().waves(), Map::entry)
-                .handleAsync(
-                        (both, failure) -> Reply.ok(
-                                Exposition.CONTENT_TYPE,
-                                failure == null
-                                        ? ClusterMetrics.of(both.getKey(), both.getValue())
-                                        : ClusterMetrics.unanswered()),
-                        request.thread());
+                .thenCombineAsync(
+                        groups,
+                        (both, known) -> ClusterMetrics.of(both.getKey(), both.getValue(), known),
+                        request.thread())
+                .exceptionally(_ -> ClusterMetrics.unanswered())
+                .thenApply(text -> Reply.ok(Exposition.CONTENT_TYPE, text));
+    }
+
+    /** Empty if the feed's streams do not answer in time, which must not cost the scrape its other figures. */
+    private CompletableFuture<Optional<List<GroupStatus>>> feedGroups() {
+        StreamliftClient asker = client.withDeadline(FEED_DEADLINE);
+        return FeedRoutes.feedOf(asker)
+                .thenCompose(feed -> GroupStatus.all(asker, feed.setting()))
+                .orTimeout(FEED_DEADLINE.toMillis(), TimeUnit.MILLISECONDS)
+                .thenApply(Optional::of)
+                .exceptionally(_ -> Optional.empty());
     }
 
     private Admin admin() {

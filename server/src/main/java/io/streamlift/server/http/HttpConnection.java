@@ -313,6 +313,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                                 failure -> sendWhole(arrival, replyTo(arrival.head, failure)))
                         .start();
             case Reply.Tails tails -> new TailSet(connectionFor(arrival), tails).start(tails.first());
+            case Reply.Worker worker ->
+                new SseWorker(connectionFor(arrival), worker)
+                        .start(failure -> sendWhole(arrival, replyTo(arrival.head, failure)));
         }
     }
 

@@ -1,8 +1,10 @@
 package io.streamlift.server.http;
 
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.feed.FeedGroup;
 import io.streamlift.gateway.access.Caller;
 import io.streamlift.gateway.sharing.TailStart;
+import io.streamlift.protocol.registry.RegistryReply;
 import java.util.Map;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
@@ -29,6 +31,9 @@ sealed interface Reply {
 
     /** The same, for many streams. */
     record Tails(StreamliftClient client, Caller caller, TailChanges first, EventId ids) implements Reply {}
+
+    /** An answer that is to be the items of one worker of a group of the feed. The caller has the rights for that. */
+    record Worker(StreamliftClient client, Caller caller, RegistryReply.Feed feed, FeedGroup group) implements Reply {}
 
     static Whole ok(String contentType, byte[] body) {
         return new Whole(200, contentType, Map.of(), body);

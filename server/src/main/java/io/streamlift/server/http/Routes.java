@@ -63,6 +63,11 @@ final class Routes {
                     .withParameters(EventId.PARAMETER)
                     .withBody(),
             patch("/v1/tails/{id}", many(ManyStreamsRoutes::changeTails)).withBody(),
+            get("/v1/feed", listing(SCAN, FeedRoutes::new, FeedRoutes::status)),
+            post("/v1/feed/groups/{name}/workers", api(FeedRoutes::new, FeedRoutes::work))
+                    .withBody(),
+            post("/v1/feed/workers/{id}/ack", api(FeedRoutes::new, FeedRoutes::acknowledge))
+                    .withBody(),
             get("/v1/waves", listing(TABLE, ClusterRoutes::new, ClusterRoutes::listWaves)),
             post("/v1/waves", cluster((routes, _) -> routes.startWave())).withBody(),
             get("/v1/waves/{id}", wave(AdminRequest.GetWave::new)),

@@ -19,11 +19,14 @@ final class Traffic {
     /** Request bodies and unsent answers, other than the events of tails. */
     final Budget memory;
 
-    /** The tails of all {@link TailSet}s, by {@link TailSet#charge}. */
+    /** The tails of all {@link TailSet}s, by {@link TailSet#charge}, and the {@link SseWorker}s. */
     final Budget tailsInSets;
 
     /** By id. Each has a connection, which bounds them. */
     final Map<String, TailSet> tailSets = new ConcurrentHashMap<>();
+
+    /** Likewise. */
+    final Map<String, SseWorker> feedWorkers = new ConcurrentHashMap<>();
 
     final CutOff cutOff = new CutOff();
     final SharedTails sharedTails;

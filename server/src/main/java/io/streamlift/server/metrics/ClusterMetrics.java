@@ -2,11 +2,13 @@ package io.streamlift.server.metrics;
 
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.streamlift.client.ClusterReport;
+import io.streamlift.feed.GroupStatus;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.ClusterStatus.NodeStatus;
 import io.streamlift.protocol.registry.WaveStatus;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -24,7 +26,8 @@ public final class ClusterMetrics {
         return begin(false).bytes();
     }
 
-    public static byte[] of(ClusterReport report, List<WaveStatus> waves) {
+    /** {@code groups} are those of the feed, or empty if they could not be read. */
+    public static byte[] of(ClusterReport report, List<WaveStatus> waves, Optional<List<GroupStatus>> groups) {
         ClusterStatus status = report.status();
         Exposition out = begin(true);
         out.value(
@@ -44,6 +47,11 @@ public final class ClusterMetrics {
                 member -> Labels.of("member", member.name()),
                 member -> oneIf(member.up()));
         addWaves(out, waves.stream().filter(wave -> !wave.hasEnded()).toList());
+        out.value(
+                PREFIX + "feed_readable",
+                "Whether the progress of the feed's groups could be read. It is 1 if the feed is off.",
+                oneIf(groups.isPresent()));
+        addGroups(out, groups.orElse(List.of()));
         return out.bytes();
     }
 
@@ -127,6 +135,28 @@ public final class ClusterMetrics {
                 waves,
                 labels,
                 WaveStatus::upgraded);
+    }
+
+    private static void addGroups(Exposition out, List<GroupStatus> groups) {
+        Function<GroupStatus, Labels> labels = group -> Labels.of("group", group.name());
+        out.gauges(
+                PREFIX + "feed_group_lag_seconds",
+                "The age of the oldest news that a group of the feed has yet to handle.",
+                groups,
+                labels,
+                group -> group.lagMillis() / 1e3);
+        out.gauges(
+                PREFIX + "feed_group_partitions_held",
+                "Partitions for which the group has a live worker.",
+                groups,
+                labels,
+                GroupStatus::partitionsHeld);
+        out.gauges(
+                PREFIX + "feed_group_unfinished_streams",
+                "Streams whose news the group has taken in and not yet handled.",
+                groups,
+                labels,
+                GroupStatus::unfinishedStreams);
     }
 
     private static int oneIf(boolean holds) {

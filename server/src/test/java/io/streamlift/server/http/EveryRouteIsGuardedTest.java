@@ -43,7 +43,15 @@ class EveryRouteIsGuardedTest {
             Set.of("GET /", "GET /console/{file}", "GET /openapi.yaml", "GET /healthz", "GET /readyz");
 
     private static final Set<String> FOR_ANY_TOKEN = Set.of(
-            "GET /metrics", "GET /metrics/cluster", "GET /v1/cluster", "GET /v1/waves", "GET /v1/retention-defaults");
+            "GET /metrics",
+            "GET /metrics/cluster",
+            "GET /v1/cluster",
+            "GET /v1/waves",
+            "GET /v1/retention-defaults",
+            "GET /v1/feed");
+
+    /** It answers only the token that started the worker, which {@code FeedOverHttpTest} checks. */
+    private static final String FOR_ITS_STARTER = "POST /v1/feed/workers/{id}/ack";
 
     /** These judge each stream of their body alone, which {@code ManyStreamsTest} checks on a real cluster. */
     private static final Set<String> FOR_MANY_STREAMS =
@@ -87,6 +95,7 @@ class EveryRouteIsGuardedTest {
         assertThat(routes.table)
                 .filteredOn(route -> !OPEN.contains(nameOf(route)) && !FOR_ANY_TOKEN.contains(nameOf(route)))
                 .filteredOn(route -> !nameOf(route).contains("/v1/waves/{id}"))
+                .filteredOn(route -> !nameOf(route).equals(FOR_ITS_STARTER))
                 .filteredOn(route -> !FOR_MANY_STREAMS.contains(nameOf(route)))
                 .isNotEmpty()
                 .allSatisfy(route -> assertThat(denialOf(route, stranger.text()))

@@ -1,0 +1,134 @@
+package io.streamlift.server.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.StreamliftException;
+import io.streamlift.feed.FeedGroup;
+import io.streamlift.feed.GroupStatus;
+import io.streamlift.gateway.access.Caller;
+import io.streamlift.protocol.access.Right;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.feed.FeedSetting;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
+import tools.jackson.core.JsonGenerator;
+
+/** The feed of all streams, and its consumer groups. */
+record FeedRoutes(StreamliftClient client, ApiRequest request, Caller caller) {
+    private static final Duration DEADLINE = Duration.ofSeconds(4);
+
+    private record Wanted(String prefix, boolean fromStart) {}
+
+    CompletableFuture<Reply> status() {
+        StreamliftClient asker = request.requester().forQuestions(client.withDeadline(DEADLINE));
+        return feedOf(asker)
+                .thenCompose(feed -> GroupStatus.all(asker, feed.setting(), mayKnow(feed.setting()))
+                        .thenApplyAsync(groups -> Reply.json(out -> write(feed, groups, out)), request.thread()));
+    }
+
+    /** The caller must be able to read all of the prefix. An item that was kept from it would be lost to its whole group. */
+    CompletableFuture<Reply> work(String name) {
+        Wanted wanted =
+                request.hasEmptyBody() ? new Wanted("", false) : Json.parse(request.body(), FeedRoutes::readWanted);
+        caller.require(Right.READ, wanted.prefix());
+        FeedGroup group = groupOf(name, wanted);
+        request.traffic().refuseIfCutOff();
+        return feedOf(client.withDeadline(DEADLINE)).thenApply(feed -> {
+            if (feed.setting().isOn()) {
+                caller.require(Right.APPEND, feed.setting().leasesPrefix(name));
+            }
+            return new Reply.Worker(client, caller, feed, group);
+        });
+    }
+
+    CompletableFuture<Reply> acknowledge(String id) {
+        SseWorker worker = request.traffic().feedWorkers.get(id);
+        if (worker == null || !worker.belongsTo(caller)) {
+            throw SseWorker.notFound();
+        }
+        return worker.acknowledge(Json.parse(request.body(), FeedRoutes::readThrough))
+                .thenApply(left -> Reply.json(out -> out.writeNumberProperty("unacknowledged", left)));
+    }
+
+    /** A cluster that has not been finalized rejects the question, and has no feed. */
+    static CompletableFuture<RegistryReply.Feed> feedOf(StreamliftClient client) {
+        return client.admin()
+                .send(new AdminRequest.GetFeed(), RegistryReply.Feed.class)
+                .exceptionallyCompose(failure -> isRejection(failure)
+                        ? completedFuture(new RegistryReply.Feed(FeedSetting.NEVER, List.of(), 0))
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private static boolean isRejection(Throwable failure) {
+        return (failure instanceof CompletionException ? failure.getCause() : failure)
+                        instanceof StreamliftException known
+                && known.code() == ErrorCode.INVALID;
+    }
+
+    private Predicate<String> mayKnow(FeedSetting feed) {
+        return group ->
+                caller.may(Right.READ, feed.leasesPrefix(group)) || caller.may(Right.APPEND, feed.leasesPrefix(group));
+    }
+
+    private FeedGroup groupOf(String name, Wanted wanted) {
+        try {
+            FeedGroup group = FeedGroup.of(client, name).prefix(wanted.prefix());
+            return wanted.fromStart() ? group.fromStart() : group;
+        } catch (IllegalArgumentException e) {
+            throw ApiException.malformed(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static Wanted readWanted(JsonInput in) {
+        String prefix = "";
+        String from = "end";
+        in.beginObject("the body");
+        for (String field = in.nextField(); field != null; field = in.nextField()) {
+            switch (field) {
+                case "prefix" -> prefix = in.string();
+                case "from" -> from = in.string();
+                default -> throw in.unknownField();
+            }
+        }
+        if (!from.equals("start") && !from.equals("end")) {
+            throw ApiException.malformed("from must be start or end");
+        }
+        return new Wanted(prefix, from.equals("start"));
+    }
+
+    private static long readThrough(JsonInput in) {
+        Long through = null;
+        in.beginObject("the body");
+        for (String field = in.nextField(); field != null; field = in.nextField()) {
+            if (!field.equals("through")) {
+                throw in.unknownField();
+            }
+            through = in.number(0, Long.MAX_VALUE);
+        }
+        if (through == null) {
+            throw ApiException.malformed("the body needs through");
+        }
+        return through;
+    }
+
+    private static void write(RegistryReply.Feed feed, List<GroupStatus> groups, JsonGenerator out) {
+        out.writeBooleanProperty("on", feed.setting().isOn());
+        out.writeNumberProperty("id", feed.setting().id());
+        out.writeNumberProperty("partitions", feed.setting().partitions());
+        Json.strings(out, "awaited", feed.awaited());
+        Json.objects(out, "groups", groups, (group, each) -> {
+            each.writeStringProperty("name", group.name());
+            each.writeStringProperty("prefix", group.prefix());
+            each.writeNumberProperty("partitions_held", group.partitionsHeld());
+            each.writeNumberProperty("lag_millis", group.lagMillis());
+            each.writeNumberProperty("batches_behind", group.batchesBehind());
+            each.writeNumberProperty("unfinished_streams", group.unfinishedStreams());
+        });
+    }
+}

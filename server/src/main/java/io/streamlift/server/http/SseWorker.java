@@ -1,0 +1,172 @@
+package io.streamlift.server.http;
+
+import io.netty.channel.Channel;
+import io.netty.util.concurrent.ScheduledFuture;
+import io.streamlift.client.StreamliftException;
+import io.streamlift.feed.FeedWorker;
+import io.streamlift.feed.item.FeedItem;
+import io.streamlift.gateway.access.Caller;
+import io.streamlift.protocol.budget.Budget;
+import java.util.ArrayDeque;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A worker of a group of the feed, which this node runs for as long as one answer lasts. It numbers the items as it sends them, and
+ * an item is handled once the caller has acknowledged its number. Its state belongs to the connection's thread.
+ */
+final class SseWorker {
+    /** What a worker counts as, for the notices that it has taken in and the streams that it has yet to finish. */
+    private static final long WORKER_BYTES = 32 << 20;
+
+    /** So that the texts of one worker's items take about a third of the port's memory at most. */
+    private static final long MEMORY_BYTES_PER_ITEM = 256 << 10;
+
+    /** A caller that has stopped would otherwise keep its partitions from the group's other workers. */
+    private static final int ACKNOWLEDGE_WITHIN_SECONDS = 60;
+
+    private final String id = UUID.randomUUID().toString();
+    private final Channel channel;
+    private final Traffic traffic;
+    private final Reply.Worker asked;
+    private final SseResponse response;
+    private final Budget.Share place;
+    private final CompletableFuture<Boolean> opened = new CompletableFuture<>();
+
+    /** Oldest first. The worker's window bounds it. */
+    private final ArrayDeque<CompletableFuture<Boolean>> unacknowledged = new ArrayDeque<>();
+
+    private @Nullable FeedWorker worker;
+    private @Nullable ScheduledFuture<?> stallCheck;
+    private long sent;
+    private long waitingSinceNanos;
+    private boolean ended;
+
+    SseWorker(SseResponse.Connection connection, Reply.Worker asked) {
+        this.asked = asked;
+        channel = connection.channel();
+        traffic = connection.traffic();
+        response = new SseResponse(connection, asked.client(), asked.caller(), 0);
+        // It is only ever pinned, so it is never evicted.
+        place = traffic.tailsInSets.open(() -> {}).identifyAs(connection.slot());
+    }
+
+    /** On the connection's thread. {@code refuse} answers in its place, if the worker cannot start. */
+    void start(Consumer<Throwable> refuse) {
+        response.watch(asked.caller(), this::end);
+        var _ = CompletableFuture.completedFuture(asked.group())
+                .thenCompose(group -> {
+                    if (ended || !place.pin(WORKER_BYTES)) {
+                        throw ApiException.refused("this node runs as many workers as it has room for; try another");
+                    }
+                    return group.window((int) (traffic.memory.capacity() / MEMORY_BYTES_PER_ITEM))
+                            .join(asked.feed(), this::hand);
+                })
+                .whenCompleteAsync(
+                        (started, failure) -> {
+                            if (failure == null) {
+                                open(started);
+                            } else {
+                                end();
+                                response.abandon();
+                                refuse.accept(failure);
+                            }
+                        },
+                        response.thread());
+    }
+
+    boolean belongsTo(Caller other) {
+        return asked.caller().equals(other);
+    }
+
+    /** Gives the number of items that have been sent and are still unacknowledged. */
+    CompletableFuture<Integer> acknowledge(long through) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    if (ended) {
+                        throw notFound();
+                    }
+                    if (through > sent) {
+                        throw ApiException.malformed("this worker has sent only " + sent + " items");
+                    }
+                    while (sent - unacknowledged.size() < through) {
+                        unacknowledged.remove().complete(true);
+                        waitingSinceNanos = System.nanoTime();
+                    }
+                    return unacknowledged.size();
+                },
+                response.thread());
+    }
+
+    static ApiException notFound() {
+        return ApiException.notFound("this node has no such worker; start a new one, and its items come again");
+    }
+
+    private void open(FeedWorker started) {
+        worker = started;
+        if (ended) {
+            started.stop();
+            return;
+        }
+        traffic.feedWorkers.put(id, this);
+        response.send(SseText.message("event: worker", Json.object(out -> out.writeStringProperty("id", id))));
+        stallCheck = channel.eventLoop().scheduleWithFixedDelay(this::endIfStalled, 1, 1, TimeUnit.SECONDS);
+        var _ = started.ended().whenCompleteAsync((_, failure) -> fail(errorOf(failure)), response.thread());
+        opened.complete(true);
+    }
+
+    /** On the worker's own thread, which so takes the making of JSON off the connection's. */
+    private CompletableFuture<Boolean> hand(FeedItem item) {
+        FeedItemText text = FeedItemText.of(item);
+        CompletableFuture<Boolean> acknowledged = new CompletableFuture<>();
+        var _ = opened.thenRunAsync(() -> send(text, acknowledged), response.thread());
+        return acknowledged;
+    }
+
+    private void send(FeedItemText text, CompletableFuture<Boolean> acknowledged) {
+        if (!ended) {
+            waitingSinceNanos = unacknowledged.isEmpty() ? System.nanoTime() : waitingSinceNanos;
+            unacknowledged.add(acknowledged);
+            response.send(text.message(++sent));
+        }
+    }
+
+    private void endIfStalled() {
+        if (traffic.cutOff.holds()) {
+            fail(ApiException.cutOff());
+        } else if (!unacknowledged.isEmpty()
+                && System.nanoTime() - waitingSinceNanos > TimeUnit.SECONDS.toNanos(ACKNOWLEDGE_WITHIN_SECONDS)) {
+            fail(ApiException.refused("no item has been acknowledged for " + ACKNOWLEDGE_WITHIN_SECONDS + " s"));
+        }
+    }
+
+    private static ApiException errorOf(@Nullable Throwable failure) {
+        return (failure instanceof CompletionException ? failure.getCause() : failure)
+                        instanceof StreamliftException known
+                ? ApiException.of(known, false)
+                : ApiException.refused("the worker has ended" + (failure == null ? "" : ": " + failure));
+    }
+
+    private void fail(ApiException why) {
+        if (!ended) {
+            end();
+            response.endWith(SseText.error(why));
+        }
+    }
+
+    private void end() {
+        ended = true;
+        traffic.feedWorkers.remove(id);
+        place.close();
+        if (stallCheck != null) {
+            stallCheck.cancel(false);
+        }
+        if (worker != null) {
+            worker.stop();
+        }
+    }
+}
