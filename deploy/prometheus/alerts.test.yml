@@ -63,3 +63,15 @@ tests:
           - { labels: '{alertname="StreamliftIndexCacheMisses", instance="a"}', value: 1 }
           - { labels: '{alertname="StreamliftScrubOverdue", instance="a"}', value: 1 }
           - { labels: '{alertname="StreamliftWipeOverdue", instance="a"}', value: 1 }
+
+  - name: A group of the feed that stays behind is reported
+    interval: 1m
+    input_series:
+      - { series: 'streamlift_cluster_registry_up{instance="a"}', values: 1x20 }
+      - { series: 'streamlift_cluster_feed_group_lag_seconds{group="stopped"}', values: 0+60x20 }
+      - { series: 'streamlift_cluster_feed_group_lag_seconds{group="busy"}', values: 30x20 }
+    promql_expr_test:
+      - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="StreamliftFeedGroupBehind", group="stopped"}', value: 1 }

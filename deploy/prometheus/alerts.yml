@@ -134,6 +134,14 @@ groups:
           summary: "Erased or deleted events may have stayed in the files of {{ $labels.instance }} for {{ $value | humanizeDuration }} longer than --wipe-within"
           action: "Run `streamlift cluster wiped`, which says what the node is waiting for."
 
+      - alert: StreamliftFeedGroupBehind
+        expr: max by (group) (streamlift_cluster_feed_group_lag_seconds) > 600
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The feed's group {{ $labels.group }} is {{ $value | humanizeDuration }} behind"
+          action: "Run `streamlift feed status`. Start workers if it has too few, or delete the group if nobody needs it."
+
       - alert: StreamliftCertificateExpiring
         expr: streamlift_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: { severity: ticket }

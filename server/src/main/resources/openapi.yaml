@@ -13,6 +13,7 @@ security:
   - {}
 tags:
   - name: streams
+  - name: feed
   - name: waves
   - name: operations
 

@@ -1,7 +1,7 @@
 // Calls every operation of the OpenAPI description on a real cluster, and holds each answer against it.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { READER_TOKEN, eventually, nodes, range, request, slowWave } from "./cluster.js";
+import { READER_TOKEN, eventually, feedWorker, nodes, range, request, slowWave } from "./cluster.js";
 import { complaintsAbout, contentOf, description, misfit, operationOf } from "./description.js";
 
 const uncalled = new Set(
@@ -70,6 +70,16 @@ test("many streams", async () => {
   assert.deepEqual(await call("PATCH /v1/tails/{id}", { subject: id, body }), { tails: 1 });
   await call("PATCH /v1/tails/{id}", { subject: "other", body, status: 404 });
   await reader.cancel();
+});
+
+test("the feed", async (t) => {
+  const subject = await feedWorker(t, "described", { prefix: "fed/", from: "end" });
+  uncalled.delete("POST /v1/feed/groups/{name}/workers");
+  assert.deepEqual(await call("POST /v1/feed/workers/{id}/ack", { subject, body: { through: 0 } }), {
+    unacknowledged: 0,
+  });
+  assert.ok((await call("GET /v1/feed")).groups.some((group) => group.name === "described"));
+  assert.deepEqual((await call("GET /v1/feed", { token: READER_TOKEN })).groups, []);
 });
 
 test("streams", async () => {

@@ -26,6 +26,17 @@ export const eventsOf = (stream) => `/v1/streams/${encodeURIComponent(stream)}/e
 export const append = (stream, event = { data: 1 }) =>
   api("POST", eventsOf(stream), { events: [{ id: crypto.randomUUID(), ...event }] });
 
+/** Starts a worker of the group, which lasts for as long as the test. It acknowledges nothing. */
+export async function feedWorker(t, group, body) {
+  let answer;
+  do answer = await request("POST", `/v1/feed/groups/${group}/workers`, body);
+  while (answer.status === 503 && (await answer.text()));
+  assert.equal(answer.status, 200);
+  const reader = answer.body.pipeThrough(new TextDecoderStream()).getReader();
+  t.after(() => reader.cancel());
+  return JSON.parse((await reader.read()).value.match(/^data: (.*)$/m)[1]).id;
+}
+
 /** A wave that outlasts the test: it may copy a byte a second, and each stream is larger than the burst a cap allows. */
 export async function slowWave(prefix) {
   for (let n = 0; n < 12; n++) await append(prefix + n, { data: "x".repeat(300_000) });

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { READER_TOKEN, ROOT, api, eventually, nodes, slowWave } from "./cluster.js";
+import { READER_TOKEN, ROOT, api, eventually, feedWorker, nodes, slowWave } from "./cluster.js";
 
 const EXAMPLES = `${ROOT}deploy/prometheus`;
 
@@ -31,6 +31,7 @@ test("the example rules are sound, and fire when they should", () => {
 });
 
 test("in mid-wave, the metrics are well formed, name no stream, and have all that the rules and the docs use", async (t) => {
+  await feedWorker(t, "watched", { prefix: "scraped/" });
   const wave = await slowWave("scraped/");
   t.after(() => api("POST", `/v1/waves/${wave.id}/cancel`));
   let ofCluster;

@@ -71,6 +71,9 @@ final class Lane {
                     room.release(bytes);
                     complete(result, answer, meaning);
                 });
+                // The feed starts calls of its own on this core.
+                core.setPatient(false);
+                core.setConsent(Consent.ALWAYS);
             });
         }
         return result;

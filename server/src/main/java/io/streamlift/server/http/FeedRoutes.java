@@ -40,19 +40,21 @@ record FeedRoutes(StreamliftClient client, ApiRequest request, Caller caller) {
         FeedGroup group = groupOf(name, wanted);
         request.traffic().refuseIfCutOff();
         return feedOf(client.withDeadline(DEADLINE)).thenApply(feed -> {
-            if (feed.setting().isOn()) {
-                caller.require(Right.APPEND, feed.setting().leasesPrefix(name));
+            if (!feed.setting().isOn()) {
+                throw ApiException.notFound("the feed is off. Run `streamlift feed enable`");
             }
+            caller.require(Right.APPEND, feed.setting().leasesPrefix(name));
             return new Reply.Worker(client, caller, feed, group);
         });
     }
 
     CompletableFuture<Reply> acknowledge(String id) {
+        long through = Json.parse(request.body(), FeedRoutes::readThrough);
         SseWorker worker = request.traffic().feedWorkers.get(id);
         if (worker == null || !worker.belongsTo(caller)) {
             throw SseWorker.notFound();
         }
-        return worker.acknowledge(Json.parse(request.body(), FeedRoutes::readThrough))
+        return worker.acknowledge(through)
                 .thenApply(left -> Reply.json(out -> out.writeNumberProperty("unacknowledged", left)));
     }
 

@@ -21,6 +21,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -269,7 +270,7 @@ class HttpApiTest {
     /** Walks the table of routes, so it covers those that are added later. */
     @Test
     void noRouteIgnoresAnyInput() throws Exception {
-        Map<String, String> bodies = Map.of(
+        Map<String, String> bodies = new HashMap<>(Map.of(
                 "/v1/streams/1/events",
                 "\"events\": [{\"data\": 1}, {\"data\": 2}]",
                 "/v1/streams/1/truncate",
@@ -287,7 +288,9 @@ class HttpApiTest {
                 "/v1/tails/1",
                 "\"drop\": []",
                 "/v1/waves",
-                "\"prefix\": \"\", \"factor\": 1");
+                "\"prefix\": \"\", \"factor\": 1"));
+        bodies.put("/v1/feed/groups/1/workers", "\"prefix\": \"a\"");
+        bodies.put("/v1/feed/workers/1/ack", "\"through\": 1");
         for (Route route :
                 new Routes(new Gateway(Authenticator.open(), () -> client, () -> true), NodeMetrics::none).table) {
             String method = route.method();

@@ -32,6 +32,12 @@ class ConsoleTest {
     }
 
     @Test
+    void theConsoleShowsTheFeedsGroups() throws Exception {
+        NodeJs.require("chromium");
+        runWithFeed("console/feed.test.js");
+    }
+
+    @Test
     void theConsoleJudgesAThousandNodes() throws Exception {
         NodeJs.require("chromium");
         run("console/large.test.js");
@@ -44,13 +50,13 @@ class ConsoleTest {
 
     @Test
     void everyAnswerFitsTheOpenApiDescription() throws Exception {
-        run("console/api.test.js");
+        runWithFeed("console/api.test.js");
     }
 
     @Test
     void promtoolAcceptsTheMetricsAndTheAlerts() throws Exception {
         NodeJs.require("promtool");
-        run("console/metrics.test.js");
+        runWithFeed("console/metrics.test.js");
     }
 
     @Test
@@ -78,6 +84,15 @@ class ConsoleTest {
         return cluster.client.admin().activity(600).join().points().stream()
                 .filter(point -> point.appends() > 0)
                 .toList();
+    }
+
+    private void runWithFeed(String script) throws IOException, InterruptedException {
+        cluster.cli("feed enable --partitions 2").succeeded();
+        try {
+            run(script);
+        } finally {
+            cluster.cli("feed disable").succeeded();
+        }
     }
 
     private void run(String script) throws IOException, InterruptedException {

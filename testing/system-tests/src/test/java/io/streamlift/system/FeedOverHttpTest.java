@@ -1,0 +1,218 @@
+package io.streamlift.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.streamlift.client.Events;
+import io.streamlift.feed.FeedGroup;
+import io.streamlift.feed.core.LeaseEvent;
+import io.streamlift.protocol.access.Grant;
+import io.streamlift.protocol.access.Right;
+import io.streamlift.protocol.access.Token;
+import io.streamlift.protocol.feed.Notice;
+import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.WireWriter;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.security.GeneralSecurityException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Workers of the feed over server-sent events, with tokens. Each test has a group and a prefix of one name. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(300)
+class FeedOverHttpTest {
+    private final SecuredCluster secured;
+    private final TestCluster cluster;
+    private final String groups;
+
+    FeedOverHttpTest() throws IOException, GeneralSecurityException {
+        secured = new SecuredCluster("feed-http");
+        cluster = secured.cluster;
+        groups = "$feed/" + cluster.json("feed enable --partitions 2").get("id").asLong() + "/groups/";
+    }
+
+    @AfterAll
+    void stop() {
+        secured.close();
+    }
+
+    @Test
+    void whatIsAcknowledgedDoesNotComeAgainAndTheRestDoes() throws InterruptedException {
+        Token token = tokenFor("again");
+        try (SseReader worker = open("again", token)) {
+            String ack = ackOf(worker);
+            cluster.appendToEach(List.of("other/1", "again/1"));
+            SseReader.Message first = worker.next();
+            assertThat(first).hasToString("events again/1 1");
+            assertThat(first.data().at("/events/0/type").asString()).isEqualTo("test");
+            assertThat(secured.status(ack + "{\"through\": 2}", token)).isEqualTo(400);
+            assertThat(secured.status(ack + "{\"through\": 1}", tokenFor("again")))
+                    .as("another token")
+                    .isEqualTo(404);
+            assertThat(call(ack + "{\"through\": 1}", token)).hasToString("{\"unacknowledged\":0}");
+            assertThat(secured.status(ack + "{\"through\": 1}", token)).isEqualTo(200);
+
+            cluster.blocking.erase("again/1", List.of(0L));
+            assertThat(worker.next().data().at("/events/0/erasure").asBoolean()).isTrue();
+            TestCluster.eventually("the lag shows", () -> lagSeconds("again", token) >= 1);
+        }
+        try (SseReader worker = open("again", token)) {
+            String ack = ackOf(worker);
+            assertThat(worker.next().data().at("/events/0/position").asLong()).isOne();
+            call(ack + "{\"through\": 1}", token);
+            cluster.client.retention("again/1").truncateBefore(1).join();
+            assertThat(worker.next().data()).hasToString("{\"stream\":\"again/1\",\"first_kept\":1}");
+            call(ack + "{\"through\": 2}", token);
+            TestCluster.eventually("the lag has gone", () -> lagSeconds("again", token) == 0);
+            assertThat(call("GET /v1/feed", token).get("groups").findValuesAsString("name"))
+                    .containsExactly("again");
+
+            FeedGroup.of(cluster.client, "again").delete();
+            assertThat(worker.next()).hasToString("error  deleted");
+        }
+    }
+
+    @Test
+    void aWorkerNeedsRightsOnItsWholePrefixAndOnItsGroup() {
+        Token token = tokenFor("rights");
+
+        assertThat(secured.status(start("rights", "r"), token)).isEqualTo(403);
+        assertThat(secured.status(start("others", "rights/"), token)).isEqualTo(403);
+        assertThat(secured.status(start("rights%2F0", "rights/"), token)).isEqualTo(400);
+        try (SseReader worker = open("rights", token)) {
+            ackOf(worker);
+            assertThat(secured.status(start("rights", "rights/a"), token))
+                    .as("another prefix")
+                    .isEqualTo(400);
+
+            cluster.client.admin().revokeToken(token.id()).join();
+            assertThat(worker.next()).hasToString("error  unauthenticated");
+        }
+    }
+
+    @Test
+    void aForgedCheckpointShowsNoOtherStream() {
+        Token token = tokenFor("forged");
+        cluster.appendToEach(List.of("secret/1"));
+        WireWriter checkpoint = new WireWriter();
+        checkpoint.string("forged/");
+        checkpoint.varint(0);
+        checkpoint.list(
+                List.of(new Notice(StreamName.of("secret/1"), 0, Notice.NO_CUT, 0, false, 0, 1)), Notice::write);
+        checkpoint.fixed64(0);
+        checkpoint.varint(0);
+        byte[] lease = new LeaseEvent(LeaseEvent.NOBODY, checkpoint.toByteArray()).encode();
+        cluster.blocking.append(
+                groups + "forged/0", List.of(new Event(UUID.randomUUID(), LeaseEvent.TYPE, new byte[0], lease, false)));
+
+        HttpResponse<String> answer = send(start("forged", "forged/"), token);
+
+        assertThat(answer.statusCode()).isEqualTo(400);
+        assertThat(answer.body()).contains("checkpoint that cannot be read");
+        assertThat(FeedGroup.of(cluster.client, "forged").delete()).isTrue();
+    }
+
+    /** Together they are several times the memory that the port has for answers. */
+    @Test
+    void theLargestEventsPassWhileNoneIsAcknowledgedAtFirst() throws InterruptedException {
+        Token token = tokenFor("large");
+        List<String> streams = TestCluster.names("large/", 150);
+        try (SseReader worker = open("large", token)) {
+            ackOf(worker);
+        }
+        String text = '"' + "x".repeat(1_000_000) + '"';
+        streams.forEach(stream -> cluster.blocking.append(stream, List.of(Events.json("large", text))));
+
+        try (SseReader worker = open("large", token)) {
+            String ack = ackOf(worker);
+            TestCluster.eventually(
+                    "the worker has both partitions",
+                    () -> call("GET /v1/feed", token)
+                                    .at("/groups/0/partitions_held")
+                                    .asInt()
+                            == 2);
+            Thread.sleep(5_000);
+            Set<String> given = new HashSet<>();
+            while (given.size() < streams.size()) {
+                SseReader.Message item = worker.next();
+                given.add(item.stream());
+                call(ack + "{\"through\": " + item.id() + "}", token);
+            }
+            assertThat(given).containsExactlyInAnyOrderElementsOf(streams);
+        }
+    }
+
+    @Test
+    void aWorkerThatAcknowledgesNothingIsEnded() throws InterruptedException {
+        Token token = tokenFor("stalled");
+        try (SseReader worker = open("stalled", token)) {
+            ackOf(worker);
+            cluster.appendToEach(List.of("stalled/1"));
+
+            assertThat(worker.next()).hasToString("events stalled/1 1");
+            assertThat(worker.next()).hasToString("error  refused");
+            TestCluster.eventually(
+                    "its partitions are free",
+                    () -> call("GET /v1/feed", token)
+                                    .at("/groups/0/partitions_held")
+                                    .asInt()
+                            == 0);
+        }
+    }
+
+    private Token tokenFor(String group) {
+        return secured.token(new Grant(Right.READ, group + "/"), new Grant(Right.APPEND, groups + group + "/"));
+    }
+
+    private static String start(String group, String prefix) {
+        return "POST /v1/feed/groups/" + group + "/workers {\"prefix\": \"" + prefix + "\"}";
+    }
+
+    private SseReader open(String group, Token token) {
+        return new SseReader(secured.events(start(group, group + "/"), token));
+    }
+
+    /** Takes the first message, and gives the request for acknowledging, less its body. */
+    @CanIgnoreReturnValue
+    private static String ackOf(SseReader worker) {
+        return "POST /v1/feed/workers/" + worker.next().data().get("id").asString() + "/ack ";
+    }
+
+    /** Not a number if the scrape lacks it. */
+    private double lagSeconds(String group, Token token) {
+        String series = "streamlift_cluster_feed_group_lag_seconds{group=\"" + group + "\"} ";
+        return send("GET /metrics/cluster", token)
+                .body()
+                .lines()
+                .filter(line -> line.startsWith(series))
+                .mapToDouble(line -> Double.parseDouble(line.substring(series.length())))
+                .findAny()
+                .orElse(Double.NaN);
+    }
+
+    @CanIgnoreReturnValue
+    private JsonNode call(String line, Token token) {
+        HttpResponse<String> answer = send(line, token);
+        assertThat(answer.statusCode()).as(answer.body()).isEqualTo(200);
+        return JsonMapper.shared().readTree(answer.body());
+    }
+
+    /** A busy machine may refuse. */
+    private HttpResponse<String> send(String line, Token token) {
+        HttpResponse<String> answer;
+        do {
+            answer = secured.send(secured.request(line).header("authorization", "Bearer " + token.text()));
+        } while (answer.statusCode() == 503);
+        return answer;
+    }
+}
