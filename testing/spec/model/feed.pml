@@ -7,10 +7,11 @@
  * Checked:
  *   order     No event is delivered before every earlier event since the feed began.
  *   no miss   When nothing more can happen, every committed event has been delivered.
+ *   news      By then the group has been told of a forced recovery.
  *   no debt   By then no replica owes a notice.
  *   no flood  No notice names the history from before the feed began.
  *
- * Not modelled: timers, notices of truncations and of a recovery itself, leases, and the time in which the feed is
+ * Not modelled: timers, notices of truncations, leases, vouches, the worker's memory of repeats, and the time in which the feed is
  * being turned on. The partition is an ordinary stream that does not fail.
  */
 
@@ -32,6 +33,9 @@
 #endif
 #ifndef RECOVERIES   /* All but one member are gone, and the stream is recovered by force. */
 #define RECOVERIES 0
+#endif
+#ifndef CUTS         /* The recovery meets damage, and keeps only what the survivor knew to be committed. */
+#define CUTS 0
 #endif
 #ifndef LOSSES       /* A collector forgets a notice, or a confirmation. */
 #define LOSSES 0
@@ -61,6 +65,9 @@
 #define PARKED_IS_SAVED   11  /* A group's checkpoint has the parked streams. */
 #define PARKED_HOLDS_BACK 12  /* Later notices of a parked stream wait with it. */
 #define OWES_UNCOMMITTED  13  /* A debt reaches to the end of the log, and not to the commit point. */
+#define CHOSEN_COPY_ASKS  14  /* A copy that a recovery has read asks the registry for the outcome, which nobody tells it. */
+#define RECOVERY_IS_OWED  15  /* A recovery is a debt, even if no event is. */
+#define READS_TO_THE_END  16  /* After the notice of a recovery, a worker reads up to the stream's present end. */
 
 #define N 4
 #define NOBODY 9
@@ -81,21 +88,25 @@ bool moved = (FROM == TO), wantsLeader;
 byte announced[N] = ABSENT, journalled[N] = ABSENT;
 bool offered;
 
+/* After a recovery the stream has one member. It may have yet to learn of that, and to see it announced. */
+bool learnt = true, newsOwed;
+byte cut;
+
 /* A collector's notice, and the nodes that it has yet to confirm it to. */
-typedef Held { bool busy, stored; byte from, to, line, tell };
+typedef Held { bool busy, stored, recovers; byte from, to, line, tell };
 Held held[COLLECTORS];
-chan partition = [2] of { byte, byte, byte };
+chan partition = [2] of { byte, byte, byte, bool };
 
 /* The group. Bit p of "delivered" says that the event that now has position p has been handled. */
 byte delivered = 1, parkedFrom, parkedTo, parkedLine;
-bool parked;
+bool parked, parkedRecovers, toldOfRecovery;
 
 byte appends, crashes, deaths, recoveries, losses, parks;
 hidden byte i, best;
 
 #define member(n) (has(quorum | next, n) && has(alive, n))
 #define debtEnd(n) (RULE(OWES_UNCOMMITTED) -> last[n] : committed[n])
-#define owes(n) (member(n) && announced[n] != ABSENT && announced[n] < debtEnd(n))
+#define owes(n) (member(n) && announced[n] != ABSENT && (announced[n] < debtEnd(n) || (newsOwed && RULE(RECOVERY_IS_OWED))))
 #define holds(n) ((member(n) && ballot[n] == term && last[n] == last[leader]) << (n))
 #define holders (holds(0) | holds(1) | holds(2) | holds(3))
 #define below(p) ((1 << (p)) - 1)
@@ -148,20 +159,27 @@ inline elect(n, voters) {
   :: best != n -> copy(n, best)
   :: else
   fi;
-  term++; ballot[n] = term; leader = n; wantsLeader = false
+  term++; ballot[n] = term; leader = n; wantsLeader = false; learnt = true
 }
 #define ELECT(n, m) :: d_step { mayElect(n, (1 << n) | (1 << m)) -> elect(n, (1 << n) | (1 << m)); printf("> %d is elected by %d\n", n, m) }
 
 /* An ordinary read of the positions from up to to. It shows what is committed, and needs a leader. */
 #define readable (leader != NOBODY && majority(holders, quorum) && committed[leader] == last[leader])
-inline deliver(from, to, line) {
+inline deliver(from, to, line, recovers) {
+  if
+  :: recovers ->   /* The application drops what it has from the cut on, even if the notice is a late repeat. */
+     printf("> the worker tells of the recovery\n");
+     toldOfRecovery = true; delivered = delivered & below(cut); from = min(from, cut);
+     to = (RULE(READS_TO_THE_END) -> max(to, truth) : to)
+  :: else
+  fi;
   printf("> the worker reads %d up to %d\n", from, to);
   assert(line != lineage || (delivered & below(from)) == below(from));   /* order */
   delivered = delivered | (below(min(to, truth)) & ~below(from))
 }
 
 inline forget(c) {
-  held[c].busy = false; held[c].stored = false; held[c].from = 0; held[c].to = 0; held[c].line = 0; held[c].tell = 0
+  held[c].busy = false; held[c].stored = false; held[c].recovers = false; held[c].from = 0; held[c].to = 0; held[c].line = 0; held[c].tell = 0
 }
 
 inline told(c, n) {
@@ -172,24 +190,26 @@ inline told(c, n) {
   fi
 }
 
-/* A confirmation is not journalled. */
+/* A confirmation is not journalled, and counts only up to the end of the replica's own log. */
 #define mayTell(c, n) (has(held[c].tell, n) && (held[c].stored || !RULE(CONFIRM_AFTER)))
 #define TELL(c, n) \
   :: d_step { mayTell(c, n) -> printf("> %d is told of %d\n", n, held[c].to); \
        if \
-       :: member(n) && announced[n] != ABSENT && (held[c].line == lineage || !RULE(STALE_IS_IGNORED)) -> announced[n] = max(announced[n], held[c].to) \
+       :: member(n) && announced[n] != ABSENT && (held[c].line == lineage || !RULE(STALE_IS_IGNORED)) -> \
+          announced[n] = max(announced[n], min(held[c].to, last[n])); newsOwed = newsOwed && held[c].line != lineage \
        :: else \
        fi; told(c, n) } \
   :: d_step { mayTell(c, n) && losses < LOSSES -> losses++; printf("> the confirmation to %d is lost\n", n); told(c, n) }
 
 #define COLLECT(c) \
   :: d_step { !held[c].busy && offered -> offered = false; held[c].busy = true; held[c].line = lineage; \
-       held[c].from = noted(leader); held[c].tell = (quorum | next) & alive; \
+       held[c].recovers = newsOwed; held[c].from = (newsOwed -> min(noted(leader), cut) : noted(leader)); \
+       held[c].tell = (quorum | next) & alive; \
        held[c].to = max(held[c].from, (RULE(ONLY_COMMITTED) -> committed[leader] : last[leader])); \
-       held[c].stored = (held[c].from == held[c].to); \
+       held[c].stored = (held[c].from == held[c].to && !newsOwed); \
        printf("> collector %d takes %d up to %d\n", c, held[c].from, held[c].to); \
        assert(held[c].from >= START) /* no flood */ } \
-  :: d_step { held[c].busy && !held[c].stored && len(partition) < 2 -> partition ! held[c].from, held[c].to, held[c].line; \
+  :: d_step { held[c].busy && !held[c].stored && len(partition) < 2 -> partition ! held[c].from, held[c].to, held[c].line, held[c].recovers; \
        printf("> collector %d appends its notice\n", c); held[c].stored = true; \
        if :: held[c].tell == 0 -> forget(c) :: else fi } \
   :: d_step { held[c].busy && losses < LOSSES -> losses++; printf("> collector %d crashes\n", c); forget(c) } \
@@ -197,15 +217,16 @@ inline told(c, n) {
 
 /* The sweep is seconds slower than a collector, but one that is held up can be overtaken by another. */
 #define aCollectorIsFree (!held[0].busy || !held[COLLECTORS - 1].busy)
-#define sweeps(n) (owes(n) && has(quorum, n) && aCollectorIsFree && (RULE(SWEEP_BY_MAJORITY) || (quorum & ~alive) == 0))
+#define sweeps(n) (owes(n) && learnt && has(quorum, n) && aCollectorIsFree && (RULE(SWEEP_BY_MAJORITY) || (quorum & ~alive) == 0))
 
 #define NODE(n) \
   :: d_step { leader != NOBODY && leader != n && member(n) && (ballot[n] != term || last[n] != last[leader]) -> \
        copy(n, leader); printf("> %d follows up to %d\n", n, last[n]) } \
+  :: d_step { member(n) && !learnt && RULE(CHOSEN_COPY_ASKS) -> learnt = true; printf("> %d learns of the recovery\n", n) } \
   :: d_step { sweeps(n) && leader == NOBODY && !wantsLeader -> wantsLeader = true; printf("> %d asks for a leader\n", n) } \
   :: d_step { sweeps(n) && readable && has(holders, n) && !offered && (RULE(NUDGE_IS_ANSWERED) || owes(leader)) -> \
        offered = true; printf("> %d nudges the leader\n", n) } \
-  :: d_step { member(n) && crashes < CRASHES -> crashes++; announced[n] = journalled[n]; printf("> %d crashes\n", n); \
+  :: d_step { member(n) && crashes < CRASHES -> crashes++; announced[n] = journalled[n]; newsOwed = (lineage > 0); printf("> %d crashes\n", n); \
        committed[n] = min(committed[n], START); \
        if :: leader == n -> depose() :: else fi } \
   :: d_step { member(n) && deaths < DEATHS && majority(alive & ~(1 << n), quorum) && (moved || majority(alive & ~(1 << n), TO)) -> \
@@ -213,7 +234,8 @@ inline told(c, n) {
        if :: leader == n -> depose() :: else fi } \
   :: d_step { has(quorum & alive, n) && next == 0 && recoveries < RECOVERIES -> recoveries++; lineage++; moved = true; \
        printf("> the stream is recovered from %d, up to %d\n", n, last[n]); \
-       delivered = delivered & below(committed[n]); truth = committed[n]; \
+       delivered = delivered & below(committed[n]); truth = committed[n]; cut = truth; learnt = false; newsOwed = true; \
+       last[n] = (CUTS -> cut : last[n]); \
        begin(n, committed[n]); \
        if :: RULE(RECOVERY_LOWERS) -> announced[n] = min(announced[n], committed[n]); journalled[n] = announced[n] :: else fi; \
        for (i : 0 .. N - 1) { if :: i != n -> leave(i) :: else fi } \
@@ -221,6 +243,7 @@ inline told(c, n) {
 
 active proctype world() {
   byte from, to, line;
+  bool recovers;
   d_step {
     for (i : 0 .. N - 1) {
       if
@@ -256,13 +279,14 @@ active proctype world() {
   :: d_step { (len(partition) > 0 || parked) && leader == NOBODY && !wantsLeader -> wantsLeader = true }
   :: d_step { len(partition) > 0 && (!parked || !RULE(PARKED_HOLDS_BACK)) && leader != NOBODY &&
               (readable || !RULE(ONLY_COMMITTED)) ->
-       partition ? from, to, line; deliver(from, to, line); from = 0; to = 0; line = 0 }
+       partition ? from, to, line, recovers; deliver(from, to, line, recovers); from = 0; to = 0; line = 0; recovers = false }
   :: d_step { len(partition) > 0 && !parked && parks < PARKS ->
-       parks++; parked = true; partition ? parkedFrom, parkedTo, parkedLine; printf("> the worker parks the stream\n") }
+       parks++; parked = true; partition ? parkedFrom, parkedTo, parkedLine, parkedRecovers; printf("> the worker parks the stream\n") }
   :: d_step { len(partition) > 0 && parked && RULE(PARKED_HOLDS_BACK) ->
-       partition ? from, to, line; parkedFrom = min(parkedFrom, from); parkedTo = max(parkedTo, to);
-       parkedLine = min(parkedLine, line); from = 0; to = 0; line = 0 }
-  :: d_step { parked && readable -> deliver(parkedFrom, parkedTo, parkedLine); parked = false; parkedFrom = 0; parkedTo = 0; parkedLine = 0 }
+       partition ? from, to, line, recovers; parkedFrom = min(parkedFrom, from); parkedTo = max(parkedTo, to);
+       parkedLine = min(parkedLine, line); parkedRecovers = parkedRecovers || recovers; from = 0; to = 0; line = 0; recovers = false }
+  :: d_step { parked && readable -> deliver(parkedFrom, parkedTo, parkedLine, parkedRecovers);
+       parked = false; parkedRecovers = false; parkedFrom = 0; parkedTo = 0; parkedLine = 0 }
   :: d_step { parked && !RULE(PARKED_IS_SAVED) -> parked = false; printf("> another worker takes over\n") }
 
   :: timeout -> break
@@ -270,5 +294,6 @@ active proctype world() {
   printf("> nothing more can happen\n");
   assert(appends == APPENDS && moved && len(partition) == 0);
   assert((delivered & below(truth)) == below(truth));        /* no miss */
+  assert(lineage == 0 || toldOfRecovery);                    /* news */
   assert(!owes(0) && !owes(1) && !owes(2) && !owes(3))       /* no debt */
 }

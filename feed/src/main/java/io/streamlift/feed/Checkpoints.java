@@ -95,14 +95,14 @@ final class Checkpoints {
 
     private CompletableFuture<GroupStatus> statusOf(String group, int partition, Saved saved) {
         GroupCheckpoint checkpoint = saved.checkpoint();
-        return client.read(feed.partition(partition).toString(), checkpoint.cursor(), 1)
+        return firstOf(client.read(feed.partition(partition).toString(), checkpoint.cursor(), 1))
                 .thenCombine(endOf(partition), (next, end) -> {
                     long nowMillis = System.currentTimeMillis();
                     long sinceSaved = nowMillis - saved.timeMillis();
                     long asOfMillis = saved.held() && sinceSaved < FRESH_MILLIS ? saved.timeMillis() : nowMillis;
                     long oldestMillis = Math.min(
                             checkpoint.oldestMillis(),
-                            next.isEmpty() ? asOfMillis : next.get(0).timeMillis());
+                            next.isEmpty() ? asOfMillis : next.get().timeMillis());
                     return new GroupStatus(
                             group,
                             checkpoint.prefix(),
@@ -137,8 +137,11 @@ final class Checkpoints {
     }
 
     private CompletableFuture<Optional<StoredEvent>> lastOf(StreamName stream) {
-        return client.readBackward(stream.toString(), StreamliftClient.END, 1)
-                .thenApply(events -> events.stream().findFirst())
+        return firstOf(client.readBackward(stream.toString(), StreamliftClient.END, 1));
+    }
+
+    private static CompletableFuture<Optional<StoredEvent>> firstOf(CompletableFuture<List<StoredEvent>> page) {
+        return page.thenApply(events -> events.stream().findFirst())
                 .exceptionallyCompose(
                         failure -> isAbsence(failure) ? completedFuture(Optional.empty()) : failedFuture(failure));
     }

@@ -249,6 +249,7 @@ class FeedTest {
         stream.appendAndAwaitAck("new");
         cluster.runFor(ofSeconds(10));
 
+        feed.requireNoDebt();
         assertThat(stream.readAll()).containsExactly("kept", "new");
         assertThat(delivered()).endsWith("new");
         assertThat(items).noneMatch(FeedItem.Skipped.class::isInstance).containsOnlyOnce(new FeedItem.Vouched(1));
