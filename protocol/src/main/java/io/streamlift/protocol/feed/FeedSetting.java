@@ -18,6 +18,9 @@ public record FeedSetting(long id, int partitions) {
     public static final FeedSetting NEVER = new FeedSetting(0, 0);
     public static final int MAX_PARTITIONS = 256;
 
+    /** Of the feed's own streams, in a cluster that has so many nodes. */
+    public static final int FACTOR = 3;
+
     /** Begins the name of each of the feed's own streams. These are never announced. */
     public static final String PREFIX = "$feed/";
 
@@ -80,7 +83,12 @@ public record FeedSetting(long id, int partitions) {
 
     /** The stream that says which worker of the group has the partition, and how far it has got. */
     public StreamName groupLease(String group, int partition) {
-        return StreamName.of(groupsPrefix() + group + "/" + partition);
+        return StreamName.of(leasesPrefix(group) + partition);
+    }
+
+    /** A worker of the group needs the append right on this. */
+    public String leasesPrefix(String group) {
+        return groupsPrefix() + group + "/";
     }
 
     public String groupsPrefix() {
