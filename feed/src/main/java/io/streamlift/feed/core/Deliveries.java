@@ -1,15 +1,18 @@
 package io.streamlift.feed.core;
 
 import io.streamlift.feed.item.FeedItem;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.feed.Notice;
+import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /**
@@ -17,7 +20,6 @@ import java.util.function.Consumer;
  * in order. A stream whose read fails is parked: it is tried again each second, apart from the others, and its later notices wait with it.
  */
 final class Deliveries {
-    private static final int MAX_STEPS = 64;
     private static final int MAX_STEPS_OF_PARKED = 8;
     private static final long PARKED_MILLIS = 1_000;
     private static final long READ_TIMEOUT_MILLIS = 3_000;
@@ -27,27 +29,33 @@ final class Deliveries {
     /** All that is unfinished goes into each checkpoint, which is one event. */
     private static final int MAX_UNFINISHED_BYTES = 512 << 10;
 
-    private static final int MAX_REMEMBERED = 8_192;
+    private static final int REMEMBERED_PER_STEP = 128;
 
     private record Parked(Backlog backlog, long dueMillis) {}
 
     private final Driver driver;
     private final Handler handler;
+    private final int maxSteps;
     private final Runnable roomMade;
     private final Map<StreamName, Backlog> unfinished = new LinkedHashMap<>();
 
     /** The streams that were finished last, by which repeated notices are dropped. */
-    private final LinkedHashMap<StreamName, Backlog> remembered = new LinkedHashMap<>();
+    private final Map<StreamName, Backlog> remembered = new LinkedHashMap<>();
 
     private final ArrayDeque<Backlog> ready = new ArrayDeque<>();
     private final ArrayDeque<Parked> parked = new ArrayDeque<>();
     private int unfinishedBytes;
     private int steps;
+
+    /** The size of the largest recent page, which fades. One event can make a page far larger than was asked for. */
+    private long pageBytes = Limits.MAX_EVENT_BYTES;
+
     private int stepsOfParked;
     private boolean starting;
     private boolean stopped;
 
-    Deliveries(Driver driver, Handler handler, Runnable roomMade) {
+    Deliveries(Driver driver, Handler handler, int maxSteps, Runnable roomMade) {
+        this.maxSteps = maxSteps;
         this.driver = driver;
         this.handler = handler;
         this.roomMade = roomMade;
@@ -58,7 +66,7 @@ final class Deliveries {
     }
 
     /** {@link #startSteps} must follow. */
-    void add(Notice notice) {
+    void add(Notice notice, long storedMillis) {
         Backlog backlog = unfinished.get(notice.stream());
         if (backlog == null) {
             backlog = remembered.remove(notice.stream());
@@ -67,11 +75,18 @@ final class Deliveries {
             unfinishedBytes += backlog.sizeBytes();
             ready.add(backlog);
         }
-        backlog.add(notice);
+        backlog.add(notice, storedMillis);
     }
 
     List<Notice> unfinished() {
         return unfinished.values().stream().map(Backlog::rest).toList();
+    }
+
+    long oldestMillis() {
+        return unfinished.values().stream()
+                .mapToLong(Backlog::oldestMillis)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** Hands over nothing more. What the handler already has still counts once it is handled. */
@@ -86,10 +101,10 @@ final class Deliveries {
         }
         starting = true;
         while (!stopped) {
-            if (steps < MAX_STEPS && !ready.isEmpty()) {
+            if (steps < allowedSteps() && !ready.isEmpty()) {
                 steps++;
                 new Step(ready.remove(), false).begin();
-            } else if (stepsOfParked < MAX_STEPS_OF_PARKED
+            } else if (stepsOfParked < Math.min(allowedSteps(), MAX_STEPS_OF_PARKED)
                     && !parked.isEmpty()
                     && parked.element().dueMillis() <= driver.nowMillis()) {
                 stepsOfParked++;
@@ -101,12 +116,17 @@ final class Deliveries {
         starting = false;
     }
 
+    private long allowedSteps() {
+        return Math.max(1, (long) maxSteps * READ_BYTES / Math.max(pageBytes, READ_BYTES));
+    }
+
     private void finish(Backlog backlog) {
         unfinished.remove(backlog.stream);
         unfinishedBytes -= backlog.sizeBytes();
+        backlog.finished();
         remembered.put(backlog.stream, backlog);
-        if (remembered.size() > MAX_REMEMBERED) {
-            remembered.pollFirstEntry();
+        if (remembered.size() > (long) REMEMBERED_PER_STEP * maxSteps) {
+            remembered.remove(remembered.keySet().iterator().next());
         }
         roomMade.run();
     }
@@ -121,7 +141,7 @@ final class Deliveries {
         Step(Backlog backlog, boolean wasParked) {
             this.backlog = backlog;
             this.wasParked = wasParked;
-            rest = backlog.rest();
+            rest = backlog.beginStep();
             name = backlog.stream.toString();
         }
 
@@ -139,6 +159,8 @@ final class Deliveries {
                                 page.firstPosition() + page.events().count()));
             } else if (rest.truncates()) {
                 tellTruncation(rest.firstKept());
+            } else if (rest.from() < backlog.next()) {
+                checkRepeat(backlog.next() - 1);
             } else {
                 read(rest.from(), (int) Math.min(rest.toExclusive() - rest.from(), READ_EVENTS), false, this::tell);
             }
@@ -147,6 +169,7 @@ final class Deliveries {
         private void read(long from, int limit, boolean backward, Consumer<Response.Page> done) {
             driver.client().read(backlog.stream, from, limit, backward, READ_BYTES, READ_TIMEOUT_MILLIS, answer -> {
                 if (answer instanceof Response.Page page) {
+                    pageBytes = Math.max(page.events().sizeBytes(), pageBytes - pageBytes / 8);
                     done.accept(page);
                 } else if (answer instanceof Response.Failure failure && failure.code() == ErrorCode.DELETED) {
                     backlog.recovered(rest, 0);
@@ -160,6 +183,21 @@ final class Deliveries {
                 } else {
                     end(true);
                 }
+            });
+        }
+
+        private void checkRepeat(long lastHandled) {
+            read(lastHandled, 1, false, page -> {
+                boolean found = page.events().count() > 0 && page.firstPosition() == lastHandled;
+                backlog.sawLast(
+                        found
+                                ? page.events()
+                                        .toEvents(lastHandled)
+                                        .get(0)
+                                        .event()
+                                        .id()
+                                : null);
+                end(false);
             });
         }
 
@@ -179,10 +217,12 @@ final class Deliveries {
             long first = page.events().count() == 0 ? rest.toExclusive() : page.firstPosition();
             if (first > rest.from()) {
                 long goneBelow = Math.min(first, rest.toExclusive());
-                hand(new FeedItem.Skipped(name, rest.from(), goneBelow), () -> backlog.reached(rest, goneBelow));
+                hand(new FeedItem.Skipped(name, rest.from(), goneBelow), () -> backlog.reached(rest, goneBelow, null));
             } else {
-                long end = first + page.events().count();
-                hand(new FeedItem.Events(name, page.events().toEvents(first)), () -> backlog.reached(rest, end));
+                List<StoredEvent> events = page.events().toEvents(first);
+                long end = first + events.size();
+                UUID lastId = events.get(events.size() - 1).event().id();
+                hand(new FeedItem.Events(name, events), () -> backlog.reached(rest, end, lastId));
             }
         }
 
