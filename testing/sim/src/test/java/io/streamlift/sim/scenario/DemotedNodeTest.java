@@ -55,15 +55,15 @@ class DemotedNodeTest {
         createAt(3);
         a.stutter(STOP, STOPPED_SHARE);
         p99Over(60);
-        long redirects = a.stats().get("redirects_total");
-        long served = a.stats().get("appends_total");
+        long redirects = a.stats().getOrDefault("redirects_total", 0L);
+        long served = a.stats().getOrDefault("appends_total", 0L);
 
         SimClient newcomer = cluster.addClient();
         for (SimStream stream : streams) {
             newcomer.append(stream, stream.prepare(Request.ANY_POSITION, "new"), _ -> {});
             cluster.runFor(ofMillis(20));
         }
-        assertThat(a.stats().get("redirects_total") - redirects)
+        assertThat(a.stats().getOrDefault("redirects_total", 0L) - redirects)
                 .as("until it has heard from the node")
                 .isLessThan(3);
         assertThat(a.stats()).containsEntry("appends_total", served);
@@ -71,9 +71,9 @@ class DemotedNodeTest {
         a.stopStuttering();
         p99Over(120);
         assertThat(a.stats()).containsEntry("demoted", 0L);
-        served = a.stats().get("appends_total");
+        served = a.stats().getOrDefault("appends_total", 0L);
         p99Over(20);
-        assertThat(a.stats().get("appends_total") - served)
+        assertThat(a.stats().getOrDefault("appends_total", 0L) - served)
                 .as("about its fifth")
                 .isGreaterThan(150);
         cluster.healAndVerify();
@@ -96,10 +96,11 @@ class DemotedNodeTest {
         p99Over(50);
         assertThat(a.stats()).containsEntry("demoted", 1L);
         long redirects = count("redirects_total");
-        long served = a.stats().get("appends_total");
+        long served = a.stats().getOrDefault("appends_total", 0L);
 
         p99Over(60);
-        assertThat(count("redirects_total") - redirects).isLessThan((a.stats().get("appends_total") - served) / 8);
+        assertThat(count("redirects_total") - redirects)
+                .isLessThan((a.stats().getOrDefault("appends_total", 0L) - served) / 8);
     }
 
     private void createAt(int factor) {
