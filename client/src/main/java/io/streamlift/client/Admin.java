@@ -1,5 +1,6 @@
 package io.streamlift.client;
 
+import io.streamlift.protocol.access.TokenLimits;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Secret;
 import io.streamlift.protocol.access.Token;
@@ -165,6 +166,12 @@ public final class Admin {
                         new AdminRequest.CreateToken(name, List.copyOf(grants), secret.digest()),
                         RegistryReply.Tokens.class)
                 .thenApply(reply -> new Token(reply.tokens().get(0).id(), secret));
+    }
+
+    /** Changes what a token may use of each node, from about a second later. */
+    public CompletableFuture<TokenInfo> limitToken(long id, TokenLimits.Change change) {
+        return send(new AdminRequest.LimitToken(id, change), RegistryReply.Tokens.class)
+                .thenApply(reply -> reply.tokens().get(0));
     }
 
     /** Oldest first, with those revoked lately. */

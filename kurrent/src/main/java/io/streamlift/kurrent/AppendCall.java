@@ -43,6 +43,7 @@ final class AppendCall implements Receiver {
     }
 
     private void submit(Draft whole, Expectation expected) {
+        whole.markWhole(streams.caller().quota());
         Problem.afterChange(call, whole.submit(streams.forChangeIn(call)), outcome -> {
             AppendAnswer.Builder answer = AppendAnswer.newBuilder();
             if (outcome.accepted()) {

@@ -120,7 +120,7 @@ final class BatchAppendCall implements Receiver {
         Member append = begun == null ? begin(part) : begun;
         message.addEventsTo(append.draft());
         if (part.getLast()) {
-            append.draft().markWhole();
+            append.draft().markWhole(streams.caller().quota());
         } else {
             arriving.put(id, append);
         }

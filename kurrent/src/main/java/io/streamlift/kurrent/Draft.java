@@ -1,5 +1,7 @@
 package io.streamlift.kurrent;
 
+import io.streamlift.gateway.access.Quota;
+import io.streamlift.gateway.access.Denial;
 import io.streamlift.kurrent.grpc.Call;
 import io.streamlift.kurrent.schema.NewEvent;
 import io.streamlift.kurrent.schema.Target;
@@ -48,8 +50,14 @@ final class Draft {
         return whole;
     }
 
-    void markWhole() {
+    /** Its last part has come. It is charged to its token now, and spoilt if that is over a limit. */
+    void markWhole(Quota quota) {
         whole = true;
+        try {
+            quota.admit(contentBytes);
+        } catch (Denial over) {
+            fault = fault == null ? Problem.from(over) : fault;
+        }
     }
 
     boolean takesMore() {

@@ -101,6 +101,9 @@ public final class KurrentApi {
             CompletableFuture<Gateway.Pass> admitted = gateway.admit(token);
             var _ = admitted.thenAccept(pass -> call.identify(pass.caller()::identity));
             return new Admission(call, maxMessageBytes, admitted, pass -> {
+                if (!APPENDS.contains(name)) {
+                    pass.caller().quota().admit(0); // Each append is charged when it is whole.
+                }
                 endOnLostAccess(call, pass.caller());
                 return method.apply(
                         call,

@@ -1,5 +1,7 @@
 package io.streamlift.kurrent;
 
+import io.streamlift.gateway.access.Turns;
+import java.util.concurrent.CompletableFuture;
 import io.streamlift.client.Kept;
 import io.streamlift.client.MetadataAccess;
 import io.streamlift.client.StreamliftClient;
@@ -56,11 +58,29 @@ final class ReadCall {
 
     private void fetch() {
         int limit = (int) Math.min(wanted, PAGE_EVENTS);
+        long dueNanos = System.nanoTime() + Streams.patience(call.timeout()).toNanos();
+        var granted = streams.caller().quota().turns().takeForRead(limit, dueNanos, call.thread());
+        if (granted.state() == CompletableFuture.State.SUCCESS) {
+            fetch(limit, granted.resultNow());
+        } else {
+            Problem.orElse(call, granted, turn -> fetch(limit, turn));
+        }
+    }
+
+    private void fetch(int limit, Turns.Turn turn) {
+        if (call.hasEnded()) {
+            turn.end();
+            return;
+        }
         // Counted at once, since pages can come faster than the call's thread takes them.
         var page = streams.read(source.stream(), from, limit, backward).thenApply(events -> {
             call.hold(heapBytes(events));
+            streams.caller().quota().turns().pageSent(events);
             return events;
         });
+        if (!turn.isFree()) {
+            var _ = page.whenCompleteAsync((_, _) -> turn.end(), call.thread());
+        }
         Problem.orElse(call, page, events -> {
             call.release(heapBytes(events));
             if (call.hasEnded()) {

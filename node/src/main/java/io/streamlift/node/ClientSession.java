@@ -143,20 +143,22 @@ public final class ClientSession {
             case Request.Administer(long id, AdminRequest.CreateToken token)
             when !context.membership.hasFourthVersion()
                     && token.grants().stream().anyMatch(grant -> grant.right() == Right.ERASE) ->
-                caller.send(
-                        new Response.Administered(
-                                id,
-                                new RegistryReply.Rejected(
-                                        "the right to erase needs cluster version 4. Upgrade every server, and run `streamlift cluster finalize`")));
+                caller.send(needsFourthVersion(id, "the right to erase"));
             case Request.Administer(long id, AdminRequest admin)
             when !context.membership.hasFourthVersion() && isAboutTheFeed(admin) ->
-                caller.send(
-                        new Response.Administered(
-                                id,
-                                new RegistryReply.Rejected(
-                                        "the feed needs cluster version 4. Upgrade every server, and run `streamlift cluster finalize`")));
+                caller.send(needsFourthVersion(id, "the feed"));
+            case Request.Administer(long id, AdminRequest admin)
+            when !context.membership.hasFourthVersion() && admin.unwrapped() instanceof AdminRequest.LimitToken ->
+                caller.send(needsFourthVersion(id, "a token's limit"));
             case Request.Administer administer -> shard.forward(administer, reply -> passOn(caller, administer, reply));
         }
+    }
+
+    private static Response needsFourthVersion(long id, String what) {
+        return new Response.Administered(
+                id,
+                new RegistryReply.Rejected(
+                        what + " needs cluster version 4. Upgrade every server, and run `streamlift cluster finalize`"));
     }
 
     private static boolean isAboutTheFeed(AdminRequest request) {

@@ -1,5 +1,8 @@
 package io.streamlift.cli.access;
 
+import io.streamlift.protocol.access.TokenLimits;
+import io.streamlift.client.Admin;
+import org.jspecify.annotations.Nullable;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
@@ -21,7 +24,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "token",
-        header = "Make, list and revoke the tokens of a secured cluster.",
+        header = "Make, limit, list and revoke the tokens of a secured cluster.",
         description = "These need an operator's certificate, or a token with admin on every name.",
         footer = {
             "%nExample:",
@@ -57,16 +60,64 @@ public final class TokenCommand {
         }
     }
 
+    static final class Rates {
+        @Option(
+                names = "--requests",
+                paramLabel = "N",
+                converter = RateConverter.class,
+                description = "The most requests a second to each node, or 'unlimited'.")
+        long requests = TokenLimits.Change.KEEP;
+
+        @Option(
+                names = "--bytes",
+                paramLabel = "N",
+                converter = RateConverter.class,
+                description = "The most bytes a second to and from each node, such as 500KiB or 10MiB, or 'unlimited'.")
+        long bytes = TokenLimits.Change.KEEP;
+
+        @Option(
+                names = "--weight",
+                paramLabel = "N",
+                converter = RateConverter.Weight.class,
+                description = "Its share of a busy node, beside other tokens' weights: 1 to 1000. A new token has 1.")
+        int weight = TokenLimits.Change.KEEP;
+
+        TokenLimits.Change change() {
+            return new TokenLimits.Change(requests, bytes, weight);
+        }
+    }
+
     record Created(long id, String token) {}
 
-    record Listed(long id, String name, String created, boolean revoked, List<String> grants) {
+    record Listed(long id, String name, String created, boolean revoked, List<String> grants, @Nullable Long requestsPerSecond, @Nullable Long bytesPerSecond, int weight) {
         static Listed of(TokenInfo token) {
             return new Listed(
                     token.id(),
                     token.name(),
                     Instant.ofEpochSecond(token.createdMillis() / 1000).toString(),
                     token.revoked(),
-                    token.grants().stream().map(Grant::toString).toList());
+                    token.grants().stream().map(Grant::toString).toList(),
+                    unlessUnlimited(token.limits().requestsPerSecond()),
+                    unlessUnlimited(token.limits().bytesPerSecond()),
+                    token.limits().weight());
+        }
+
+        private static @Nullable Long unlessUnlimited(long rate) {
+            return rate == TokenLimits.UNLIMITED ? null : rate;
+        }
+
+        String describeLimits() {
+            List<String> parts = new ArrayList<>();
+            if (requestsPerSecond != null) {
+                parts.add(requestsPerSecond + " requests/s");
+            }
+            if (bytesPerSecond != null) {
+                parts.add(bytesPerSecond + " bytes/s");
+            }
+            if (weight != TokenLimits.NONE.weight()) {
+                parts.add("weight " + weight);
+            }
+            return parts.isEmpty() ? "none" : String.join(", ", parts);
         }
     }
 
@@ -76,15 +127,44 @@ public final class TokenCommand {
     void create(
             @Parameters(paramLabel = "NAME", description = "Who or what it is for.") String name,
             @Mixin Grants grants,
+            @Mixin Rates rates,
             @Mixin Target target,
             @Mixin Output output) {
         try (Session session = target.connect()) {
-            Token token = BlockingClient.await(session.client().admin().createToken(name, grants.all()));
+            Admin admin = session.client().admin();
+            Token token = BlockingClient.await(admin.createToken(name, grants.all()));
+            if (!rates.change().equals(TokenLimits.Change.NOTHING)) {
+                limitOrRevoke(admin, token.id(), rates.change());
+            }
             output.print(new Created(token.id(), token.text()), token.text());
         }
     }
 
-    @Command(header = "Show every token, and what it grants.")
+    /** Nobody has been shown the token yet, so nobody can use it without its limits. */
+    private static void limitOrRevoke(Admin admin, long id, TokenLimits.Change change) {
+        try {
+            BlockingClient.await(admin.limitToken(id, change));
+        } catch (StreamliftException e) {
+            BlockingClient.await(admin.revokeToken(id).exceptionally(_ -> null));
+            throw e;
+        }
+    }
+
+    @Command(
+            header = "Change what a token may use of each node.",
+            description = "A limit that is not given stays as it is. Nodes apply the change within about a second.")
+    void limit(
+            @Parameters(paramLabel = "ID", description = "From 'token list'; also the number in the token.") long id,
+            @Mixin Rates rates,
+            @Mixin Target target,
+            @Mixin Output output) {
+        try (Session session = target.connect()) {
+            Listed token = Listed.of(BlockingClient.await(session.client().admin().limitToken(id, rates.change())));
+            output.print(token, "The limits of token " + id + " (" + token.name + "): " + token.describeLimits() + ".");
+        }
+    }
+
+    @Command(header = "Show every token, what it grants, and its limits.")
     void list(@Mixin Target target, @Mixin Output output) {
         try (Session session = target.connect()) {
             List<Listed> tokens = BlockingClient.await(session.client().admin().tokens()).stream()
@@ -93,14 +173,14 @@ public final class TokenCommand {
             output.print(
                     Map.of("tokens", tokens),
                     Output.table(
-                            "ID,NAME,CREATED,STATE,GRANTS",
+                            "ID,NAME,CREATED,STATE,GRANTS,LIMITS",
                             tokens,
                             one -> List.of(
                                     one.id,
                                     one.name,
                                     one.created,
                                     one.revoked ? "revoked" : "valid",
-                                    String.join(" ", one.grants))));
+                                    String.join(" ", one.grants), one.describeLimits())));
         }
     }
 

@@ -135,7 +135,16 @@ public final class Authenticator {
         }
         TokenGossip joined = new TokenGossip(tokens, peers, new SplittableRandom());
         gossip = joined;
-        return joined::tick;
+        Shares shares = Shares.ofThisMachine();
+        return () -> {
+            joined.tick();
+            shares.tick(tokens.quotas());
+        };
+    }
+
+    /** Of each token that has used this node and has not been revoked. */
+    public List<Quota.Usage> usage() {
+        return tokens.usage();
     }
 
     /**

@@ -31,6 +31,7 @@ public final class Caller {
     private final long tokenId;
     private final String name;
     private final List<Grant> grants;
+    private final Quota quota;
 
     /** The grants' prefixes as UTF-8, so that checking an append makes no garbage. */
     private final byte[][] prefixes;
@@ -50,12 +51,18 @@ public final class Caller {
         this.tokenId = tokenId;
         this.name = name;
         this.grants = List.copyOf(grants);
+        quota = new Quota(name, tokenId != 0, System::nanoTime);
         prefixes = grants.stream().map(grant -> utf8(grant.prefix())).toArray(byte[][]::new);
     }
 
     /** Whom a budget charges for this caller: its token, or where there is none, the address that it calls from. */
     public Object identity(@Nullable SocketAddress from) {
         return equals(UNLIMITED) && from instanceof InetSocketAddress remote ? remote.getAddress() : this;
+    }
+
+    /** A caller without a token is never limited. */
+    public Quota quota() {
+        return quota;
     }
 
     public boolean may(Right right, StreamName stream) {
@@ -219,6 +226,7 @@ public final class Caller {
 
     void revoke() {
         revoked = true;
+        quota.turns().close();
         var _ = ownRevocation.whenComplete((_, _) -> notifyWatchers(revocation()));
     }
 

@@ -15,14 +15,27 @@ public final class Denial extends RuntimeException {
         /** This node cannot tell: the token is newer than what it knows, or its lease has ended. Retry, at best elsewhere. */
         UNSURE,
         /** This node cannot take the request now, whoever sent it. Nothing was changed. Retry. */
-        REFUSED
+        REFUSED,
+        /** The token has used what it may for now. Nothing was changed. Retry after {@link Denial#retryAfterSeconds}. */
+        LIMITED
     }
 
     private final Kind kind;
 
+    private final long retryAfterSeconds;
+
     Denial(Kind kind, String message) {
+        this(kind, message, 0);
+    }
+
+    private Denial(Kind kind, String message, long retryAfterSeconds) {
         super(message, null, false, false);
         this.kind = kind;
+        this.retryAfterSeconds = retryAfterSeconds;
+    }
+
+    static Denial limited(String reason, long forNanos) {
+        return new Denial(Kind.LIMITED, reason, Math.ceilDiv(forNanos, 1_000_000_000));
     }
 
     public static Denial refused(String reason) {
@@ -44,6 +57,10 @@ public final class Denial extends RuntimeException {
 
     public String reason() {
         return requireNonNull(getMessage());
+    }
+
+    public long retryAfterSeconds() {
+        return retryAfterSeconds;
     }
 
     public Kind kind() {

@@ -117,6 +117,18 @@ final class KnownTokens {
         return table.version();
     }
 
+    /** Those of the tokens that have not been revoked. */
+    List<Quota> quotas() {
+        return table.byId().values().stream().map(entry -> entry.caller().quota()).toList();
+    }
+
+    List<Quota.Usage> usage() {
+        return table.byId().entrySet().stream()
+                .map(each -> each.getValue().caller().quota().usage(each.getKey()))
+                .filter(usage -> usage.requests() > 0)
+                .toList();
+    }
+
     boolean isCutOff() {
         return nowMillis() - heardMillis >= SILENCE_MILLIS;
     }
@@ -315,9 +327,9 @@ final class KnownTokens {
             if (!token.revoked()) {
                 Entry kept = left.remove(token.id());
                 String name = "token " + token.id() + " (" + token.name() + ")";
-                byId.put(
-                        token.id(),
-                        kept != null ? kept : new Entry(token.digest(), new Caller(token.id(), name, token.grants())));
+                Entry entry = kept != null ? kept : new Entry(token.digest(), new Caller(token.id(), name, token.grants()));
+                entry.caller().quota().limitTo(token.limits());
+                byId.put(token.id(), entry);
             }
         }
         revocations.addAndGet(left.size());

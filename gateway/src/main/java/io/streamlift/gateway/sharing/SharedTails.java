@@ -1,5 +1,6 @@
 package io.streamlift.gateway.sharing;
 
+import io.streamlift.gateway.access.Caller;
 import io.streamlift.client.ClientHooks;
 import io.streamlift.client.StreamliftClient;
 import java.net.InetAddress;
@@ -44,6 +45,7 @@ public final class SharedTails {
                 terms,
                 maxBacklogBytes,
                 caller,
+                (caller instanceof Caller holder ? holder : Caller.UNLIMITED).quota(),
                 evict);
     }
 

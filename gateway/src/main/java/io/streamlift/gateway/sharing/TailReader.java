@@ -1,5 +1,6 @@
 package io.streamlift.gateway.sharing;
 
+import io.streamlift.gateway.access.Quota;
 import io.streamlift.client.StreamliftClient;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -11,7 +12,7 @@ import java.util.function.LongSupplier;
 /**
  * The tails of one reader, with one bound on the events that wait for it, however many tails it has. Beyond the bound a tail
  * pauses: it gives up its subscription and keeps only its position. Tails open, and go on after a pause, in turn and as the reader makes room.
- * A tail also pauses when the process has no {@link TailMemory} for its events.
+ * A tail also pauses when the process has no {@link TailMemory} for its events, or its token is over its limit of bytes.
  */
 public final class TailReader {
     /** What a tail counts as while it opens. A reader with a bound of 4 MiB thus opens 2,048 at a time. */
@@ -23,11 +24,15 @@ public final class TailReader {
     /** A tail that has brought this much makes way for those that wait. */
     private static final int TURN_BYTES = 128 << 10;
 
+    /** Each pause for a token's limit costs a new subscription. */
+    private static final long LEAST_PAUSE_MILLIS = 100;
+
     final StreamliftClient client;
     final SharedSubscription.Terms terms;
 
     private final SharedTails all;
     private final int maxBacklogBytes;
+    private final Quota quota;
     private final TailMemory.Holder memory;
     private final AtomicLong backlogBytes = new AtomicLong();
     private final Set<SharedTail> waiting = new LinkedHashSet<>(0);
@@ -40,6 +45,7 @@ public final class TailReader {
     private boolean roundIsTimed;
     private boolean starting;
     private boolean awaitsMemory;
+    private boolean awaitsQuota;
     private boolean stopped;
 
     TailReader(
@@ -48,10 +54,12 @@ public final class TailReader {
             SharedSubscription.Terms terms,
             int maxBacklogBytes,
             Object caller,
+            Quota quota,
             Runnable evict) {
         this.all = all;
         this.client = client;
         this.terms = terms;
+        this.quota = quota;
         this.maxBacklogBytes = maxBacklogBytes;
         memory = all.memory.new Holder(caller, all.heldBytes, this::memoryGranted, evict);
     }
@@ -105,12 +113,16 @@ public final class TailReader {
         if (backlogBytes.get() >= (turnIsOver ? lowWaterBytes() : maxBacklogBytes)) {
             return false;
         }
+        if (isOverQuota()) {
+            return false;
+        }
         if (!memory.hold(batch.charge)) {
             awaitsMemory = true;
             return false;
         }
         backlogBytes.addAndGet(batch.backlogBytes());
         tail.turnBytes += batch.backlogBytes();
+        quota.sent(batch.sizeBytes());
         tail.listener.onEvents(batch);
         arrived(tail);
         return true;
@@ -156,7 +168,7 @@ public final class TailReader {
 
     private void startWaiting() {
         // A tail that fails at once comes back here.
-        if (starting || stopped || awaitsMemory) {
+        if (starting || stopped || awaitsMemory || awaitsQuota) {
             return;
         }
         starting = true;
@@ -173,6 +185,26 @@ public final class TailReader {
             roundIsTimed = true;
             CompletableFuture.delayedExecutor(ROUND_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
                     .execute(this::nextRound);
+        }
+    }
+
+    /** If so, no tail starts for a while. A limit may be raised meanwhile, so that is never long. */
+    private boolean isOverQuota() {
+        long pauseMillis = Math.ceilDiv(quota.pauseNanos(), 1_000_000);
+        if (pauseMillis > 0 && !awaitsQuota) {
+            awaitsQuota = true;
+            CompletableFuture.delayedExecutor(Math.clamp(pauseMillis, LEAST_PAUSE_MILLIS, ROUND_MILLIS), TimeUnit.MILLISECONDS, Runnable::run)
+                    .execute(this::askQuotaAgain);
+        }
+        return pauseMillis > 0;
+    }
+
+    private void askQuotaAgain() {
+        synchronized (all) {
+            awaitsQuota = false;
+            if (!stopped && !isOverQuota()) {
+                startWaiting();
+            }
         }
     }
 

@@ -11,21 +11,47 @@ import java.util.List;
  * @param name for people; several tokens may share one
  * @param digest see {@link Secret#digest}
  */
-public record TokenInfo(long id, String name, List<Grant> grants, String digest, long createdMillis, boolean revoked) {
+public record TokenInfo(
+        long id, String name, List<Grant> grants, String digest, long createdMillis, boolean revoked, TokenLimits limits) {
+    private static final int REVOKED = 1;
+
+    /** In the byte that says whether it is revoked. No token has limits before cluster version 4. */
+    private static final int HAS_LIMITS = 2;
+
+    public TokenInfo(long id, String name, List<Grant> grants, String digest, long createdMillis, boolean revoked) {
+        this(id, name, grants, digest, createdMillis, revoked, TokenLimits.NONE);
+    }
+
     public static TokenInfo read(WireReader in) {
-        return new TokenInfo(in.varlong(), in.string(), in.list(Grant::read), in.string(), in.fixed64(), in.bool());
+        long id = in.varlong();
+        String name = in.string();
+        List<Grant> grants = in.list(Grant::read);
+        String digest = in.string();
+        long createdMillis = in.fixed64();
+        int flags = in.u8();
+        TokenLimits limits = (flags & HAS_LIMITS) == 0 ? TokenLimits.NONE : TokenLimits.read(in);
+        return new TokenInfo(id, name, grants, digest, createdMillis, (flags & REVOKED) != 0, limits);
     }
 
     public void write(WireWriter out) {
+        boolean hasLimits = !limits.equals(TokenLimits.NONE);
         out.varint(id);
         out.string(name);
         out.list(grants, Grant::write);
         out.string(digest);
         out.fixed64(createdMillis);
-        out.bool(revoked);
+        out.u8((revoked ? REVOKED : 0) | (hasLimits ? HAS_LIMITS : 0));
+        if (hasLimits) {
+            limits.write(out);
+        }
     }
 
+    /** A revoked token has no limits. */
     public TokenInfo asRevoked() {
         return new TokenInfo(id, name, grants, digest, createdMillis, true);
+    }
+
+    public TokenInfo with(TokenLimits other) {
+        return new TokenInfo(id, name, grants, digest, createdMillis, revoked, other);
     }
 }

@@ -1,5 +1,6 @@
 package io.streamlift.protocol.registry;
 
+import io.streamlift.protocol.access.TokenLimits;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.ForcedRecovery;
@@ -348,8 +349,19 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Answered {@code Tokens} with that one alone, or {@code NotFound}. */
     record RevokeToken(long id) implements AdminRequest {}
 
-    /** Answered {@code Tokens}: all of them, or none if the sender's version, which may be 0, is still current. */
-    record ListTokens(long knownVersion) implements AdminRequest {}
+    /** It needs cluster version 4. Answered {@code Tokens} with that one alone, or {@code NotFound}. */
+    record LimitToken(long id, TokenLimits.Change change) implements Sequenced {}
+
+    /**
+     * Answered {@code Tokens}: all of them, or none if the sender's version, which may be 0, is still current.
+     *
+     * @param withLimits false from a client of the third release, which could not read them
+     */
+    record ListTokens(long knownVersion, boolean withLimits) implements AdminRequest {
+        public ListTokens(long knownVersion) {
+            this(knownVersion, true);
+        }
+    }
 
     /** Sent by a secured server after it loads a certificate, and now and then in case a late copy overtook that. Answered {@code Done}. */
     record ReportCertificate(ServerCertificate certificate) implements AdminRequest {}

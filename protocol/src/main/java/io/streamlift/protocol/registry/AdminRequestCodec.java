@@ -1,5 +1,6 @@
 package io.streamlift.protocol.registry;
 
+import io.streamlift.protocol.access.TokenLimits;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.Rank;
@@ -306,6 +307,14 @@ final class AdminRequestCodec {
         codec.add(
                 97, RevokeToken.class, in -> new RevokeToken(in.fixed64()), (revoke, out) -> out.fixed64(revoke.id()));
         codec.add(
+                111,
+                AdminRequest.LimitToken.class,
+                in -> new AdminRequest.LimitToken(in.fixed64(), TokenLimits.Change.read(in)),
+                (limit, out) -> {
+                    out.fixed64(limit.id());
+                    limit.change().write(out);
+                });
+        codec.add(
                 99,
                 AdminRequest.RestoreToken.class,
                 in -> new AdminRequest.RestoreToken(TokenInfo.read(in)),
@@ -340,17 +349,10 @@ final class AdminRequestCodec {
                 (report, out) -> report.certificate().write(out));
         codec.add(
                 172, AdminRequest.ListCertificates.class, in -> new AdminRequest.ListCertificates(), (list, out) -> {});
-        codec.add(98, ListTokens.class, AdminRequestCodec::readListTokens, (list, out) -> {
+        codec.add(98, ListTokens.class, in -> new ListTokens(in.fixed64(), in.bool()), (list, out) -> {
             out.fixed64(list.knownVersion());
-            out.bool(false);
+            out.bool(list.withLimits());
         });
-    }
-
-    /** Its last byte is a flag that is no longer used. */
-    private static ListTokens readListTokens(WireReader in) {
-        long knownVersion = in.fixed64();
-        in.bool();
-        return new ListTokens(knownVersion);
     }
 
     static void writeRecover(Recover recover, WireWriter out) {

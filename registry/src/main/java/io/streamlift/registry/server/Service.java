@@ -129,6 +129,7 @@ final class Service {
     private static @Nullable String whatNeedsFourthVersion(RegistryRequest request) {
         return switch (request instanceof AdminRequest admin ? admin.unwrapped() : request) {
             case AdminRequest.RestoreToken _ -> "tokens can be restored";
+            case AdminRequest.LimitToken _ -> "tokens can be limited";
             case AdminRequest.MarkSalvage _ -> "a salvage's restore can be marked";
             default -> null;
         };

@@ -139,6 +139,7 @@ final class Sequencer {
         return switch (change) {
             case SetDefaultFactor _ -> "the default factor";
             case SetGracePeriod _ -> "the grace period";
+            case AdminRequest.LimitToken limit -> "the limits of token " + limit.id();
             case AdminRequest.EnableFeed _, AdminRequest.DisableFeed _ -> "the feed";
             case SetRetentionDefault set ->
                 "the default for retention under '" + set.wanted().prefix() + "'";

@@ -1,5 +1,6 @@
 package io.streamlift.registry.state;
 
+import io.streamlift.protocol.access.TokenLimits;
 import static io.streamlift.registry.command.Rejection.require;
 
 import io.streamlift.protocol.access.TokenInfo;
@@ -12,7 +13,7 @@ import io.streamlift.registry.table.Tables;
 import io.streamlift.registry.table.TokenTable;
 import java.util.List;
 
-/** Making, listing and revoking tokens. A revoked one stays listed until its room is needed. */
+/** Making, limiting, listing and revoking tokens. A revoked one stays listed until its room is needed. */
 final class TokenCommands {
     /** Every node fetches the whole table after each change, and this keeps it within one frame. */
     static final int MAX_TOKENS = 1_000;
@@ -41,6 +42,7 @@ final class TokenCommands {
     Tokens restore(TokenInfo saved) {
         require(tables.globals.hasFourthVersion(), "tokens can be restored only after 'cluster finalize'");
         requireWellFormed(new CreateToken(saved.name(), saved.grants(), saved.digest()));
+        requireValid(saved.limits());
         require(saved.id() > 0 && saved.id() <= MAX_RESTORED_ID, "no cluster has given out the id " + saved.id());
         TokenInfo present = tokens.get(saved.id());
         if (present != null) {
@@ -67,8 +69,30 @@ final class TokenCommands {
         return new Tokens(tokens.version(), List.of(token.asRevoked()));
     }
 
-    Tokens list(long knownVersion) {
-        return new Tokens(tokens.version(), knownVersion == tokens.version() ? List.of() : tokens.all());
+    RegistryReply limit(long id, TokenLimits.Change change) {
+        require(tables.globals.hasFourthVersion(), "tokens can be limited only after 'cluster finalize'");
+        TokenInfo token = tokens.get(id);
+        if (token == null) {
+            return new RegistryReply.NotFound("there is no token " + id);
+        }
+        require(!token.revoked(), "token " + id + " has been revoked");
+        TokenInfo limited = token.with(change.applyTo(token.limits()));
+        requireValid(limited.limits());
+        if (!limited.equals(token)) {
+            tokens.put(limited);
+        }
+        return new Tokens(tokens.version(), List.of(limited));
+    }
+
+    Tokens list(long knownVersion, boolean withLimits) {
+        List<TokenInfo> news = knownVersion == tokens.version() ? List.of() : tokens.all();
+        return new Tokens(
+                tokens.version(),
+                withLimits ? news : news.stream().map(token -> token.with(TokenLimits.NONE)).toList());
+    }
+
+    private static void requireValid(TokenLimits limits) {
+        require(limits.isValid(), "a limit cannot be negative, and a weight is from 1 to " + TokenLimits.MAX_WEIGHT);
     }
 
     private static void requireWellFormed(CreateToken request) {

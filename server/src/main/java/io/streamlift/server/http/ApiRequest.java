@@ -1,5 +1,6 @@
 package io.streamlift.server.http;
 
+import io.streamlift.gateway.access.Turns;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.streamlift.gateway.Requester;
@@ -38,6 +39,11 @@ record ApiRequest(
     /** The request as that caller's. Its requester is gone once the caller has lost its access. */
     ApiRequest from(Caller caller) {
         return new ApiRequest(head, body, thread, traffic, connection, requester.until(caller::hasLostAccess));
+    }
+
+    /** Where to read or write JSON of that size. Small requests never wait behind a large one. */
+    Executor threadFor(long bytes) {
+        return bytes < Turns.LARGE_BYTES ? thread : traffic.largeJson;
     }
 
     /** The path's segments, each decoded after the split, so that {@code %2F} is a slash inside a name. */

@@ -65,10 +65,10 @@ public final class HttpApi implements AutoCloseable {
         traffic = new Traffic(tailMemory, heap);
         // In this order, browsers and curl get HTTP/1.1. Only gRPC clients, which offer nothing else, get HTTP/2.
         Optional<SslContext> tls = gate.publicTls("http/1.1", "h2");
-        routes = new Routes(gateway, () -> metrics(gateway.isServing(), stats));
+        routes = new Routes(gateway, () -> metrics(gateway.isServing(), stats).withTokens(gate.usage()));
         siteCheck =
                 new SiteCheck(!gate.isSecured() && address.getAddress().isLoopbackAddress(), address.getHostString());
-        int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+        int count = Traffic.threadCount();
         workers = new DefaultEventExecutorGroup(count, new DefaultThreadFactory("http-worker", true));
         apiThreads = new MultiThreadIoEventLoopGroup(
                 count, new DefaultThreadFactory("http-api", true), NioIoHandler.newFactory());

@@ -1,5 +1,7 @@
 package io.streamlift.server.http;
 
+import io.streamlift.gateway.access.Quota;
+import java.util.concurrent.TimeUnit;
 import static io.streamlift.server.http.Route.delete;
 import static io.streamlift.server.http.Route.get;
 import static io.streamlift.server.http.Route.patch;
@@ -27,6 +29,9 @@ import java.util.function.Supplier;
 final class Routes {
     private static final AdminRequest TABLE = new AdminRequest.Status();
     private static final AdminRequest SCAN = new AdminRequest.ListByPrefix("", null, 1, false);
+
+    /** This leaves an append time to be stored within its deadline. */
+    private static final long BODY_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Gateway gateway;
     private final Supplier<NodeMetrics> metrics;
@@ -157,10 +162,23 @@ final class Routes {
     }
 
     private Route.Handler admitted(Admitted then) {
-        return (request, subject) -> gateway.admit(request.token())
-                .thenComposeAsync(
-                        pass -> then.answer(pass.client(), request.from(pass.caller()), pass.caller(), subject),
-                        request.thread());
+        return (request, subject) -> gateway.admit(request.token()).thenCompose(pass -> {
+            Quota quota = pass.caller().quota();
+            int bytes = request.body().length;
+            quota.admit(bytes);
+            // A body needs its turn only while it is being parsed.
+            return quota.turns()
+                    .take(bytes, request.requester().arrivedNanos() + BODY_PATIENCE_NANOS, request.thread())
+                    .thenComposeAsync(
+                            turn -> {
+                                try {
+                                    return then.answer(pass.client(), request.from(pass.caller()), pass.caller(), subject);
+                                } finally {
+                                    turn.end();
+                                }
+                            },
+                            request.threadFor(bytes));
+        });
     }
 
     private Reply nodeMetrics() {

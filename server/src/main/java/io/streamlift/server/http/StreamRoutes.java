@@ -1,5 +1,6 @@
 package io.streamlift.server.http;
 
+import io.streamlift.gateway.access.Turns;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.AppendResult;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) {
     /** Long enough to ride out a failover, and short enough that a caller hears from us within the 2 s of P4. */
     private static final Duration DEADLINE = Duration.ofMillis(1_800);
+
+    /** What a read must have left of that when it gets its turn. */
+    private static final long READ_NANOS = Duration.ofMillis(300).toNanos();
 
     private static final String FROM_TIME = "from_time";
     private static final String POSITIONS = "positions";
@@ -116,11 +120,14 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
             return backward ? reader.readBackward(stream, start, count) : reader.read(stream, start, count);
         };
         Gathering gathering = new Gathering(request.traffic(), request.connection(), source, limit, backward);
-        return gathering
-                .from(from)
-                .thenApplyAsync(
-                        page -> page(page.events().isEmpty() ? new Gathering.Page(seen, false) : page),
-                        request.thread())
+        Turns turns = caller.quota().turns();
+        return turns.takeForRead(limit, dueNanos - READ_NANOS, request.thread())
+                .thenCompose(turn -> gathering
+                        .from(from)
+                        .thenApply(page -> page.events().isEmpty() ? new Gathering.Page(seen, false) : page)
+                        .thenCompose(page -> CompletableFuture.supplyAsync(
+                                () -> page(page), request.threadFor(turns.pageSent(page.events()))))
+                        .whenComplete((_, _) -> turn.end()))
                 .whenComplete((_, _) -> gathering.release());
     }
 

@@ -1,5 +1,10 @@
 package io.streamlift.server.http;
 
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.LinkedBlockingQueue;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.streamlift.gateway.CutOff;
 import io.streamlift.gateway.sharing.SharedTails;
 import io.streamlift.gateway.sharing.TailMemory;
@@ -25,6 +30,9 @@ final class Traffic {
     /** By id. Each has a connection, which bounds them. */
     final Map<String, TailSet> tailSets = new ConcurrentHashMap<>();
 
+    /** Its threads end when they are idle. Its queue is bounded by the connections, each of which has one request in it at most. */
+    final Executor largeJson = newLargeJsonThreads();
+
     final CutOff cutOff = new CutOff();
     final SharedTails sharedTails;
     final AtomicInteger tails = new AtomicInteger();
@@ -38,6 +46,17 @@ final class Traffic {
         memory = heap.bodyBytes();
         tailsInSets = heap.tailsInSets();
         sharedTails = new SharedTails(tailMemory);
+    }
+
+    /** How many threads do each kind of the API's work. */
+    static int threadCount() {
+        return Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+    }
+
+    private static Executor newLargeJsonThreads() {
+        var threads = new ThreadPoolExecutor(threadCount(), threadCount(), 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), new DefaultThreadFactory("http-large", true));
+        threads.allowCoreThreadTimeOut(true);
+        return threads;
     }
 
     void refuseIfCutOff() {

@@ -33,17 +33,25 @@ public final class Exposition {
 
     /** A counter if the name ends in {@code _total}, and otherwise a gauge. */
     void value(String name, String help, Number value) {
-        if (!name.endsWith(COUNTER_SUFFIX)) {
+        if (name.endsWith(COUNTER_SUFFIX)) {
+            counters(name, help, List.of(value), _ -> Labels.EMPTY, each -> each);
+        } else {
             gauges(name, help, List.of(value), _ -> Labels.EMPTY, each -> each);
-            return;
         }
-        write(CounterSnapshot.builder()
+    }
+
+    <T> void counters(
+            String name, String help, Collection<T> items, Function<T, Labels> labels, Function<T, Number> value) {
+        CounterSnapshot.Builder counter = CounterSnapshot.builder()
                 .name(name.substring(0, name.length() - COUNTER_SUFFIX.length()))
-                .help(help)
-                .dataPoint(CounterDataPointSnapshot.builder()
-                        .value(value.doubleValue())
-                        .build())
-                .build());
+                .help(help);
+        for (T item : items) {
+            counter.dataPoint(CounterDataPointSnapshot.builder()
+                    .labels(labels.apply(item))
+                    .value(value.apply(item).doubleValue())
+                    .build());
+        }
+        write(counter.build());
     }
 
     <T> void gauges(

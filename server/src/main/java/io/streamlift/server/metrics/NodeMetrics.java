@@ -1,5 +1,8 @@
 package io.streamlift.server.metrics;
 
+import io.streamlift.gateway.access.Quota;
+import java.util.function.Function;
+import io.prometheus.metrics.model.snapshots.Labels;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.node.stats.NodeStats;
@@ -24,9 +27,13 @@ import java.util.stream.Stream;
  *
  * @param values by name; that of a counter ends in {@code _total}
  */
-public record NodeMetrics(Map<String, Long> values, NodeStats timings) {
+public record NodeMetrics(Map<String, Long> values, NodeStats timings, List<Quota.Usage> tokens) {
     private static final Path PROCESS_STATUS = Path.of("/proc/self/status");
     private static final Properties HELP = loadHelp();
+
+    public NodeMetrics(Map<String, Long> values, NodeStats timings) {
+        this(values, timings, List.of());
+    }
 
     /** Of a node that has not started to serve. */
     public static NodeMetrics none() {
@@ -36,7 +43,11 @@ public record NodeMetrics(Map<String, Long> values, NodeStats timings) {
     public NodeMetrics with(Map<String, Long> more) {
         Map<String, Long> all = new TreeMap<>(values);
         all.putAll(more);
-        return new NodeMetrics(all, timings);
+        return new NodeMetrics(all, timings, tokens);
+    }
+
+    public NodeMetrics withTokens(List<Quota.Usage> usage) {
+        return new NodeMetrics(values, timings, usage);
     }
 
     public byte[] text() {
@@ -46,8 +57,18 @@ public record NodeMetrics(Map<String, Long> values, NodeStats timings) {
             out.histogram("streamlift_" + name, helpOf(name), timings.latencies(timing), timings.sumNanos(timing));
         }
         values.forEach((name, value) -> out.value("streamlift_" + name, helpOf(name), value));
+        addTokens(out, "token_requests_total", Quota.Usage::requests);
+        addTokens(out, "token_refused_total", Quota.Usage::refused);
+        addTokens(out, "token_bytes_total", Quota.Usage::bytes);
         addProcess(out);
         return out.bytes();
+    }
+
+    /** Any token may read the metrics, so they give a token's id and not its name. */
+    private void addTokens(Exposition out, String name, Function<Quota.Usage, Number> value) {
+        if (!tokens.isEmpty()) {
+            out.counters("streamlift_" + name, helpOf(name), tokens, usage -> Labels.of("token", Long.toString(usage.token())), value);
+        }
     }
 
     /** The rarer figures are of use only to those who read the code, where their names lead. */

@@ -1,0 +1,34 @@
+package io.streamlift.gateway.access;
+
+import io.streamlift.protocol.access.TokenLimits;
+
+/** A rate with a second's burst. Any amount may be taken while something is left, and the debt is paid off first. Any thread may use it. */
+final class TokenBucket {
+    private static final long BURST_NANOS = 1_000_000_000;
+
+    final long perSecond;
+
+    /** When it will be full again, if nothing more is taken. */
+    private volatile long fullNanos;
+
+    TokenBucket(long perSecond, long nowNanos) {
+        this.perSecond = perSecond;
+        fullNanos = nowNanos;
+    }
+
+    boolean isLimited() {
+        return perSecond != TokenLimits.UNLIMITED;
+    }
+
+    /** How long it stays empty, or 0 if something is left. */
+    long emptyNanos(long nowNanos) {
+        return Math.max(0, fullNanos - nowNanos - BURST_NANOS + 1);
+    }
+
+    synchronized void take(long amount, long nowNanos) {
+        if (isLimited()) {
+            long costNanos = (long) Math.ceil((double) amount * BURST_NANOS / perSecond);
+            fullNanos = nowNanos + Math.max(0, fullNanos - nowNanos) + costNanos;
+        }
+    }
+}

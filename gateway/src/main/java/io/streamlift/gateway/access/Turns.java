@@ -1,0 +1,176 @@
+package io.streamlift.gateway.access;
+
+import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.StoredEvent;
+import java.util.List;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.Queue;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Lets one token's large requests run a few at a time, while other tokens use the node too or its bytes are limited. The rest wait here,
+ * and not in the queues of the threads and sockets that all tokens share. Small requests never wait. Any thread may use this.
+ */
+public final class Turns {
+    public static final int LARGE_BYTES = 64 << 10;
+
+    /** The room of a token that has the node to itself. */
+    static final long ALL_ROOM = Long.MAX_VALUE;
+
+    /** As many reads as one native connection may have open. */
+    static final int MAX_WAITING = 1_024;
+
+    /** A request that takes longer is waiting for something else, such as a node that is down, and gives up its room. */
+    static final long LONGEST_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** The latest page counts for this part of the estimates. */
+    private static final int PAGES_REMEMBERED = 8;
+
+    private final Quota quota;
+    private final Turn free = new Turn(0);
+    private final CompletableFuture<Turn> atOnce = CompletableFuture.completedFuture(free);
+    private final Queue<Waiter> waiting = new ArrayDeque<>(0);
+    private final SequencedSet<Turn> running = new LinkedHashSet<>(0);
+
+    private volatile long roomBytes = ALL_ROOM;
+
+    // Estimates, so a lost update does no harm. A token's first reads are taken to be large.
+    private volatile long pageBytes = 4L * LARGE_BYTES;
+    private volatile long eventBytes = 1 << 10;
+
+    private long runningBytes;
+    private boolean used;
+    private boolean closed;
+
+    /** One request's room. Ending it twice does no harm. */
+    public final class Turn {
+        private final long bytes;
+        private long begunNanos;
+
+        private Turn(long bytes) {
+            this.bytes = bytes;
+        }
+
+        /** Whether it takes no room, and so need not be ended. */
+        public boolean isFree() {
+            return bytes == 0;
+        }
+
+        public void end() {
+            if (!isFree()) {
+                release(this);
+            }
+        }
+    }
+
+    private record Waiter(Turn turn, long dueNanos, Executor thread, CompletableFuture<Turn> granted) {}
+
+    Turns(Quota quota) {
+        this.quota = quota;
+    }
+
+    /** The same as {@link #take}, for a read of up to so many events. Its size is judged by the token's last pages. */
+    public CompletableFuture<Turn> takeForRead(int limit, long dueNanos, Executor thread) {
+        return take(Math.min(pageBytes, limit * eventBytes), dueNanos, thread);
+    }
+
+    /** Is complete on return if the request need not wait. Otherwise it completes on the thread, or fails with {@link Denial} when it is due. */
+    public CompletableFuture<Turn> take(long bytes, long dueNanos, Executor thread) {
+        return bytes < LARGE_BYTES || roomBytes == ALL_ROOM ? atOnce : enqueue(new Turn(bytes), dueNanos, thread);
+    }
+
+    /** Charges a page that is being sent to the token. It must come before the end of the read's turn. */
+    public void pageSent(int events, long bytes) {
+        quota.sent(bytes);
+        // A page of unusual size moves the estimate only a little, so that a token's small reads stay clear of the queue.
+        long lastBytes = pageBytes;
+        pageBytes = lastBytes + (bytes - lastBytes) / PAGES_REMEMBERED;
+        if (events > 0) {
+            long lastEventBytes = eventBytes;
+            eventBytes = lastEventBytes + (bytes / events - lastEventBytes) / PAGES_REMEMBERED;
+        }
+    }
+
+    /** The same, and returns the page's bytes. */
+    public long pageSent(List<StoredEvent> events) {
+        long bytes = events.stream().mapToLong(stored -> sizeOf(stored.event())).sum();
+        pageSent(events.size(), bytes);
+        return bytes;
+    }
+
+    private static long sizeOf(Event event) {
+        return 2L * Long.BYTES + event.type().length() + event.metadata().length + event.data().length;
+    }
+
+    /** Must be called about ten times a second. */
+    synchronized void tick(long newRoomBytes) {
+        roomBytes = newRoomBytes;
+        long nowNanos = quota.nowNanos();
+        while (!running.isEmpty() && nowNanos - running.getFirst().begunNanos > LONGEST_TURN_NANOS) {
+            runningBytes -= running.removeFirst().bytes;
+        }
+        waiting.removeIf(waiter -> nowNanos - waiter.dueNanos >= 0 && refuse(waiter));
+        startWaiting();
+    }
+
+    /** Whether any request has taken room, or wanted to, since this was last asked. */
+    synchronized boolean takeUsed() {
+        boolean was = used;
+        used = !running.isEmpty() || !waiting.isEmpty();
+        return was;
+    }
+
+    /** The token has been revoked, so no tick will come. */
+    synchronized void close() {
+        closed = true;
+        waiting.removeIf(this::refuse);
+    }
+
+    private synchronized CompletableFuture<Turn> enqueue(Turn turn, long dueNanos, Executor thread) {
+        used = true;
+        if (closed || waiting.size() == MAX_WAITING) {
+            return CompletableFuture.failedFuture(quota.refuseWaiting());
+        }
+        if (waiting.isEmpty() && start(turn)) {
+            return CompletableFuture.completedFuture(turn);
+        }
+        Waiter waiter = new Waiter(turn, dueNanos, thread, new CompletableFuture<>());
+        waiting.add(waiter);
+        return waiter.granted;
+    }
+
+    private synchronized void release(Turn turn) {
+        if (running.remove(turn)) {
+            runningBytes -= turn.bytes;
+            startWaiting();
+        }
+    }
+
+    private void startWaiting() {
+        while (!waiting.isEmpty() && start(waiting.element().turn)) {
+            Waiter next = waiting.remove();
+            next.thread.execute(() -> next.granted.complete(next.turn));
+        }
+    }
+
+    /** A request that is larger than all the room runs alone. */
+    private boolean start(Turn turn) {
+        if (quota.pauseNanos() > 0 || (!running.isEmpty() && runningBytes + turn.bytes > roomBytes)) {
+            return false;
+        }
+        turn.begunNanos = quota.nowNanos();
+        running.add(turn);
+        runningBytes += turn.bytes;
+        return true;
+    }
+
+    private boolean refuse(Waiter waiter) {
+        Denial denial = quota.refuseWaiting();
+        waiter.thread.execute(() -> waiter.granted.completeExceptionally(denial));
+        return true;
+    }
+}
