@@ -48,6 +48,7 @@ paths:
                   first_position: { $ref: "#/components/schemas/Count" }
                   next_position: { $ref: "#/components/schemas/Count" }
         "409": { $ref: "#/components/responses/Error", description: Not stored. The stream is at next_position. }
+        "429": { $ref: "#/components/responses/Error", description: Not stored. The token is over its limit. Try again after Retry-After seconds. }
         "503": { $ref: "#/components/responses/Error", description: Not stored. Try again. }
         "504": { $ref: "#/components/responses/Error", description: May be stored. Repeat it within two minutes with the same ids. }
         default: { $ref: "#/components/responses/Error" }
@@ -628,6 +629,7 @@ components:
                   - lost # 410
                   - deleted # 410
                   - too_large # 413
+                  - rate_limited # 429, with Retry-After
                   - internal # 500
                   - refused # 503
                   - unknown # 504

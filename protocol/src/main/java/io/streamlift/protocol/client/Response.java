@@ -198,6 +198,10 @@ public sealed interface Response {
         /** About as many bytes cost a node as much as a request does. */
         private static final int BYTES_PER_WEIGHT = 8 << 10;
 
+        public Window withRequests(int other) {
+            return new Window(other, subscriptions, slow);
+        }
+
         /** The room that an append of these events takes. */
         public static int weightOf(EventBlock events) {
             return 1 + events.sizeBytes() / BYTES_PER_WEIGHT;

@@ -1,5 +1,8 @@
 package io.streamlift.registry.state;
 
+import static io.streamlift.protocol.access.TokenLimits.Change.KEEP;
+import io.streamlift.protocol.access.TokenLimits;
+import io.streamlift.protocol.registry.AdminRequest.LimitToken;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.access.Grant;
@@ -70,6 +73,24 @@ class TokensTest {
                 .hasSize(4)
                 .contains(restore.token().asRevoked());
         assertThat(new Registry(scene.store).query(new ListTokens(0))).isEqualTo(ask(new ListTokens(0)));
+    }
+
+    @Test
+    void limitsChangeOneAtATimeSurviveARestartAndAreKeptFromClientsThatCouldNotReadThem() {
+        long id = ask(fresh()).tokens().getFirst().id();
+        long created = scene.beat(scene.node(1)).tokensVersion();
+
+        ask(new LimitToken(id, new TokenLimits.Change(100, 2_000, KEEP)));
+        ask(new LimitToken(id, new TokenLimits.Change(TokenLimits.UNLIMITED, KEEP, 5)));
+
+        assertThat(scene.beat(scene.node(1)).tokensVersion()).isGreaterThan(created);
+        assertThat(((Tokens) new Registry(scene.store).query(new ListTokens(0))).tokens())
+                .extracting(TokenInfo::limits)
+                .containsExactly(new TokenLimits(TokenLimits.UNLIMITED, 2_000, 5));
+        assertThat(ask(new ListTokens(0, false)).tokens()).extracting(TokenInfo::limits).containsExactly(TokenLimits.NONE);
+        assertThat(scene.rejection(new LimitToken(id, new TokenLimits.Change(KEEP, KEEP, 0)))).contains("weight");
+        assertThat(ask(new RevokeToken(id)).tokens().getFirst().limits()).isEqualTo(TokenLimits.NONE);
+        assertThat(scene.rejection(new LimitToken(id, TokenLimits.Change.NOTHING))).contains("revoked");
     }
 
     private static RestoreToken saved(long id) {

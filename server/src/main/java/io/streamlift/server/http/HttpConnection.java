@@ -321,8 +321,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void sendWhole(Arrival arrival, Reply.Whole outcome) {
-        Reply.Whole reply = outcome.status() == HttpResponseStatus.SERVICE_UNAVAILABLE.code()
-                        && EventStream.isAskedFor(arrival.head)
+        boolean mayPass = outcome.status() == HttpResponseStatus.SERVICE_UNAVAILABLE.code()
+                || outcome.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code();
+        Reply.Whole reply = mayPass && EventStream.isAskedFor(arrival.head)
                 ? EventStream.endingAtOnce(outcome)
                 : outcome;
         FullHttpResponse response = new DefaultFullHttpResponse(

@@ -107,6 +107,7 @@ class RollingUpgradeTest {
                 .failsWithin(TestCluster.PATIENCE)
                 .withThrowableThat()
                 .withMessageContaining("only after 'cluster finalize'");
+        cluster.cli("token limit 9 --requests 1").failedSaying("cluster finalize");
     }
 
     @Test

@@ -37,6 +37,7 @@ class SettingsBackupTest {
         gone = tokenIn(old, "gone");
         await(old.client.admin().revokeToken(gone.id()));
         app = tokenIn(old, "app");
+        old.cli("token limit " + app.id() + " --requests 900 --weight 3").succeeded();
         leaked = tokenIn(old, "leaked");
         old.cli("backup create " + dir.resolve("all")).succeeded();
         await(old.client.admin().revokeToken(leaked.id()));
@@ -68,6 +69,7 @@ class SettingsBackupTest {
             assertThat(fresh.status().defaultFactor()).isEqualTo(2);
             assertThat(fresh.status().graceMillis()).isEqualTo(300_000);
             assertThat(defaultsOf(fresh)).isEqualTo(defaultsOf(old));
+            assertThat(fresh.cli("token list").succeeded().out()).contains("900 requests/s, weight 3");
             read(fresh, app).succeeded();
             fresh.cli("append chat/1 hello" + with(app)).failedSaying("no append right");
             read(fresh, gone).failedSaying("revoked");

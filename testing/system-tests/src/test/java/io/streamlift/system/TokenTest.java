@@ -1,5 +1,6 @@
 package io.streamlift.system;
 
+import io.streamlift.protocol.access.TokenLimits;
 import static io.streamlift.protocol.access.Right.ADMIN;
 import static io.streamlift.protocol.access.Right.APPEND;
 import static io.streamlift.protocol.access.Right.READ;
@@ -157,6 +158,7 @@ class TokenTest {
                     new AdminRequest.CreateToken(
                             "more", List.of(Grant.EVERYTHING), Secret.random().digest()),
                     new AdminRequest.ListTokens(0),
+                    new AdminRequest.LimitToken(token.id(), new TokenLimits.Change(0, 0, 9)),
                     new AdminRequest.RevokeToken(1))) {
                 assertDenied(() -> BlockingClient.await(client.admin().send(request, RegistryReply.class)));
             }
