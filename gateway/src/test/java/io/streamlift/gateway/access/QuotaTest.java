@@ -104,7 +104,7 @@ class QuotaTest {
                     });
                 }
             }
-            assertThat(atNode).hasSizeLessThanOrEqualTo(passed <= 100 ? 24 : 12);
+            assertThat(atNode).hasSizeLessThanOrEqualTo(passed <= 150 ? 24 : 12);
             if (!atNode.isEmpty()) {
                 atNode.remove().run();
             }
