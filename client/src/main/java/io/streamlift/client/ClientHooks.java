@@ -27,7 +27,7 @@ public final class ClientHooks {
 
     /**
      * The client, with the same connections. Nodes give each caller its own share of their room for subscriptions, if the client
-     * is the cluster's admin.
+     * is the cluster's admin. The client keeps one caller's crowd of appends or reads from holding up the others'.
      *
      * @param caller is told from others by its hash code
      */

@@ -55,6 +55,7 @@ final class Lane {
             long timeoutMillis,
             boolean mayWait,
             Consent consent,
+            long user,
             Operation operation,
             Function<Response, T> meaning) {
         CompletableFuture<T> result = new CompletableFuture<>();
@@ -67,6 +68,7 @@ final class Lane {
             loop.execute(core -> {
                 core.setPatient(mayWait);
                 core.setConsent(consent);
+                core.setUser(user);
                 operation.start(core, leftMillis, answer -> {
                     room.release(bytes);
                     complete(result, answer, meaning);

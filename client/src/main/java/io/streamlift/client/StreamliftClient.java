@@ -145,7 +145,7 @@ public final class StreamliftClient implements AutoCloseable {
                         events.sizeBytes(),
                         timeoutMillis,
                         waitsForRoom,
-                        consent,
+                        consent, user,
                         (core, timeout, to) -> core.append(stream, expected, events, timeout, to),
                         Answers::toAppendResult);
     }
@@ -505,7 +505,7 @@ public final class StreamliftClient implements AutoCloseable {
     }
 
     <T> CompletableFuture<T> call(Lane.Operation operation, Function<Response, T> meaning) {
-        return lanes.get(0).call(0, timeoutMillis, waitsForRoom, consent, operation, meaning);
+        return lanes.get(0).call(0, timeoutMillis, waitsForRoom, consent, user, operation, meaning);
     }
 
     void onCore(Consumer<ClientCore> task) {
@@ -518,7 +518,7 @@ public final class StreamliftClient implements AutoCloseable {
 
     <T> CompletableFuture<T> call(
             StreamName stream, int payloadBytes, Lane.Operation operation, Function<Response, T> meaning) {
-        return laneOf(stream).call(payloadBytes, timeoutMillis, waitsForRoom, consent, operation, meaning);
+        return laneOf(stream).call(payloadBytes, timeoutMillis, waitsForRoom, consent, user, operation, meaning);
     }
 
     <T> CompletableFuture<T> retain(
@@ -530,7 +530,7 @@ public final class StreamliftClient implements AutoCloseable {
                                 0,
                                 timeoutMillis,
                                 waitsForRoom,
-                                consent,
+                                consent, user,
                                 (core, timeout, to) -> core.retain(name, expected, change, timeout, to),
                                 result));
     }
@@ -548,7 +548,7 @@ public final class StreamliftClient implements AutoCloseable {
                                 0,
                                 timeoutMillis,
                                 waitsForRoom,
-                                consent,
+                                consent, user,
                                 (core, timeout, to) -> core.read(name, from, limit, backward, maxBytes, timeout, to),
                                 answer -> Answers.toEvents(answer, backward)));
     }

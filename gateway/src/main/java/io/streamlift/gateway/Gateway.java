@@ -1,5 +1,6 @@
 package io.streamlift.gateway;
 
+import io.streamlift.client.ClientHooks;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.gateway.access.Authenticator;
 import io.streamlift.gateway.access.Caller;
@@ -30,7 +31,7 @@ public final class Gateway {
 
         /** The first request of all starts the client, so this is best asked on the thread that does the work. */
         public StreamliftClient client() {
-            return client.get();
+            return caller.equals(Caller.UNLIMITED) ? client.get() : ClientHooks.onBehalfOf(client.get(), caller);
         }
     }
 

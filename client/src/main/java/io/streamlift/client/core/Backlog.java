@@ -17,41 +17,36 @@ import org.jspecify.annotations.Nullable;
  * nearest to their deadlines, and the newest can still be answered promptly. So a call that was made just before a node
  * returned, or that stumbles just after, does not wait for all that gathered while the node was away.
  *
- * <p>The calls of one stream keep their order. Each call earns its stream a turn, and a turn goes to the stream's oldest
- * call. See journal/bugs/backlog-starves-itself.md.
+ * <p>The calls of one stream keep their order. A stream has one place, which is that of its oldest call, so a hot stream's newest calls
+ * bury no other's. See journal/bugs/backlog-starves-itself.md.
  */
 final class Backlog<C extends Call> extends AbstractQueue<C> {
-    /** The waiting calls of one stream. */
-    private static final class Lane<C> {
-        final Queue<C> calls = new ArrayDeque<>(1);
+    private record Turn<C>(long sinceMillis, long sequence, Queue<C> lane) {}
 
-        /** How many of its turns {@link #removeIf} has yet to drop, because their calls were withdrawn. */
-        int spareTurns;
-    }
-
-    private record Turn<C>(long sinceMillis, long sequence, Lane<C> lane) {}
-
-    private final Map<Object, Lane<C>> lanes = new LinkedHashMap<>();
+    private final Map<Object, Queue<C>> lanes = new LinkedHashMap<>();
 
     /** Ordered by when the wait began and not by arrival here, since old calls keep arriving from the other queues that they have waited in. */
     private final NavigableSet<Turn<C>> turns =
             new TreeSet<>(Comparator.<Turn<C>>comparingLong(Turn::sinceMillis).thenComparingLong(Turn::sequence));
 
     private long arrivals;
+    private int size;
     private boolean newestIsNext;
 
     @Override
     public boolean offer(C call) {
-        Lane<C> lane = lanes.computeIfAbsent(keyOf(call), absent -> new Lane<>());
-        lane.calls.add(call);
-        return turns.add(new Turn<>(call.waitingSinceMillis, arrivals++, lane));
+        Queue<C> lane = lanes.computeIfAbsent(keyOf(call), absent -> new ArrayDeque<>(1));
+        lane.add(call);
+        size++;
+        if (lane.size() == 1) {
+            place(lane);
+        }
+        return true;
     }
 
     @Override
     public @Nullable C peek() {
-        return turns.isEmpty()
-                ? null
-                : (newestIsNext ? turns.last() : turns.first()).lane().calls.element();
+        return turns.isEmpty() ? null : (newestIsNext ? turns.last() : turns.first()).lane().element();
     }
 
     @Override
@@ -61,36 +56,44 @@ final class Backlog<C extends Call> extends AbstractQueue<C> {
             return null;
         }
         newestIsNext = !newestIsNext;
-        C call = turn.lane().calls.remove();
-        if (turn.lane().calls.isEmpty()) {
+        size--;
+        C call = turn.lane().remove();
+        if (turn.lane().isEmpty()) {
             lanes.remove(keyOf(call));
+        } else {
+            place(turn.lane());
         }
         return call;
     }
 
+    /** A stream whose oldest call is withdrawn keeps its place. */
     @Override
     public boolean removeIf(Predicate<? super C> test) {
-        boolean removed = false;
-        for (Lane<C> lane : lanes.values()) {
-            int before = lane.calls.size();
-            removed |= lane.calls.removeIf(test);
-            lane.spareTurns = before - lane.calls.size();
+        int before = size;
+        for (Queue<C> lane : lanes.values()) {
+            size -= lane.size();
+            lane.removeIf(test);
+            size += lane.size();
         }
-        if (removed) {
-            lanes.values().removeIf(lane -> lane.calls.isEmpty());
-            turns.removeIf(turn -> turn.lane().spareTurns-- > 0);
+        if (size < before) {
+            lanes.values().removeIf(Queue::isEmpty);
+            turns.removeIf(turn -> turn.lane().isEmpty());
         }
-        return removed;
+        return size < before;
     }
 
     @Override
     public Iterator<C> iterator() {
-        return lanes.values().stream().flatMap(lane -> lane.calls.stream()).iterator();
+        return lanes.values().stream().flatMap(Queue::stream).iterator();
     }
 
     @Override
     public int size() {
-        return turns.size();
+        return size;
+    }
+
+    private void place(Queue<C> lane) {
+        turns.add(new Turn<>(lane.element().waitingSinceMillis, arrivals++, lane));
     }
 
     private static Object keyOf(Call call) {

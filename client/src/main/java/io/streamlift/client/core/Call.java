@@ -20,6 +20,8 @@ abstract class Call {
 
     private static final long MAX_PAUSE_MILLIS = 250;
 
+    static final long NO_USER = 0;
+
     long deadlineMillis;
     long queuedMillis;
 
@@ -49,6 +51,9 @@ abstract class Call {
     boolean patient = true;
 
     Consent consent = Consent.ALWAYS;
+
+    /** For whom a node's gateway makes it. */
+    long user = NO_USER;
 
     /** Attempts in a row that came to nothing. */
     int setbacks;

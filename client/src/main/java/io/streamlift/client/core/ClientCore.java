@@ -31,6 +31,7 @@ public final class ClientCore {
     private final Transport transport;
     private final Dispatcher dispatcher;
     private boolean patient;
+    private long user = Call.NO_USER;
     private Consent consent = Consent.ALWAYS;
 
     /**
@@ -65,6 +66,7 @@ public final class ClientCore {
         long now = transport.nowMillis();
         Call call = new AppendCall(stream, expected, events, importMillis, births, deadline(now, timeoutMillis), to);
         call.patient = patient;
+        call.user = user;
         call.consent = consent;
         dispatcher.dispatch(call, now);
     }
@@ -84,6 +86,7 @@ public final class ClientCore {
             Consumer<Response> to) {
         Call call = new ReadCall(stream, from, limit, backward, maxBytes, deadline(timeoutMillis), to);
         call.patient = patient;
+        call.user = user;
         call.consent = consent.forQuestions();
         dispatcher.dispatch(call);
     }
@@ -219,6 +222,11 @@ public final class ClientCore {
     /** Whether the appends and reads that are started from now on wait their turn under overload, instead of being refused. */
     public void setPatient(boolean patient) {
         this.patient = patient;
+    }
+
+    /** For whom the appends and reads that are started from now on are made, or 0. One user's crowd of calls holds up no other's. */
+    public void setUser(long user) {
+        this.user = user;
     }
 
     /** What the appends, changes of retention and admin requests that are started from now on ask before each attempt. */

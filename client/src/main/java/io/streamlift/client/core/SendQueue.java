@@ -17,6 +17,9 @@ final class SendQueue {
         NEW(1_000),
         /** New reads. They get an eighth of the window, which shrinks while the node is busy, so they yield to appends. */
         READ(1_000),
+        /** The new calls and reads that {@link Crowds} has set apart. */
+        CROWD(1_000),
+        READ_CROWD(1_000),
         /** {@link Searches} bounds these, and once sent they only wait for the registry. */
         SEARCH(50),
         /** Calls that have waited out an outage or a refusal. A quarter of the window is their retry budget. */
@@ -42,10 +45,14 @@ final class SendQueue {
             return call.isRead() ? READ : NEW;
         }
 
+        boolean isNew() {
+            return this == NEW || this == READ;
+        }
+
         private int roomIn(Response.Window window, boolean overloaded) {
             return switch (this) {
-                case NEW, SEARCH -> window.requests();
-                case READ -> window.requests() / 8;
+                case NEW, CROWD, SEARCH -> window.requests();
+                case READ, READ_CROWD -> window.requests() / 8;
                 // Under overload only those that cannot be refused are left, and new calls must not starve them.
                 case RETRY -> overloaded ? window.requests() : window.requests() / 4;
                 case TAIL, TAIL_SEARCH -> window.subscriptions();

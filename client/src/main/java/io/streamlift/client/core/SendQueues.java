@@ -21,8 +21,8 @@ final class SendQueues {
     private final Dispatcher dispatcher;
     private final List<SendQueue> queues =
             Stream.of(SendQueue.Kind.values()).map(SendQueue::new).toList();
-    private final Shedding newChanges = new Shedding(queues.get(SendQueue.Kind.NEW.ordinal()));
-    private final Shedding newReads = new Shedding(queues.get(SendQueue.Kind.READ.ordinal()));
+    private final Crowds newChanges = new Crowds(queueOf(SendQueue.Kind.NEW), queueOf(SendQueue.Kind.CROWD));
+    private final Crowds newReads = new Crowds(queueOf(SendQueue.Kind.READ), queueOf(SendQueue.Kind.READ_CROWD));
     private Response.Window window = Response.Window.FIRST;
 
     /**
@@ -49,7 +49,8 @@ final class SendQueues {
             return false;
         }
         call.queuedMillis = nowMillis;
-        Queue<Call> waiting = queues.get(SendQueue.Kind.of(call).ordinal()).waiting;
+        SendQueue.Kind kind = SendQueue.Kind.of(call);
+        Queue<Call> waiting = (kind.isNew() ? sheddingOf(call).calls : queueOf(kind)).waiting;
         call.queuedBehind = waiting.size();
         waiting.add(call);
         return true;
@@ -62,7 +63,7 @@ final class SendQueues {
     }
 
     boolean isOverloaded(long nowMillis) {
-        return newChanges.isOverloaded(nowMillis);
+        return newChanges.usual.isOverloaded(nowMillis) || newChanges.apart.isOverloaded(nowMillis);
     }
 
     boolean isSlow() {
@@ -75,12 +76,13 @@ final class SendQueues {
         List<Call> hopeless = new ArrayList<>(0);
         List<Call> putOff = new ArrayList<>(0);
         boolean filled = false;
+        boolean overloaded = isOverloaded(nowMillis);
         long statedDeadlineMillis = Long.MIN_VALUE;
         for (SendQueue queue : queues) {
             long bytes = 0;
             while (hasRoom
                     && bytes < MAX_UNWRITTEN_BYTES
-                    && queue.maySend(window, newChanges.isOverloaded(nowMillis))) {
+                    && queue.maySend(window, overloaded)) {
                 Call call = queue.waiting.remove();
                 if (call.isOverdue(nowMillis)) {
                     // Sending it after a pause of this process could outlast the node's memory of ids.
@@ -124,11 +126,17 @@ final class SendQueues {
     }
 
     void shed(long nowMillis) {
-        newChanges.judge(nowMillis, window, links.incidents.excuseOf(link.node, nowMillis));
-        shed(newChanges, nowMillis);
-        shed(newReads, nowMillis);
+        newChanges.sort(nowMillis);
+        newReads.sort(nowMillis);
+        Incidents.Excuse excuse = links.incidents.excuseOf(link.node, nowMillis);
+        newChanges.usual.judge(nowMillis, window, excuse);
+        newChanges.apart.judge(nowMillis, window, excuse);
+        shed(newChanges.usual, nowMillis);
+        shed(newChanges.apart, nowMillis);
+        shed(newReads.usual, nowMillis);
+        shed(newReads.apart, nowMillis);
         if (isOverloaded(nowMillis)) {
-            queues.get(SendQueue.Kind.RETRY.ordinal())
+            queueOf(SendQueue.Kind.RETRY)
                     .sweep(call -> refuses(call, nowMillis))
                     .forEach(this::refuse);
         }
@@ -194,7 +202,11 @@ final class SendQueues {
     }
 
     private Shedding sheddingOf(Call call) {
-        return call.isRead() ? newReads : newChanges;
+        return (call.isRead() ? newReads : newChanges).sheddingOf(call);
+    }
+
+    private SendQueue queueOf(SendQueue.Kind kind) {
+        return queues.get(kind.ordinal());
     }
 
     private void refuse(Call call) {

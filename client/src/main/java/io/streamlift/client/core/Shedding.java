@@ -90,7 +90,7 @@ final class Shedding {
             return call.hasWaited || isBackedUp(nowMillis);
         }
         return isStanding(nowMillis)
-                && SendQueue.Kind.of(call) == calls.kind
+                && SendQueue.Kind.of(call).isNew()
                 && !call.inDoubt
                 && isHopeless(call, expectedMillis(nowMillis), nowMillis + expectedMillis(nowMillis));
     }

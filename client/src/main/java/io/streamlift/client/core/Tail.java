@@ -25,7 +25,6 @@ public final class Tail extends StreamCall {
     private static final int FIRST_WINDOW_BYTES = 128 << 10;
 
     private final boolean create;
-    private final long user;
     private final int mostWindowBytes;
     private final long timeoutMillis;
     private int windowBytes;
