@@ -145,7 +145,8 @@ public final class StreamliftClient implements AutoCloseable {
                         events.sizeBytes(),
                         timeoutMillis,
                         waitsForRoom,
-                        consent, user,
+                        consent,
+                        user,
                         (core, timeout, to) -> core.append(stream, expected, events, timeout, to),
                         Answers::toAppendResult);
     }
@@ -530,7 +531,8 @@ public final class StreamliftClient implements AutoCloseable {
                                 0,
                                 timeoutMillis,
                                 waitsForRoom,
-                                consent, user,
+                                consent,
+                                user,
                                 (core, timeout, to) -> core.retain(name, expected, change, timeout, to),
                                 result));
     }
@@ -548,7 +550,8 @@ public final class StreamliftClient implements AutoCloseable {
                                 0,
                                 timeoutMillis,
                                 waitsForRoom,
-                                consent, user,
+                                consent,
+                                user,
                                 (core, timeout, to) -> core.read(name, from, limit, backward, maxBytes, timeout, to),
                                 answer -> Answers.toEvents(answer, backward)));
     }

@@ -1,7 +1,7 @@
 package io.streamlift.kurrent;
 
-import io.streamlift.gateway.access.Quota;
 import io.streamlift.gateway.access.Denial;
+import io.streamlift.gateway.access.Quota;
 import io.streamlift.kurrent.grpc.Call;
 import io.streamlift.kurrent.schema.NewEvent;
 import io.streamlift.kurrent.schema.Target;

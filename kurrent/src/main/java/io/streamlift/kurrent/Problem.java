@@ -177,7 +177,11 @@ final class Problem extends CallException {
             case UNIDENTIFIED -> unidentified();
             case FORBIDDEN -> forbidden(denial.reason());
             case UNSURE, REFUSED -> refused(denial.reason());
-            case LIMITED -> new Problem(Status.RESOURCE_EXHAUSTED, "nothing was changed; try again in " + denial.retryAfterSeconds() + " s: " + denial.reason(), OWN);
+            case LIMITED ->
+                new Problem(
+                        Status.RESOURCE_EXHAUSTED,
+                        "nothing was changed; try again in " + denial.retryAfterSeconds() + " s: " + denial.reason(),
+                        OWN);
         };
     }
 

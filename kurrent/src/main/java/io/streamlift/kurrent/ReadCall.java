@@ -1,15 +1,15 @@
 package io.streamlift.kurrent;
 
-import io.streamlift.gateway.access.Turns;
-import java.util.concurrent.CompletableFuture;
 import io.streamlift.client.Kept;
 import io.streamlift.client.MetadataAccess;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.gateway.access.Turns;
 import io.streamlift.kurrent.grpc.Call;
 import io.streamlift.kurrent.schema.ReadAnswer;
 import io.streamlift.kurrent.schema.ReadRequest;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** A read of any length. The next page is fetched only when the caller has taken the last. */
 final class ReadCall {

@@ -157,8 +157,8 @@ public final class ClientSession {
     private static Response needsFourthVersion(long id, String what) {
         return new Response.Administered(
                 id,
-                new RegistryReply.Rejected(
-                        what + " needs cluster version 4. Upgrade every server, and run `streamlift cluster finalize`"));
+                new RegistryReply.Rejected(what
+                        + " needs cluster version 4. Upgrade every server, and run `streamlift cluster finalize`"));
     }
 
     private static boolean isAboutTheFeed(AdminRequest request) {

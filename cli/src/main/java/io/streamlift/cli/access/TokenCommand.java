@@ -1,22 +1,22 @@
 package io.streamlift.cli.access;
 
-import io.streamlift.protocol.access.TokenLimits;
-import io.streamlift.client.Admin;
-import org.jspecify.annotations.Nullable;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
+import io.streamlift.client.Admin;
 import io.streamlift.client.BlockingClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.access.Token;
 import io.streamlift.protocol.access.TokenInfo;
+import io.streamlift.protocol.access.TokenLimits;
 import io.streamlift.protocol.client.ErrorCode;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -89,7 +89,15 @@ public final class TokenCommand {
 
     record Created(long id, String token) {}
 
-    record Listed(long id, String name, String created, boolean revoked, List<String> grants, @Nullable Long requestsPerSecond, @Nullable Long bytesPerSecond, int weight) {
+    record Listed(
+            long id,
+            String name,
+            String created,
+            boolean revoked,
+            List<String> grants,
+            @Nullable Long requestsPerSecond,
+            @Nullable Long bytesPerSecond,
+            int weight) {
         static Listed of(TokenInfo token) {
             return new Listed(
                     token.id(),
@@ -159,7 +167,8 @@ public final class TokenCommand {
             @Mixin Target target,
             @Mixin Output output) {
         try (Session session = target.connect()) {
-            Listed token = Listed.of(BlockingClient.await(session.client().admin().limitToken(id, rates.change())));
+            Listed token =
+                    Listed.of(BlockingClient.await(session.client().admin().limitToken(id, rates.change())));
             output.print(token, "The limits of token " + id + " (" + token.name + "): " + token.describeLimits() + ".");
         }
     }
@@ -180,7 +189,8 @@ public final class TokenCommand {
                                     one.name,
                                     one.created,
                                     one.revoked ? "revoked" : "valid",
-                                    String.join(" ", one.grants), one.describeLimits())));
+                                    String.join(" ", one.grants),
+                                    one.describeLimits())));
         }
     }
 

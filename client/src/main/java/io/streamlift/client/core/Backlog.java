@@ -46,7 +46,9 @@ final class Backlog<C extends Call> extends AbstractQueue<C> {
 
     @Override
     public @Nullable C peek() {
-        return turns.isEmpty() ? null : (newestIsNext ? turns.last() : turns.first()).lane().element();
+        return turns.isEmpty()
+                ? null
+                : (newestIsNext ? turns.last() : turns.first()).lane().element();
     }
 
     @Override

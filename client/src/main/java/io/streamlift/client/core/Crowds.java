@@ -60,7 +60,8 @@ final class Crowds {
                 .filter(StreamCall.class::isInstance)
                 .map(StreamCall.class::cast)
                 .toList();
-        boolean found = streams.size() < MOST_STREAMS && streams.addAll(crowdsIn(oldest, call -> call.stream, STREAM_SHARE));
+        boolean found =
+                streams.size() < MOST_STREAMS && streams.addAll(crowdsIn(oldest, call -> call.stream, STREAM_SHARE));
         if (!found) {
             found = users.addAll(crowdsIn(oldest, call -> call.user, USER_SHARE).stream()
                     .filter(user -> user != Call.NO_USER)

@@ -80,9 +80,7 @@ final class SendQueues {
         long statedDeadlineMillis = Long.MIN_VALUE;
         for (SendQueue queue : queues) {
             long bytes = 0;
-            while (hasRoom
-                    && bytes < MAX_UNWRITTEN_BYTES
-                    && queue.maySend(window, overloaded)) {
+            while (hasRoom && bytes < MAX_UNWRITTEN_BYTES && queue.maySend(window, overloaded)) {
                 Call call = queue.waiting.remove();
                 if (call.isOverdue(nowMillis)) {
                     // Sending it after a pause of this process could outlast the node's memory of ids.

@@ -92,7 +92,9 @@ class CrowdsTest {
         var serving = cluster.node(1).script;
         Set<Object> refusedOnce = new HashSet<>();
         cluster.node(1).script = request -> request instanceof Request.Append append
-                        && (append.stream().equals(HOT) ? cluster.nowMillis() % 2 == 0 : refusedOnce.add(append.stream()))
+                        && (append.stream().equals(HOT)
+                                ? cluster.nowMillis() % 2 == 0
+                                : refusedOnce.add(append.stream()))
                 ? List.of(new Response.Failure(request.id(), ErrorCode.REFUSED, "overloaded"))
                 : serving.apply(request);
         cluster.client.setPatient(true);
@@ -119,7 +121,10 @@ class CrowdsTest {
                 StreamName stream = StreamName.of("s/" + index);
                 int number = calls++;
                 cluster.client.setUser(index % 3);
-                append(stream, answer -> answered.computeIfAbsent(stream, absent -> new ArrayList<>()).add(number));
+                append(
+                        stream,
+                        answer -> answered.computeIfAbsent(stream, absent -> new ArrayList<>())
+                                .add(number));
             }
             serveFor(random.nextInt(450));
         }
@@ -158,7 +163,11 @@ class CrowdsTest {
             cluster.run(1);
             Request.Routed next = atNode.poll();
             if (next != null) {
-                cluster.node(1).push(next.isRead() ? new Response.Page(next.id(), 0, EVENT) : new Response.Appended(next.id(), 0, 1));
+                cluster.node(1)
+                        .push(
+                                next.isRead()
+                                        ? new Response.Page(next.id(), 0, EVENT)
+                                        : new Response.Appended(next.id(), 0, 1));
             }
         }
     }

@@ -119,7 +119,9 @@ final class KnownTokens {
 
     /** Those of the tokens that have not been revoked. */
     List<Quota> quotas() {
-        return table.byId().values().stream().map(entry -> entry.caller().quota()).toList();
+        return table.byId().values().stream()
+                .map(entry -> entry.caller().quota())
+                .toList();
     }
 
     List<Quota.Usage> usage() {
@@ -327,7 +329,8 @@ final class KnownTokens {
             if (!token.revoked()) {
                 Entry kept = left.remove(token.id());
                 String name = "token " + token.id() + " (" + token.name() + ")";
-                Entry entry = kept != null ? kept : new Entry(token.digest(), new Caller(token.id(), name, token.grants()));
+                Entry entry =
+                        kept != null ? kept : new Entry(token.digest(), new Caller(token.id(), name, token.grants()));
                 entry.caller().quota().limitTo(token.limits());
                 byId.put(token.id(), entry);
             }

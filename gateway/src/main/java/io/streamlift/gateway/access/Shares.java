@@ -95,7 +95,8 @@ final class Shares {
         }
         for (Map.Entry<Quota, Activity> each : activities.entrySet()) {
             int own = each.getValue().connections;
-            each.getKey().windowFactor = own == 0 ? 1 : (double) connections * each.getKey().weight() / weights / own;
+            each.getKey().windowFactor =
+                    own == 0 ? 1 : (double) connections * each.getKey().weight() / weights / own;
         }
     }
 }

@@ -2,9 +2,9 @@ package io.streamlift.gateway.access;
 
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
-import java.util.List;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
@@ -86,7 +86,8 @@ public final class Turns {
     /** Charges a page that is being sent to the token. It must come before the end of the read's turn. */
     public void pageSent(int events, long bytes) {
         quota.sent(bytes);
-        // A page of unusual size moves the estimate only a little, so that a token's small reads stay clear of the queue.
+        // A page of unusual size moves the estimate only a little, so that a token's small reads stay clear of the
+        // queue.
         long lastBytes = pageBytes;
         pageBytes = lastBytes + (bytes - lastBytes) / PAGES_REMEMBERED;
         if (events > 0) {

@@ -1,8 +1,8 @@
 package io.streamlift.gateway.sharing;
 
-import io.streamlift.gateway.access.Caller;
 import io.streamlift.client.ClientHooks;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.gateway.access.Caller;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package io.streamlift.gateway.sharing;
 
-import io.streamlift.gateway.access.Quota;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.gateway.access.Quota;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -193,7 +193,10 @@ public final class TailReader {
         long pauseMillis = Math.ceilDiv(quota.pauseNanos(), 1_000_000);
         if (pauseMillis > 0 && !awaitsQuota) {
             awaitsQuota = true;
-            CompletableFuture.delayedExecutor(Math.clamp(pauseMillis, LEAST_PAUSE_MILLIS, ROUND_MILLIS), TimeUnit.MILLISECONDS, Runnable::run)
+            CompletableFuture.delayedExecutor(
+                            Math.clamp(pauseMillis, LEAST_PAUSE_MILLIS, ROUND_MILLIS),
+                            TimeUnit.MILLISECONDS,
+                            Runnable::run)
                     .execute(this::askQuotaAgain);
         }
         return pauseMillis > 0;

@@ -126,7 +126,9 @@ class QuotaTest {
 
         other.admit(0);
         run(100);
-        assertThat(takeMany(reader, ROOM_BYTES)).filteredOn(CompletableFuture::isDone).hasSize(1);
+        assertThat(takeMany(reader, ROOM_BYTES))
+                .filteredOn(CompletableFuture::isDone)
+                .hasSize(1);
         assertThat(takeMany(reader, Turns.LARGE_BYTES - 1)).allMatch(CompletableFuture::isDone);
 
         run(100 * Shares.COMPETING_TICKS);

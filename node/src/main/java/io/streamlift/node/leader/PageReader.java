@@ -119,7 +119,9 @@ final class PageReader {
     private static boolean isTakingAnswers(Call call) {
         boolean writable = call.isWritable();
         if (!writable) {
-            call.fail(ErrorCode.REFUSED, "this client has not taken the answers it was already sent, or they were over its token's limit");
+            call.fail(
+                    ErrorCode.REFUSED,
+                    "this client has not taken the answers it was already sent, or they were over its token's limit");
         }
         return writable;
     }

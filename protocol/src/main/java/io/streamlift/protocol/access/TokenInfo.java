@@ -12,7 +12,13 @@ import java.util.List;
  * @param digest see {@link Secret#digest}
  */
 public record TokenInfo(
-        long id, String name, List<Grant> grants, String digest, long createdMillis, boolean revoked, TokenLimits limits) {
+        long id,
+        String name,
+        List<Grant> grants,
+        String digest,
+        long createdMillis,
+        boolean revoked,
+        TokenLimits limits) {
     private static final int REVOKED = 1;
 
     /** In the byte that says whether it is revoked. No token has limits before cluster version 4. */

@@ -1,8 +1,8 @@
 package io.streamlift.protocol.registry;
 
-import io.streamlift.protocol.access.TokenLimits;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.TokenInfo;
+import io.streamlift.protocol.access.TokenLimits;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.stream.StreamName;

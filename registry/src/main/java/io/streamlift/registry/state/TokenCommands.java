@@ -1,9 +1,9 @@
 package io.streamlift.registry.state;
 
-import io.streamlift.protocol.access.TokenLimits;
 import static io.streamlift.registry.command.Rejection.require;
 
 import io.streamlift.protocol.access.TokenInfo;
+import io.streamlift.protocol.access.TokenLimits;
 import io.streamlift.protocol.registry.AdminRequest.CreateToken;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Tokens;
@@ -88,7 +88,11 @@ final class TokenCommands {
         List<TokenInfo> news = knownVersion == tokens.version() ? List.of() : tokens.all();
         return new Tokens(
                 tokens.version(),
-                withLimits ? news : news.stream().map(token -> token.with(TokenLimits.NONE)).toList());
+                withLimits
+                        ? news
+                        : news.stream()
+                                .map(token -> token.with(TokenLimits.NONE))
+                                .toList());
     }
 
     private static void requireValid(TokenLimits limits) {

@@ -1,16 +1,16 @@
 package io.streamlift.registry.state;
 
 import static io.streamlift.protocol.access.TokenLimits.Change.KEEP;
-import io.streamlift.protocol.access.TokenLimits;
-import io.streamlift.protocol.registry.AdminRequest.LimitToken;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.access.Secret;
 import io.streamlift.protocol.access.TokenInfo;
+import io.streamlift.protocol.access.TokenLimits;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.CreateToken;
+import io.streamlift.protocol.registry.AdminRequest.LimitToken;
 import io.streamlift.protocol.registry.AdminRequest.ListTokens;
 import io.streamlift.protocol.registry.AdminRequest.RestoreToken;
 import io.streamlift.protocol.registry.AdminRequest.RevokeToken;
@@ -87,10 +87,14 @@ class TokensTest {
         assertThat(((Tokens) new Registry(scene.store).query(new ListTokens(0))).tokens())
                 .extracting(TokenInfo::limits)
                 .containsExactly(new TokenLimits(TokenLimits.UNLIMITED, 2_000, 5));
-        assertThat(ask(new ListTokens(0, false)).tokens()).extracting(TokenInfo::limits).containsExactly(TokenLimits.NONE);
-        assertThat(scene.rejection(new LimitToken(id, new TokenLimits.Change(KEEP, KEEP, 0)))).contains("weight");
+        assertThat(ask(new ListTokens(0, false)).tokens())
+                .extracting(TokenInfo::limits)
+                .containsExactly(TokenLimits.NONE);
+        assertThat(scene.rejection(new LimitToken(id, new TokenLimits.Change(KEEP, KEEP, 0))))
+                .contains("weight");
         assertThat(ask(new RevokeToken(id)).tokens().getFirst().limits()).isEqualTo(TokenLimits.NONE);
-        assertThat(scene.rejection(new LimitToken(id, TokenLimits.Change.NOTHING))).contains("revoked");
+        assertThat(scene.rejection(new LimitToken(id, TokenLimits.Change.NOTHING)))
+                .contains("revoked");
     }
 
     private static RestoreToken saved(long id) {

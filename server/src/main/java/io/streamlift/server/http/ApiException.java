@@ -131,7 +131,13 @@ final class ApiException extends RuntimeException {
                 new ApiException(401, "unauthenticated", message, Map.of("www-authenticate", "Bearer"), _ -> {});
             case FORBIDDEN -> forbidden(message);
             case UNSURE, REFUSED -> refused(message);
-            case LIMITED -> new ApiException(429, "rate_limited", message, Map.of("retry-after", Long.toString(denial.retryAfterSeconds())), _ -> {});
+            case LIMITED ->
+                new ApiException(
+                        429,
+                        "rate_limited",
+                        message,
+                        Map.of("retry-after", Long.toString(denial.retryAfterSeconds())),
+                        _ -> {});
         };
     }
 

@@ -1,11 +1,11 @@
 package io.streamlift.server.http;
 
-import io.streamlift.gateway.access.Turns;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.streamlift.gateway.Requester;
 import io.streamlift.gateway.access.Authenticator;
 import io.streamlift.gateway.access.Caller;
+import io.streamlift.gateway.access.Turns;
 import io.streamlift.protocol.budget.Budget;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;

@@ -323,9 +323,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void sendWhole(Arrival arrival, Reply.Whole outcome) {
         boolean mayPass = outcome.status() == HttpResponseStatus.SERVICE_UNAVAILABLE.code()
                 || outcome.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code();
-        Reply.Whole reply = mayPass && EventStream.isAskedFor(arrival.head)
-                ? EventStream.endingAtOnce(outcome)
-                : outcome;
+        Reply.Whole reply =
+                mayPass && EventStream.isAskedFor(arrival.head) ? EventStream.endingAtOnce(outcome) : outcome;
         FullHttpResponse response = new DefaultFullHttpResponse(
                 HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(reply.status()), Unpooled.wrappedBuffer(reply.body()));
         response.headers()

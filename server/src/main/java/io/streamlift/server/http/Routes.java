@@ -1,7 +1,5 @@
 package io.streamlift.server.http;
 
-import io.streamlift.gateway.access.Quota;
-import java.util.concurrent.TimeUnit;
 import static io.streamlift.server.http.Route.delete;
 import static io.streamlift.server.http.Route.get;
 import static io.streamlift.server.http.Route.patch;
@@ -12,6 +10,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.gateway.Gateway;
 import io.streamlift.gateway.access.Caller;
+import io.streamlift.gateway.access.Quota;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.server.metrics.Exposition;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -172,7 +172,8 @@ final class Routes {
                     .thenComposeAsync(
                             turn -> {
                                 try {
-                                    return then.answer(pass.client(), request.from(pass.caller()), pass.caller(), subject);
+                                    return then.answer(
+                                            pass.client(), request.from(pass.caller()), pass.caller(), subject);
                                 } finally {
                                     turn.end();
                                 }

@@ -1,11 +1,11 @@
 package io.streamlift.server.http;
 
-import io.streamlift.gateway.access.Turns;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.gateway.access.Caller;
+import io.streamlift.gateway.access.Turns;
 import io.streamlift.gateway.sharing.TailStart;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.access.Right;

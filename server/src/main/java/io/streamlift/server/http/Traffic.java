@@ -1,9 +1,5 @@
 package io.streamlift.server.http;
 
-import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.LinkedBlockingQueue;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.streamlift.gateway.CutOff;
 import io.streamlift.gateway.sharing.SharedTails;
@@ -14,6 +10,10 @@ import io.streamlift.registry.wire.Descriptors;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -54,7 +54,13 @@ final class Traffic {
     }
 
     private static Executor newLargeJsonThreads() {
-        var threads = new ThreadPoolExecutor(threadCount(), threadCount(), 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), new DefaultThreadFactory("http-large", true));
+        var threads = new ThreadPoolExecutor(
+                threadCount(),
+                threadCount(),
+                1,
+                TimeUnit.MINUTES,
+                new LinkedBlockingQueue<>(),
+                new DefaultThreadFactory("http-large", true));
         threads.allowCoreThreadTimeOut(true);
         return threads;
     }

@@ -1,10 +1,9 @@
 package io.streamlift.server.metrics;
 
-import io.streamlift.gateway.access.Quota;
-import java.util.function.Function;
-import io.prometheus.metrics.model.snapshots.Labels;
 import static java.util.Objects.requireNonNull;
 
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.streamlift.gateway.access.Quota;
 import io.streamlift.node.stats.NodeStats;
 import io.streamlift.node.stats.Timing;
 import io.streamlift.server.loop.ProcessLog;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -67,7 +67,12 @@ public record NodeMetrics(Map<String, Long> values, NodeStats timings, List<Quot
     /** Any token may read the metrics, so they give a token's id and not its name. */
     private void addTokens(Exposition out, String name, Function<Quota.Usage, Number> value) {
         if (!tokens.isEmpty()) {
-            out.counters("streamlift_" + name, helpOf(name), tokens, usage -> Labels.of("token", Long.toString(usage.token())), value);
+            out.counters(
+                    "streamlift_" + name,
+                    helpOf(name),
+                    tokens,
+                    usage -> Labels.of("token", Long.toString(usage.token())),
+                    value);
         }
     }
 

@@ -1,6 +1,5 @@
 package io.streamlift.server.net;
 
-import java.util.ArrayList;
 import io.streamlift.gateway.access.Denial;
 import io.streamlift.gateway.access.Quota;
 import io.streamlift.gateway.access.Turns;
@@ -8,6 +7,7 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.registry.RegistryReply;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

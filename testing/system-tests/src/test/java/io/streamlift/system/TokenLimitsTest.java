@@ -1,30 +1,30 @@
 package io.streamlift.system;
 
-import io.streamlift.client.SubscriptionListener;
-import io.streamlift.client.EventBatch;
-import io.streamlift.client.StreamliftException;
-import java.net.URI;
-import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.AppendResult;
+import io.streamlift.client.EventBatch;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.StreamliftException;
 import io.streamlift.client.Subscription;
+import io.streamlift.client.SubscriptionListener;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Token;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
+import java.net.URI;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -56,7 +56,9 @@ class TokenLimitsTest {
     void theCommandLineSetsShowsAndLiftsLimits() throws Exception {
         Token token = limited("--requests 50 --bytes 2MiB");
 
-        assertThat(cluster.cli("token limit " + token.id() + " --weight 4").succeeded().out())
+        assertThat(cluster.cli("token limit " + token.id() + " --weight 4")
+                        .succeeded()
+                        .out())
                 .contains("50 requests/s, 2097152 bytes/s, weight 4");
         cluster.cli("token limit " + token.id() + " --requests unlimited").succeeded();
 
@@ -98,14 +100,14 @@ class TokenLimitsTest {
             StreamliftClient hurried = client.withDeadline(Duration.ofSeconds(4));
             long beganNanos = System.nanoTime();
 
-            List<AppendResult> results = IntStream.range(0, 500)
-                    .mapToObj(_ -> hurried.append("native", events(1, 1)))
-                    .toList()
-                    .stream()
-                    .map(CompletableFuture::join)
-                    .toList();
+            List<AppendResult> results =
+                    IntStream.range(0, 500).mapToObj(_ -> hurried.append("native", events(1, 1))).toList().stream()
+                            .map(CompletableFuture::join)
+                            .toList();
 
-            long stored = results.stream().filter(AppendResult.Appended.class::isInstance).count();
+            long stored = results.stream()
+                    .filter(AppendResult.Appended.class::isInstance)
+                    .count();
             assertThat(stored).isBetween(25L, (long) (20 * (1 + secondsSince(beganNanos))) + 1);
             assertThat(results).hasOnlyElementsOfTypes(AppendResult.Appended.class, AppendResult.Refused.class);
             assertThat(results.toString()).contains("over its limit of 20 requests a second");
@@ -184,7 +186,9 @@ class TokenLimitsTest {
             var request = secured.request("GET /metrics").uri(URI.create(node.http() + "/metrics"));
             TestCluster.eventually(
                     "the node knows the token",
-                    () -> secured.send(request.setHeader("authorization", "Bearer " + later.text())).statusCode() == 200);
+                    () -> secured.send(request.setHeader("authorization", "Bearer " + later.text()))
+                                    .statusCode()
+                            == 200);
         }
         return Token.parse(text.strip()).orElseThrow();
     }

@@ -1,6 +1,5 @@
 package io.streamlift.system;
 
-import io.streamlift.protocol.access.TokenLimits;
 import static io.streamlift.protocol.access.Right.ADMIN;
 import static io.streamlift.protocol.access.Right.APPEND;
 import static io.streamlift.protocol.access.Right.READ;
@@ -23,6 +22,7 @@ import io.streamlift.local.Probe;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Secret;
 import io.streamlift.protocol.access.Token;
+import io.streamlift.protocol.access.TokenLimits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.AdminRequest;
