@@ -84,6 +84,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [What a client does when a node has too much](client-overload.md), which was replaced
 - [Slow is not dead: windows, suspect links and fitness](overload.md)
 - [Refusing in time, and only then](refusing-in-time.md)
+- [Limits and shares for tokens](token-limits.md)
 - [Reads and reconnecting tails yield to appends](storms.md)
 - [Remembering where moved streams are](route-cache.md)
 - [The process around the core](node-process.md)

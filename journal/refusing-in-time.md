@@ -29,3 +29,19 @@ It now estimates the wait of a new call, from how long the oldest took to get pa
 | **The estimate, with a shorter limit for impatient appends** | Overload shows after 0.7 s and not 1 s at twice the ceiling, and later than before at a mild excess. Calls that are too old for a prompt refusal are served. |
 
 Reads now wait until their deadline. With a scripted node that serves 3,000 reads a second, 10,000 a second for 12 s are all answered, where a part was refused after 10 s.
+
+## Crowds
+
+In runs by others, hot streams with racing writers lost their quorum, and streams with no faulted node then had an append p99 of 11 s.
+All new calls for a node shared one queue and one room in its window. A call that waits for a quorum keeps its room for a second, so under the least window a hot stream lets 32 calls a second through, its own and everybody else's.
+A failover excuses that queue for 5 s. Among retries, each call earned its stream a turn, so a hot stream's newest calls buried any other that had stumbled once.
+
+| option | why not |
+|---|---|
+| A queue for each stream, served in turn | It costs a map lookup for every call on the calm path, and overload would have to be judged for each stream. |
+| Less room for each call that waits | A slow disk looks the same, and needs that room. |
+| **A second queue, to which a crowd moves once the first backs up** | It costs nothing until then. The same rule sets apart one token's calls in a node's own client. |
+
+A stream now has one place among the retries, however many calls it has there.
+
+`CrowdsTest` has a scripted node with the least window, and 20 other calls a second. Beside a stuck hot stream, those were refused or went unanswered. All are now served, the slowest within 1.5 s, since the first stuck calls keep their room for a second.
