@@ -76,6 +76,7 @@ final class Lane {
                 // The feed starts calls of its own on this core.
                 core.setPatient(false);
                 core.setConsent(Consent.ALWAYS);
+                core.setUser(0);
             });
         }
         return result;

@@ -131,7 +131,10 @@ final class SseWorker {
         if (!ended) {
             waitingSinceNanos = unacknowledged.isEmpty() ? System.nanoTime() : waitingSinceNanos;
             unacknowledged.add(acknowledged);
-            response.send(text.message(++sent));
+            byte[] message = text.message(++sent);
+            // A token that is over its limit has its acknowledgements refused, and so is sent no more than a window.
+            asked.caller().quota().sent(message.length);
+            response.send(message);
         }
     }
 
