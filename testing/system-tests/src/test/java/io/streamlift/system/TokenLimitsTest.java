@@ -139,7 +139,10 @@ class TokenLimitsTest {
         NodeJs.run(
                 "kurrent/limited.test.js",
                 Map.of(
-                        "CLUSTER", cluster.cli("cluster status --json").json().toString(),
+                        "CLUSTER",
+                                Cli.run("cluster status --json --dir " + secured.local.dir())
+                                        .json()
+                                        .toString(),
                         "AUTHORITY", secured.certs("ca.pem").toString(),
                         "FEW_REQUESTS", limited("--requests 5").text(),
                         "FEW_BYTES", limited("--bytes 1MiB").text(),
