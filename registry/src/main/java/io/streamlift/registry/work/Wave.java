@@ -8,7 +8,9 @@ import io.streamlift.protocol.registry.WaveStatus.State;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.registry.placement.OntoTable;
 import io.streamlift.registry.placement.Placement;
+import io.streamlift.registry.table.Globals;
 import io.streamlift.registry.placement.SlotTables;
 import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.Meta;
@@ -86,11 +88,12 @@ public final class Wave {
 
     private final Set<String> onto;
     private final NodeTable nodes;
+    private final Globals globals;
 
     /** Queries fill this in, perhaps several at once, and all with the same. */
     private volatile @Nullable OwnSlots ownSlots;
 
-    private record OwnSlots(Placement of, List<NodeList> rows) {}
+    private record OwnSlots(Placement of, List<NodeList> present, List<NodeList> rows) {}
 
     Wave(long id, UUID token, Kind kind, WaveSpec spec, int drained, long startedMillis, Tables tables) {
         this.id = id;
@@ -102,6 +105,7 @@ public final class Wave {
         range = NameRange.of(spec.selection());
         onto = new HashSet<>(spec.onto());
         nodes = tables.nodes;
+        globals = tables.globals;
         moved = tables.globals.replays(OldRule.WAVES_KEEP_NO_ACCOUNT) ? UNCOUNTED : 0;
         pending = new RecordCounts(tables.meta, Meta.key(Meta.Kind.WAVE_TALLY, id));
         overruled = new RecordCounts(tables.meta, Meta.key(Meta.Kind.WAVE_OVERRULED, id));
@@ -174,12 +178,15 @@ public final class Wave {
         return onto.equals(other.onto);
     }
 
-    /** A slot table for the nodes of {@code onto} alone. The ring by itself would give some of them 40% more than their share. */
+    /** A slot table for the nodes of {@code onto} alone. The ring by itself would give some of them 40% more than their share.
+     * A wave that selects by node has one sender, whose streams must be spread over them all. */
     NodeList usualOnto(int slot) {
         Placement all = nodes.placement();
         OwnSlots slots = ownSlots;
-        if (slots == null || !slots.of().equals(all)) {
-            slots = new OwnSlots(all, SlotTables.spread(SlotTables.EMPTY, all.within(this::allows)));
+        if (slots == null || !slots.of().equals(all) || !slots.present().equals(nodes.slots())) {
+            List<NodeList> rows = SlotTables.spread(SlotTables.EMPTY, all.within(this::allows));
+            boolean bySender = globals.hasFourthVersion() && spec.selection().node() == null;
+            slots = new OwnSlots(all, nodes.slots(), bySender ? OntoTable.bySender(rows, nodes.slots(), this::allows) : rows);
             ownSlots = slots;
         }
         return slots.rows().get(slot);

@@ -337,6 +337,42 @@ class WavesTest {
     }
 
     @Test
+    void ontoGivesEachTargetOnlyItsShareOfTheSenders() {
+        Scene large = new Scene(120);
+        List<StreamName> streams = large.createAtHome("s", 12_000);
+        List<NodeList> before = large.quorums(streams);
+        List<String> added = Stream.generate(() -> large.add().name).limit(21).toList();
+        large.startWave(to("s", 3).withOnto(added));
+        large.settle();
+
+        List<NodeList> after = large.quorums(streams);
+        for (int target = 121; target <= 141; target++) {
+            int id = target;
+            int[] senders = IntStream.range(0, streams.size())
+                    .filter(index -> after.get(index).contains(id))
+                    .map(index -> before.get(index).get(0))
+                    .toArray();
+            assertThat(senders.length).isBetween(1_550, 1_900);
+            // Its share is 17 of them.
+            assertThat(IntStream.of(senders).distinct().count()).isLessThanOrEqualTo(35);
+        }
+    }
+
+    @Test
+    void aFewSendersStillUseEveryTarget() {
+        Scene large = new Scene(12);
+        List<StreamName> streams = large.createAtHome("s", 6_000);
+        List<String> rest = IntStream.rangeClosed(2, 12).mapToObj(id -> "n" + id).toList();
+        List<StreamName> leaving = streams.stream()
+                .filter(stream -> large.record(stream).quorum().contains(1))
+                .toList();
+        large.startWave(to("s", 1).withOnto(rest));
+        large.settle();
+
+        assertThat(large.quorums(leaving).stream().distinct()).hasSize(11);
+    }
+
+    @Test
     void ontoIsAsEvenAsItsZonesAllow() {
         scene.createAtHome("s", 10_000);
         List<String> added = Stream.generate(() -> scene.add().name).limit(20).toList();
