@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  * given no more than they finish, and a slow target holds up only the streams that go to it.
  */
 final class OpenMoves {
-    private static final int LEAST_FOR_A_ROUTE = 16;
+    /** A route begins with this share of the loop's least window at the registry. That is 16 moves, and fewer among over 500 loops. */
+    private static final int LEAST_DIVISOR = 4;
+
     private static final int MOST_FOR_A_ROUTE = 1_024;
     private static final int MOST = 2 * MOST_FOR_A_ROUTE;
 
@@ -89,7 +91,7 @@ final class OpenMoves {
         Open earlier = moves.get(stream);
         if (earlier == null) {
             CompletionWindow window =
-                    windows.computeIfAbsent(route, _ -> new CompletionWindow(LEAST_FOR_A_ROUTE, MOST_FOR_A_ROUTE));
+                    windows.computeIfAbsent(route, _ -> new CompletionWindow(Math.ceilDiv(shard.registryClient.window.least(), LEAST_DIVISOR), MOST_FOR_A_ROUTE));
             window.began();
             moves.put(stream, new Open(task, window, shard.nowMillis()));
         } else if (earlier.holdsUpPass) {

@@ -65,7 +65,7 @@ public final class RegistryClient {
     private final Lane<StreamName> freshLookups;
     private final Lane<RecordChange> changes;
     private final Lane<RecordChange> attestations;
-    private final RegistryWindow window = new RegistryWindow();
+    public final RegistryWindow window = new RegistryWindow();
     private long heardMillis;
     private boolean silent;
     private boolean closed;
@@ -126,7 +126,7 @@ public final class RegistryClient {
     }
 
     private void gather(@Nullable RecordChange change, Outcome outcome) {
-        window.stepBegan();
+        window.stepBegan(turn.nowMillis());
         changes.gather(new Entry<>(change, new Outcome() {
             @Override
             public void accept(@Nullable StreamRecord record) {

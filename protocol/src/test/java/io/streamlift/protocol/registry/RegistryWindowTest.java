@@ -2,7 +2,6 @@ package io.streamlift.protocol.registry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -11,29 +10,66 @@ class RegistryWindowTest {
     private final RegistryWindow window = new RegistryWindow();
 
     @ParameterizedTest
-    @CsvSource({"15,false,256", "15,true,1024", "200,true,103", "1000,false,64"})
-    void itNarrowsAsTheRegistrySlows(long roundTripMillis, boolean hurried, int steps) {
-        window.stepBegan();
-        IntStream.range(0, 50).forEach(each -> window.answeredAfter(roundTripMillis));
+    @CsvSource({
+        "15,15,140,false,256,256",
+        "15,15,140,true,1024,1024",
+        "420,420,140,false,256,256",
+        "420,420,140,true,1024,1024",
+        "15,300,140,true,64,110",
+        "15,1000,140,false,64,80",
+        "15,1000,5000,true,6,8"
+    })
+    void itNarrowsForAQueueAndNotForDistance(
+            long heartbeatMillis, long answerMillis, int loops, boolean hurried, int least, int most) {
+        for (int round = 0; round < 50; round++) {
+            window.heartbeatAnswered(heartbeatMillis, loops);
+            answer(fill(hurried, 0), answerMillis);
+        }
 
-        assertThat(1 + fill(hurried, 0)).isEqualTo(steps);
+        assertThat(fill(hurried, 0)).isBetween(least, most);
     }
 
     @Test
     void aRefusedBatchIsFollowedByARestAndASmallerOne() {
-        int refused = fill(false, 0);
+        widen();
+        int refused = fill(true, 0);
 
         window.failedAt(5);
-        IntStream.range(0, refused).forEach(each -> window.stepEnded());
+        end(refused);
 
         assertThat(fill(true, 900)).isZero();
-        assertThat(fill(true, 1_100)).isBetween(1, refused / 2);
+        assertThat(fill(true, 1_100)).isBetween(1, refused * 3 / 5);
+    }
+
+    @Test
+    void aNewWaveBeginsWithTheLoopsShareOfTheCluster() {
+        widen();
+        window.heartbeatAnswered(15, 5_000);
+
+        assertThat(5_000 * fill(true, 60_000)).isBetween(5_000, 32_768);
+    }
+
+    private void widen() {
+        for (int round = 0; round < 20; round++) {
+            answer(fill(true, 0), 15);
+        }
+    }
+
+    private void answer(int steps, long afterMillis) {
+        window.answeredAfter(afterMillis);
+        end(steps);
+    }
+
+    private void end(int steps) {
+        for (int step = 0; step < steps; step++) {
+            window.stepEnded();
+        }
     }
 
     private int fill(boolean hurried, long nowMillis) {
         int steps = 0;
         for (; !window.isFull(hurried, nowMillis); steps++) {
-            window.stepBegan();
+            window.stepBegan(nowMillis);
         }
         return steps;
     }

@@ -66,6 +66,7 @@ final class PretendAgent {
     private volatile int boot;
     private volatile List<Job> jobs = List.of();
     private volatile long viewVersion;
+    private volatile long heartbeatMillis;
     private volatile long registryPosition;
     private volatile long panelVersion;
     private volatile List<WitnessSet.Testimony> testimonies = List.of();
@@ -98,6 +99,11 @@ final class PretendAgent {
 
     String name() {
         return name;
+    }
+
+    /** The round trip of the last one. */
+    long heartbeatMillis() {
+        return heartbeatMillis;
     }
 
     List<Job> jobs() {
@@ -212,6 +218,7 @@ final class PretendAgent {
             Pulse pulse = link.insist(heartbeat(sequence.incrementAndGet(), viewVersion, false), Pulse.class);
             long took = System.nanoTime() - began;
             ledger.heartbeatMicros.recordValue(took / 1_000);
+            heartbeatMillis = TimeUnit.NANOSECONDS.toMillis(took);
             take(pulse);
             PretendLink.pause(HEARTBEAT_NANOS - took);
         }

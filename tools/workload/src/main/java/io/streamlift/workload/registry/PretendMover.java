@@ -62,6 +62,7 @@ final class PretendMover {
     }
 
     private void plan() {
+        window.heartbeatAnswered(agent.heartbeatMillis(), ledger.boots.size());
         while (!waiting.isEmpty() && !window.isFull(false, nowMillis())) {
             WorkItem item = waiting.remove();
             int confirmed = ledger.epochOf(Ledger.indexOf(item.stream()));
@@ -71,7 +72,7 @@ final class PretendMover {
     }
 
     private void add(RecordChange step) {
-        window.stepBegan();
+        window.stepBegan(nowMillis());
         due.add(step);
     }
 
