@@ -148,6 +148,7 @@ final class JobPoller {
     private List<Job> limits = List.of();
     private boolean hadWaves;
     private boolean hadRepairs;
+    private long repairBeganMillis;
 
     JobPoller(Shards shards) {
         this.shards = shards;
@@ -164,11 +165,7 @@ final class JobPoller {
         }
         limit(jobs);
         hurry(jobs);
-        boolean hasRepairs = jobs.stream().anyMatch(job -> job.kind() == Job.Kind.REPAIR);
-        if (hasRepairs != hadRepairs) {
-            hadRepairs = hasRepairs;
-            shards.tell(shard -> shard.context().pacer.setRepairing(hasRepairs));
-        }
+        hurryRepair(jobs);
         if (!jobs.isEmpty()) {
             gatherAvoided(() -> {});
         }
@@ -202,6 +199,19 @@ final class JobPoller {
             WaveOutlook outlook = schedule.outlook(waves, shards.count(), home.nowMillis());
             shards.tell(shard -> shard.context().pacer.expect(outlook));
         }
+    }
+
+    private void hurryRepair(List<Job> jobs) {
+        Job repair = jobs.stream().filter(job -> job.kind() == Job.Kind.REPAIR).findAny().orElse(null);
+        if (repair != null) {
+            repairBeganMillis = hadRepairs ? repairBeganMillis : home.nowMillis();
+            long ageMillis = home.nowMillis() - repairBeganMillis;
+            double streamsLeft = (double) repair.streamsLeft() / shards.count();
+            shards.tell(shard -> shard.context().pacer.repairFloor().expect(streamsLeft, ageMillis));
+        } else if (hadRepairs) {
+            shards.tell(shard -> shard.context().pacer.repairFloor().expectNone());
+        }
+        hadRepairs = repair != null;
     }
 
     /** Each wave has its own cap, also for the moves that it has left under way. Feedback applies to all or none. */

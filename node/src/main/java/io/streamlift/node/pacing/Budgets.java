@@ -18,11 +18,6 @@ import java.util.Map;
 final class Budgets {
     static final double UNPACED = 1L << 40;
 
-    /** Bringing a member up to date gets this much whatever the strain, since the next fault would stop its stream. */
-    private static final double CATCH_UP_FLOOR = 16 << 20;
-    /** Replacing a lost node gets this much: 800 short streams a second, or a busy one of 1.5 GB within a minute. */
-    private static final double REPAIR_FLOOR = 40 << 20;
-
     /** What another node grants this shard. */
     private static final class Target {
         final TokenBucket budget = new TokenBucket();
@@ -33,15 +28,14 @@ final class Budgets {
     }
 
     final RateLimits caps = new RateLimits();
+    final RepairFloor repairFloor = new RepairFloor();
 
     private final TokenBucket own = new TokenBucket();
     private final TokenBucket deadlineFloor = new TokenBucket();
-    private final TokenBucket repairFloor = new TokenBucket();
     private final Map<Integer, Target> targets = new HashMap<>();
     private double ownRate = 2 * RateController.FIRST;
     private double deadlineRate;
     private boolean paced = true;
-    private double repairRate = CATCH_UP_FLOOR;
     private long refilledNanos;
 
     Budgets(long nowNanos) {
@@ -63,10 +57,6 @@ final class Budgets {
         return !paced || deadlineRate > 0;
     }
 
-    void setRepairing(boolean repairing) {
-        repairRate = repairing ? REPAIR_FLOOR : CATCH_UP_FLOOR;
-    }
-
     void granted(int node, double rate, double repairRate, boolean slow) {
         Target target = target(node);
         target.rate = rate;
@@ -80,7 +70,7 @@ final class Budgets {
         own.refill(paced(ownRate), elapsedNanos);
         caps.refill(elapsedNanos);
         deadlineFloor.refill(deadlineRate, elapsedNanos);
-        repairFloor.refill(repairRate, elapsedNanos);
+        repairFloor.refill(elapsedNanos);
         for (Target target : targets.values()) {
             target.budget.refill(paced(target.rate), elapsedNanos);
             target.repairFloor.refill(target.repairRate, elapsedNanos);
@@ -104,7 +94,9 @@ final class Budgets {
     void charge(Demand demand, Cost cost) {
         own.spend(cost.own());
         caps.spend(demand.job(), cost.capped());
-        repairFloor.spend(demand.urgent() ? cost.repair() : 0);
+        if (demand.urgent()) {
+            repairFloor.spend(cost);
+        }
         deadlineFloor.spend(demand.due() ? cost.own() : 0);
         for (int i = 0; i < demand.nodes().size(); i++) {
             Target target = target(demand.nodes().get(i));
@@ -116,7 +108,7 @@ final class Budgets {
     /** How often a second such work could go on, if it had the budgets to itself. */
     double timesPerSecond(Demand demand, Cost cost) {
         double byFeedback = paced(ownRate) / cost.own();
-        double byRepair = demand.urgent() ? repairRate / cost.repair() : 0;
+        double byRepair = demand.urgent() ? repairFloor.rate() / cost.repair() : 0;
         for (int i = 0; i < demand.nodes().size(); i++) {
             Target target = target(demand.nodes().get(i));
             byFeedback = Math.min(byFeedback, paced(target.rate) / cost.eachTarget());

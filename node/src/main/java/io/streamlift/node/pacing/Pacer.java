@@ -208,9 +208,8 @@ public final class Pacer {
         budgets.setPaced(byFeedback);
     }
 
-    /** Takes whether the node has streams whose lost members it must replace. */
-    public void setRepairing(boolean repairing) {
-        budgets.setRepairing(repairing);
+    public RepairFloor repairFloor() {
+        return budgets.repairFloor;
     }
 
     public void expect(WaveOutlook latest) {
