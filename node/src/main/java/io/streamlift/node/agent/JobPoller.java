@@ -202,7 +202,10 @@ final class JobPoller {
     }
 
     private void hurryRepair(List<Job> jobs) {
-        Job repair = jobs.stream().filter(job -> job.kind() == Job.Kind.REPAIR).findAny().orElse(null);
+        Job repair = jobs.stream()
+                .filter(job -> job.kind() == Job.Kind.REPAIR)
+                .findAny()
+                .orElse(null);
         if (repair != null) {
             repairBeganMillis = hadRepairs ? repairBeganMillis : home.nowMillis();
             long ageMillis = home.nowMillis() - repairBeganMillis;

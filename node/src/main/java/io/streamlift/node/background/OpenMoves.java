@@ -90,8 +90,10 @@ final class OpenMoves {
         StreamName stream = task.item().stream();
         Open earlier = moves.get(stream);
         if (earlier == null) {
-            CompletionWindow window =
-                    windows.computeIfAbsent(route, _ -> new CompletionWindow(Math.ceilDiv(shard.registryClient.window.least(), LEAST_DIVISOR), MOST_FOR_A_ROUTE));
+            CompletionWindow window = windows.computeIfAbsent(
+                    route,
+                    _ -> new CompletionWindow(
+                            Math.ceilDiv(shard.registryClient.window.least(), LEAST_DIVISOR), MOST_FOR_A_ROUTE));
             window.began();
             moves.put(stream, new Open(task, window, shard.nowMillis()));
         } else if (earlier.holdsUpPass) {

@@ -38,7 +38,8 @@ public final class RegistryWindow {
 
     /** Takes the round trip of a heartbeat, and about how many loops the cluster has. */
     public void heartbeatAnswered(long afterMillis, int loops) {
-        heartbeatMillis = Math.min((double) afterMillis, heartbeatMillis + RISE * ((double) afterMillis - heartbeatMillis));
+        heartbeatMillis =
+                Math.min((double) afterMillis, heartbeatMillis + RISE * ((double) afterMillis - heartbeatMillis));
         least = Math.max(LEAST_IN_ANY_CLUSTER, Math.min(LEAST_IN_A_SMALL_CLUSTER, LEAST_FOR_THE_CLUSTER / loops));
     }
 

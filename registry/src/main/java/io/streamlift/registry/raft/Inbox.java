@@ -2,6 +2,7 @@ package io.streamlift.registry.raft;
 
 import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.registry.command.Pipeline;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.LogEnd;
 import java.io.IOException;
@@ -27,9 +28,6 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 final class Inbox {
     /** Each leader has two messages under way at most, and each follower one. */
     private static final int QUEUED_MESSAGES = 64;
-
-    /** About a tenth of a second of work. */
-    private static final int MAX_UNAPPLIED = 8;
 
     private static final long HOLD_MILLIS = 30_000;
 
@@ -168,7 +166,7 @@ final class Inbox {
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
             transport.willTell(reply.getTerm(), new LogEnd(last.getTerm(), last.getIndex() + 1));
         }
-        return machine.whenApplied(Math.min(enough, reply.getFollowerCommit() - MAX_UNAPPLIED), HOLD_MILLIS)
+        return machine.whenApplied(Math.min(enough, reply.getFollowerCommit() - Pipeline.MOST_UNAPPLIED), HOLD_MILLIS)
                 .thenApply(_ -> reply);
     }
 

@@ -3,6 +3,7 @@ package io.streamlift.registry.raft;
 import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.registry.command.Command;
+import io.streamlift.registry.command.Pipeline;
 import io.streamlift.registry.table.LeaderEpochs;
 import io.streamlift.registry.wire.LogEnd;
 import java.io.IOException;
@@ -17,7 +18,8 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 
 /** Reading a member's log in order to send it to another. */
 final class Logs {
-    private static final int BATCH_BYTES = 512 << 10;
+    /** One message is under way at a time, so it must hold a whole pipeline of a wave's commands. */
+    private static final int BATCH_BYTES = Pipeline.MOST_DEPTH * (64 << 10);
     /** A tick that counts a wave is small, and still takes milliseconds to apply. */
     private static final int BATCH_ENTRIES = 64;
 

@@ -2,6 +2,7 @@ package io.streamlift.registry.raft;
 
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.registry.command.Command;
+import io.streamlift.registry.command.Pipeline;
 import io.streamlift.registry.table.ReadAhead;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -18,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * does the work itself for a command that was not expected, or that no other thread has begun.
  */
 final class Prefetcher {
-    /** A follower applies all but eight commands before it is sent more. */
-    private static final int MAX_EXPECTED = 12;
-
     /** A smaller command is not worth waking a thread for. */
     private static final int MIN_BYTES = 1024;
 
@@ -40,7 +38,7 @@ final class Prefetcher {
             THREADS,
             10,
             TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(MAX_EXPECTED),
+            new ArrayBlockingQueue<>(Pipeline.MOST_EXPECTED),
             Thread.ofPlatform().name("registry-fetch-", 0).daemon().factory(),
             new ThreadPoolExecutor.DiscardOldestPolicy());
 
@@ -56,7 +54,7 @@ final class Prefetcher {
         }
         FutureTask<Prepared> task = new FutureTask<>(() -> prepare(bytes));
         synchronized (this) {
-            if (expected.size() == MAX_EXPECTED) {
+            if (expected.size() == Pipeline.MOST_EXPECTED) {
                 expected.remove().task().cancel(false);
             }
             expected.add(new Expected(bytes, task));

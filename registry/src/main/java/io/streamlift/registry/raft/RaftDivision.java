@@ -6,6 +6,7 @@ import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.command.Command;
+import io.streamlift.registry.command.Pipeline;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.LogEnd;
 import io.streamlift.registry.wire.MemberState;
@@ -57,9 +58,6 @@ public final class RaftDivision implements AutoCloseable {
 
     /** A follower that has not answered the leader for this long counts as down. */
     private static final long SILENT_MILLIS = 2_000;
-
-    /** Less than the gap at which Ratis lets a member join. */
-    private static final long STRAGGLING_ENTRIES = 128;
 
     private interface Submission {
         CompletableFuture<RaftClientReply> submit() throws IOException;
@@ -257,7 +255,7 @@ public final class RaftDivision implements AutoCloseable {
     boolean hasStraggler() {
         long[] next = division.getInfo().getFollowerNextIndices();
         long end = division.getRaftLog().getNextIndex();
-        return next != null && Arrays.stream(next).anyMatch(index -> end - index > STRAGGLING_ENTRIES);
+        return next != null && Arrays.stream(next).anyMatch(index -> end - index > Pipeline.STRAGGLING);
     }
 
     /** Whether the peer is this leader, or has answered it lately. */

@@ -1,5 +1,6 @@
 package io.streamlift.registry.raft;
 
+import io.streamlift.registry.command.Pipeline;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -43,7 +44,7 @@ final class RaftTuning {
         Log.setAppendEntriesComposeEnabled(properties, false);
         Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(MAX_ENTRY_BYTES));
         Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(SNAPSHOT_CHUNK_BYTES));
-        RaftServerConfigKeys.setStagingCatchupGap(properties, 256);
+        RaftServerConfigKeys.setStagingCatchupGap(properties, 2 * Pipeline.STRAGGLING);
         RaftServerConfigKeys.setStagingTimeout(properties, millis(3000L * slowness));
 
         // Requests are idempotent and Ratis never sees a retry, so its cache would only hold on to replies.

@@ -87,7 +87,8 @@ public final class ReplicatedRegistry implements AutoCloseable {
                 carrier,
                 kept,
                 new RatisStateMachine(state, setup.directory(), setup.snapshotEntries(), kept, onFailure));
-        proposer = new Proposer(requests -> raft.commit(stamp(requests)), raft::hasStraggler, leaderThread);
+        proposer = new Proposer(
+                requests -> raft.commit(stamp(requests)), raft::hasStraggler, leaderThread, System::nanoTime);
         electionTimer = raft.newVigil();
         barrier = new ReadBarrier(raft::catchUp, barrierThread);
         commitBarrier = new ReadBarrier(this::commitTick, barrierThread);

@@ -2,6 +2,7 @@ package io.streamlift.registry.table;
 
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.command.Pipeline;
 import io.streamlift.registry.kv.Batch;
 import io.streamlift.registry.kv.Cursor;
 import io.streamlift.registry.kv.Family;
@@ -28,7 +29,7 @@ public final class RecordTable {
     public static final int SCAN_ROWS = 8192;
 
     /** The rows of so many commands stay in memory, which is how long before its command a {@link ReadAhead} may begin. */
-    static final int RECENT_COMMANDS = 16;
+    static final int RECENT_COMMANDS = Pipeline.READ_AHEAD;
 
     static final Family RECORDS = new Family("records", Family.Tuning.LOOKUPS);
     static final Family BY_NODE = new Family("by-node", Family.Tuning.SCANS);

@@ -10,9 +10,9 @@ import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.placement.OntoTable;
 import io.streamlift.registry.placement.Placement;
-import io.streamlift.registry.table.Globals;
 import io.streamlift.registry.placement.SlotTables;
 import io.streamlift.registry.replay.OldRule;
+import io.streamlift.registry.table.Globals;
 import io.streamlift.registry.table.Meta;
 import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.NodeTable;
@@ -186,7 +186,8 @@ public final class Wave {
         if (slots == null || !slots.of().equals(all) || !slots.present().equals(nodes.slots())) {
             List<NodeList> rows = SlotTables.spread(SlotTables.EMPTY, all.within(this::allows));
             boolean bySender = globals.hasFourthVersion() && spec.selection().node() == null;
-            slots = new OwnSlots(all, nodes.slots(), bySender ? OntoTable.bySender(rows, nodes.slots(), this::allows) : rows);
+            slots = new OwnSlots(
+                    all, nodes.slots(), bySender ? OntoTable.bySender(rows, nodes.slots(), this::allows) : rows);
             ownSlots = slots;
         }
         return slots.rows().get(slot);

@@ -53,7 +53,7 @@ class ProposerTest {
 
         List<CompletableFuture<RegistryReply>> replies = new ArrayList<>();
         try (ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor()) {
-            Proposer proposer = new Proposer(this::commit, () -> false, thread);
+            Proposer proposer = new Proposer(this::commit, () -> false, thread, System::nanoTime);
             // On the proposer's own thread, so that all are queued before the first command is made.
             CompletableFuture.runAsync(
                             () -> {

@@ -362,7 +362,8 @@ class WavesTest {
     void aFewSendersStillUseEveryTarget() {
         Scene large = new Scene(12);
         List<StreamName> streams = large.createAtHome("s", 6_000);
-        List<String> rest = IntStream.rangeClosed(2, 12).mapToObj(id -> "n" + id).toList();
+        List<String> rest =
+                IntStream.rangeClosed(2, 12).mapToObj(id -> "n" + id).toList();
         List<StreamName> leaving = streams.stream()
                 .filter(stream -> large.record(stream).quorum().contains(1))
                 .toList();

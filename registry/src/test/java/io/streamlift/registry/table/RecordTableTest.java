@@ -15,6 +15,8 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordTableTest {
     private static final int STREAMS = 60;
@@ -36,8 +38,9 @@ class RecordTableTest {
         return table;
     }
 
-    @Test
-    void everyWayOfReadingSeesTheLatestRowWhereverItIsKeptAndAfterAnyRestart() {
+    @ParameterizedTest
+    @ValueSource(ints = {10, RecordTable.RECENT_COMMANDS})
+    void everyWayOfReadingSeesTheLatestRowWhereverItIsKeptAndAfterAnyRestart(int commandsPerRestart) {
         RecordTable table = open();
         List<ReadAhead> readsAhead = new ArrayList<>();
         for (int command = 0; command < 6_000; command++) {
@@ -65,7 +68,7 @@ class RecordTableTest {
                 }
             }
             commit(table);
-            table = random.nextInt(10) == 0 ? open() : table;
+            table = random.nextInt(commandsPerRestart) == 0 ? open() : table;
             RecordTable present = table;
             present.readCopies(present.firstsBeside(anyNode(), _ -> true), NameRange.ALL, STREAMS)
                     .forEach(row -> assertThat(row.getValue()).isEqualTo(expected.get(row.getKey())));
