@@ -29,19 +29,17 @@ class ThousandNodesTest {
     /** Placement gives each node about a dozen, whatever the size of the cluster. */
     private static final int MOST_PEERS = 24;
 
+    private static final int NEW_NODES = 20;
+
+    /** A node of the smallest zone gets a sixth of the streams, and so needs 163 senders. */
+    private static final int MOST_SENDERS = 200;
+
     private final SimulatedCluster cluster = SimulatedCluster.of(SEED);
 
     @Test
     void theyGrowEveryStreamWithFewPeersEachAndRepairALostMachine() {
-        for (int i = 0; i < NODES; i++) {
-            cluster.addNode("n" + i, Hardware.ordinary("zone" + i % 3, 1)).start();
-        }
-        runUntil(() -> cluster.nodes().stream().allMatch(SimNode::isServing));
-        cluster.runFor(ofSeconds(2));
-        List<SimStream> streams = IntStream.range(0, STREAMS)
-                .mapToObj(i -> cluster.stream("s/" + i))
-                .toList();
-        appendToAll(streams, "at factor 1");
+        addNodes(0, NODES);
+        List<SimStream> streams = createStreams();
         var traffic = new Traffic(cluster, streams.getFirst(), ofMillis(20));
 
         long wave = cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 3));
@@ -68,6 +66,50 @@ class ThousandNodesTest {
         for (SimStream stream : streams.subList(1, 200)) {
             assertThat(stream.readAll()).containsExactly("at factor 1", "with a machine gone");
         }
+    }
+
+    @Test
+    void aWaveOntoTwentyNewNodesEndsAndGivesEachOnlyItsShareOfTheSenders() {
+        addNodes(0, NODES - NEW_NODES);
+        List<SimStream> streams = createStreams();
+        List<String> owners =
+                streams.stream().map(stream -> stream.quorum().getFirst()).toList();
+        List<String> added = addNodes(NODES - NEW_NODES, NODES);
+        var traffic = new Traffic(cluster, streams.getFirst(), ofMillis(20));
+
+        long wave = cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 3).withOnto(added));
+        runUntil(() -> cluster.wave(wave).hasEnded());
+
+        traffic.finishWithNothingLost();
+        assertThat(traffic.slowest()).isLessThan(ofSeconds(2));
+        assertThat(cluster.wave(wave).upgraded()).isEqualTo(STREAMS);
+        for (String target : added) {
+            assertThat(IntStream.range(0, STREAMS)
+                            .filter(i -> streams.get(i).quorum().contains(target))
+                            .mapToObj(owners::get)
+                            .distinct())
+                    .hasSizeBetween(1, MOST_SENDERS);
+        }
+        for (SimStream stream : streams.subList(1, 50)) {
+            assertThat(stream.readAll()).containsExactly("at factor 1");
+        }
+    }
+
+    private List<String> addNodes(int from, int toExclusive) {
+        for (int i = from; i < toExclusive; i++) {
+            cluster.addNode("n" + i, Hardware.ordinary("zone" + i % 3, 1)).start();
+        }
+        runUntil(() -> cluster.nodes().stream().allMatch(SimNode::isServing));
+        cluster.runFor(ofSeconds(2));
+        return IntStream.range(from, toExclusive).mapToObj(i -> "n" + i).toList();
+    }
+
+    private List<SimStream> createStreams() {
+        List<SimStream> streams = IntStream.range(0, STREAMS)
+                .mapToObj(i -> cluster.stream("s/" + i))
+                .toList();
+        appendToAll(streams, "at factor 1");
+        return streams;
     }
 
     /** The conditions here are too slow to test after every step. */
