@@ -2,6 +2,7 @@ package io.streamlift.registry.work;
 
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus.Kind;
 import io.streamlift.protocol.registry.WaveStatus.State;
@@ -12,6 +13,7 @@ import io.streamlift.registry.placement.OntoTable;
 import io.streamlift.registry.placement.Placement;
 import io.streamlift.registry.placement.SlotTables;
 import io.streamlift.registry.replay.OldRule;
+import io.streamlift.registry.table.FeedTable;
 import io.streamlift.registry.table.Globals;
 import io.streamlift.registry.table.Meta;
 import io.streamlift.registry.table.NameRange;
@@ -89,6 +91,7 @@ public final class Wave {
     private final Set<String> onto;
     private final NodeTable nodes;
     private final Globals globals;
+    private final FeedTable feed;
 
     /** Queries fill this in, perhaps several at once, and all with the same. */
     private volatile @Nullable OwnSlots ownSlots;
@@ -106,6 +109,7 @@ public final class Wave {
         onto = new HashSet<>(spec.onto());
         nodes = tables.nodes;
         globals = tables.globals;
+        feed = tables.feed;
         moved = tables.globals.replays(OldRule.WAVES_KEEP_NO_ACCOUNT) ? UNCOUNTED : 0;
         pending = new RecordCounts(tables.meta, Meta.key(Meta.Kind.WAVE_TALLY, id));
         overruled = new RecordCounts(tables.meta, Meta.key(Meta.Kind.WAVE_OVERRULED, id));
@@ -145,13 +149,20 @@ public final class Wave {
      * and go, and the counters stay right.
      */
     boolean selects(StreamName stream, Row row) {
-        if (row.born() > endRank || !range.contains(stream)) {
+        if (row.born() > endRank || !range.contains(stream) || (feed.owns(stream) && sparesTheFeed())) {
             return false;
         }
         return spec.selection().node() == null
                 || row.wave() == id
                 || row.overruled().contains(id)
                 || (row.changed() <= endRank && listsItsNode(row.record().quorum()));
+    }
+
+    /** One lost disk must not end the feed, so only a wave that names its streams takes them below their factor. */
+    boolean sparesTheFeed() {
+        return kind == Kind.UPGRADE
+                && spec.factor() < FeedSetting.FACTOR
+                && !spec.selection().prefix().startsWith(FeedSetting.PREFIX);
     }
 
     /** Whether the quorum has the node by which the wave selects. */
