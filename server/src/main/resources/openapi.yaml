@@ -475,6 +475,25 @@ paths:
     parameters: [$ref: "#/components/parameters/Wave"]
     get: { operationId: getWave, tags: [waves], summary: How far a wave has come., responses: *wave }
 
+  /v1/waves/{id}/appends:
+    parameters: [$ref: "#/components/parameters/Wave"]
+    get:
+      operationId: getWaveAppends
+      tags: [waves]
+      summary: How much of the traffic of a wave's streams has reached its goal.
+      responses:
+        "200":
+          description: From a sample of the last ten seconds' appends to its streams. A drain, and a wave that has ended, have none.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [sampled]
+                properties:
+                  sampled: { $ref: "#/components/schemas/Count" }
+                  share_at_goal: { type: number, description: From 0 to 1. It is absent if fewer than ten appends were sampled. }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/waves/{id}/pause:
     parameters: [$ref: "#/components/parameters/Wave"]
     post: { operationId: pauseWave, tags: [waves], summary: Begin no more moves. Those begun are finished., responses: *wave }

@@ -6,6 +6,7 @@ import { isActive } from "./pace.js";
 const POLL_MILLIS = 2000;
 const RECENT_SECONDS = 60;
 const DAY_SECONDS = 86_400;
+const MAX_WAVES_SAMPLED = 4;
 
 /**
  * `recent` is the last minute, by the second, and `history` what the chart shows. They outlast a `failure`.
@@ -56,7 +57,16 @@ async function fetchAll() {
   const old = known.history;
   const seconds = known.rangeSeconds || fitting(waves, recent.time);
   const current = old && !old.stale && seconds < 1.1 * old.seconds && recent.time - old.time < 1000 * old.step_seconds;
-  return { cluster, waves, recent, history: current ? old : await activity(seconds), failure: null };
+  const [history] = await Promise.all([current ? old : activity(seconds), addSharesOfAppends(waves)]);
+  return { cluster, waves, recent, history, failure: null };
+}
+
+/** The page does without a figure that the registry is too busy to give. */
+function addSharesOfAppends(waves) {
+  const add = async (wave) => {
+    wave.share_at_goal = (await get(`waves/${wave.id}/appends`).catch(() => ({}))).share_at_goal;
+  };
+  return Promise.all(waves.filter(isActive).slice(0, MAX_WAVES_SAMPLED).map(add));
 }
 
 async function activity(seconds) {

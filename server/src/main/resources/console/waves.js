@@ -21,6 +21,7 @@ export function activeWave(wave, recent) {
       percent(shareDone(wave)),
       `${count(wave.upgraded)} of ${count(wave.selected)}${wave.counted ? "" : ", still counting"}`,
     ],
+    typeof wave.share_at_goal === "number" && [percent(wave.share_at_goal), "of its appends are at the goal"],
     rate !== null && [count(rate), "streams/s"],
     secondsLeft !== null && [duration(secondsLeft), "left"],
     [duration(Math.max(0, recent.time - Date.parse(wave.started)) / 1000), "since it began"],

@@ -156,6 +156,7 @@ test("waves, and the streams that they have yet to move", async () => {
   );
   await call("POST /v1/waves/{id}/cancel", { subject });
   await call("GET /v1/waves/{id}", { subject });
+  await call("GET /v1/waves/{id}/appends", { subject });
   await call("POST /v1/waves", {
     body: {
       prefix: "described/none/",

@@ -5,6 +5,7 @@ import io.streamlift.protocol.access.Secret;
 import io.streamlift.protocol.access.Token;
 import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.ClusterVersions;
@@ -64,6 +65,14 @@ public final class Admin {
     public CompletableFuture<ClusterVersions> versions() {
         return send(new AdminRequest.GetVersions(), RegistryReply.Versions.class)
                 .thenApply(RegistryReply.Versions::versions);
+    }
+
+    /** How many of the last seconds' appends to the wave's streams went to those that have reached its goal. None are sampled before cluster version 4. */
+    public CompletableFuture<RegistryReply.WaveAppends> waveAppends(long id) {
+        return versions()
+                .thenCompose(versions -> versions.cluster() < ClusterVersion.FOURTH
+                        ? wave(id).thenApply(exists -> RegistryReply.WaveAppends.NONE)
+                        : send(new AdminRequest.GetWaveAppends(id), RegistryReply.WaveAppends.class));
     }
 
     /** Append latency and the progress of waves over that time, at most a day, and each node's load. */

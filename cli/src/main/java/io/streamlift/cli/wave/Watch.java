@@ -3,6 +3,7 @@ package io.streamlift.cli.wave;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
+import io.streamlift.client.BlockingClient;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.WaveStatus;
@@ -40,13 +41,16 @@ public final class Watch {
         Deque<Sample> recent = new ArrayDeque<>();
         while (enabled && !wave.hasEnded()) {
             Long moved = movedByWave(session).get(wave.id());
-            WaveView view =
-                    WaveView.of(wave, moved, moved == null ? 0 : rate(recent, new Sample(System.nanoTime(), moved)));
+            WaveView view = WaveView.of(
+                    wave,
+                    moved,
+                    appendsTo(wave, session),
+                    moved == null ? 0 : rate(recent, new Sample(System.nanoTime(), moved)));
             output.progress(view, view.line());
             Thread.sleep(POLL_MILLIS);
             wave = session.wave(new AdminRequest.GetWave(wave.id()));
         }
-        WaveView view = WaveView.of(wave, movedByWave(session).get(wave.id()));
+        WaveView view = WaveView.of(wave, movedByWave(session).get(wave.id()), appendsTo(wave, session));
         output.print(view, view.line());
         return !enabled || (wave.state() == WaveStatus.State.DONE && wave.lost() == 0) ? 0 : 1;
     }
@@ -54,6 +58,16 @@ public final class Watch {
     static Map<Long, Long> movedByWave(Session session) {
         return session.ask(new AdminRequest.CountMoves(), RegistryReply.Moves.class)
                 .byWave();
+    }
+
+    /** A watch goes on without this figure if the registry is too busy to give it. */
+    private static RegistryReply.WaveAppends appendsTo(WaveStatus wave, Session session) {
+        return wave.hasEnded()
+                ? RegistryReply.WaveAppends.NONE
+                : BlockingClient.await(session.client()
+                        .admin()
+                        .waveAppends(wave.id())
+                        .exceptionally(_ -> RegistryReply.WaveAppends.NONE));
     }
 
     private static double rate(Deque<Sample> recent, Sample now) {

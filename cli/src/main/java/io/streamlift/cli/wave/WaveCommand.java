@@ -136,7 +136,7 @@ public final class WaveCommand {
                     .waves();
             Map<Long, Long> moved = Watch.movedByWave(session);
             waves = listed.stream()
-                    .map(wave -> WaveView.of(wave, moved.get(wave.id())))
+                    .map(wave -> WaveView.of(wave, moved.get(wave.id()), RegistryReply.WaveAppends.NONE))
                     .toList();
         }
         output.print(

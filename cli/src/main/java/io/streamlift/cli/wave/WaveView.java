@@ -1,6 +1,7 @@
 package io.streamlift.cli.wave;
 
 import io.streamlift.cli.session.Output;
+import io.streamlift.protocol.registry.RegistryReply.WaveAppends;
 import io.streamlift.protocol.registry.WaveStatus;
 import java.util.List;
 import java.util.Locale;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param moved how many of the {@code upgraded} it moved itself; null, like the rate, if it began under the first release
  * @param streamsPerSecond the average rate of those moves, or the recent one while it is being watched
+ * @param shareOfAppends of the last seconds' appends to its streams, those whose streams have reached the goal; null if there are too few to tell
  */
 record WaveView(
         long id,
@@ -27,14 +29,15 @@ record WaveView(
         double seconds,
         @Nullable Double streamsPerSecond,
         @Nullable Long secondsLeft,
+        @Nullable Double shareOfAppends,
         String obstacle) {
     private static final int BAR_WIDTH = 30;
 
-    static WaveView of(WaveStatus wave, @Nullable Long moved) {
-        return of(wave, moved, moved == null ? 0 : moved / Math.max(0.001, secondsOf(wave)));
+    static WaveView of(WaveStatus wave, @Nullable Long moved, WaveAppends appends) {
+        return of(wave, moved, appends, moved == null ? 0 : moved / Math.max(0.001, secondsOf(wave)));
     }
 
-    static WaveView of(WaveStatus wave, @Nullable Long moved, double streamsPerSecond) {
+    static WaveView of(WaveStatus wave, @Nullable Long moved, WaveAppends appends, double streamsPerSecond) {
         boolean foreseeable = wave.state() == WaveStatus.State.RUNNING && wave.counted() && streamsPerSecond > 0;
         long remaining = wave.selected() - wave.upgraded() - wave.lost();
         return new WaveView(
@@ -52,6 +55,7 @@ record WaveView(
                 secondsOf(wave),
                 moved == null ? null : streamsPerSecond,
                 foreseeable ? (long) Math.ceil(remaining / streamsPerSecond) : null,
+                appends.shareAtGoal(),
                 wave.obstacle());
     }
 
@@ -67,6 +71,7 @@ record WaveView(
                         "-".repeat(BAR_WIDTH - full),
                         upgraded,
                         selected)
+                + (shareOfAppends == null ? "" : ", which take " + (int) (100 * shareOfAppends) + "% of the appends")
                 + (streamsPerSecond == null ? "" : String.format(Locale.ROOT, ", %,.0f/s", streamsPerSecond))
                 + (secondsLeft == null ? "" : ", " + Output.duration(secondsLeft) + " left")
                 + (lost == 0 ? "" : ", " + lost + " lost")

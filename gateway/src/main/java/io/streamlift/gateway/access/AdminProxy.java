@@ -83,6 +83,7 @@ final class AdminProxy {
                                 : reply);
             case AdminRequest.CountMoves _ -> countMoves(caller, request);
             case AdminRequest.GetWave(long id) -> askOfWave(caller, id, request);
+            case AdminRequest.GetWaveAppends(long id) -> askOfWave(caller, id, request);
             case AdminRequest.PauseWave(long id) -> askOfWave(caller, id, request);
             case AdminRequest.ResumeWave(long id) -> askOfWave(caller, id, request);
             case AdminRequest.CancelWave(long id) -> askOfWave(caller, id, request);

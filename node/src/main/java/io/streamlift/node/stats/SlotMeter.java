@@ -15,12 +15,16 @@ public final class SlotMeter {
     /** A slot with less than this is no burden to any node. */
     private static final int MIN_HOT_PER_SECOND = 50;
 
+    /** The same appends by stream. */
+    public final AppendSampler byStream = new AppendSampler();
+
     private final Map<Integer, Integer> samples = new HashMap<>();
     private int untilSample = SAMPLE_EVERY;
     private long windowMillis;
     private Traffic traffic = Traffic.NONE;
 
     public void appended(StreamName stream) {
+        byStream.appended(stream);
         if (--untilSample == 0) {
             untilSample = SAMPLE_EVERY;
             samples.merge(stream.slot(), 1, Integer::sum);

@@ -113,6 +113,9 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Answered {@code Wave} or {@code NotFound}, as are the four requests that control a wave. */
     record GetWave(long id) implements AdminRequest {}
 
+    /** Answered {@code WaveAppends} or {@code NotFound}. Needs the fourth cluster version. */
+    record GetWaveAppends(long id) implements AdminRequest {}
+
     /** Answered {@code Waves}. */
     record ListWaves() implements AdminRequest {}
 
@@ -373,6 +376,7 @@ public sealed interface AdminRequest extends RegistryRequest {
                 || this instanceof GetBackupFacts
                 || this instanceof ListStreamsOn
                 || this instanceof ListAwaitingReset
+                || this instanceof GetWaveAppends
                 || this instanceof ListPending;
     }
 }

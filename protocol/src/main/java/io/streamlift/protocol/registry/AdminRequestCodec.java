@@ -172,6 +172,11 @@ final class AdminRequestCodec {
                 AdminRequest.CountPastMoves.class,
                 in -> new AdminRequest.CountPastMoves(in.fixed32()),
                 (count, out) -> out.fixed32(count.seconds()));
+        codec.add(
+                102,
+                AdminRequest.GetWaveAppends.class,
+                in -> new AdminRequest.GetWaveAppends(in.fixed64()),
+                (get, out) -> out.fixed64(get.id()));
         codec.add(230, AdminRequest.CountMoves.class, in -> new AdminRequest.CountMoves(), (count, out) -> {});
         codec.add(52, PauseWave.class, in -> new PauseWave(in.fixed64()), (pause, out) -> out.fixed64(pause.id()));
         codec.add(53, ResumeWave.class, in -> new ResumeWave(in.fixed64()), (resume, out) -> out.fixed64(resume.id()));

@@ -11,6 +11,7 @@ import io.streamlift.protocol.registry.AdminRequest.ListPending;
 import io.streamlift.protocol.registry.AdminRequest.Rebalance;
 import io.streamlift.protocol.registry.AdminRequest.StartWave;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.SampledAppend;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus.Kind;
@@ -18,6 +19,7 @@ import io.streamlift.protocol.registry.WaveStatus.State;
 import io.streamlift.registry.command.Rejection;
 import io.streamlift.registry.nodes.NodeLifecycle;
 import io.streamlift.registry.replay.OldRule;
+import io.streamlift.registry.table.BesideCommands;
 import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
@@ -28,6 +30,7 @@ import io.streamlift.registry.work.WaveReports;
 import io.streamlift.registry.work.Waves;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
@@ -186,6 +189,13 @@ final class WaveCommands {
         return wave == null
                 ? new RegistryReply.NotFound("there is no wave " + request.wave())
                 : new StreamReports(tables, waves).pending(wave, request.after(), request.limit());
+    }
+
+    RegistryReply appends(long id, List<SampledAppend> latestFirst, BesideCommands beside) {
+        Wave wave = waves.get(id);
+        return wave == null
+                ? new RegistryReply.NotFound("there is no wave " + id)
+                : reports.appends(wave, latestFirst, beside);
     }
 
     RegistryReply explain(Explain request) {

@@ -3,11 +3,14 @@ package io.streamlift.registry.work;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.RegistryReply.Estimate;
+import io.streamlift.protocol.registry.RegistryReply.WaveAppends;
+import io.streamlift.protocol.registry.SampledAppend;
 import io.streamlift.protocol.registry.WaveEstimate;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.replay.OldRule;
+import io.streamlift.registry.table.BesideCommands;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.RecordTable;
@@ -26,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 /** What an operator is told of a wave, real or imagined. Changes nothing. */
 public final class WaveReports {
     private static final int NAMES_SHOWN = 5;
+
+    /** Each of these may cost a random read. They put a share within five points, nineteen times in twenty. */
+    private static final int MAX_APPENDS_JUDGED = 400;
 
     private final Tables tables;
     private final Waves waves;
@@ -65,6 +71,33 @@ public final class WaveReports {
                 wave.startedMillis,
                 wave.endedMillis,
                 String.join("; ", obstacles));
+    }
+
+    /** Judges the latest of the sampled appends that went to the wave's streams. A drain's are not told from others once they have moved. */
+    public WaveAppends appends(Wave wave, List<SampledAppend> latestFirst, BesideCommands beside) {
+        if (!wave.isActive() || wave.kind == WaveStatus.Kind.DRAIN) {
+            return WaveAppends.NONE;
+        }
+        List<SampledAppend> inRange = latestFirst.stream()
+                .filter(append -> wave.range.contains(append.stream()))
+                .limit(MAX_APPENDS_JUDGED)
+                .toList();
+        List<Row> rows = beside.read(() -> inRange.stream()
+                .map(append -> tables.records.stored(append.stream()))
+                .toList());
+        int sampled = 0;
+        long all = 0;
+        long atGoal = 0;
+        for (int i = 0; i < rows.size(); i++) {
+            SampledAppend append = inRange.get(i);
+            Row row = rows.get(i);
+            if (row.record().exists() && wave.selects(append.stream(), row)) {
+                sampled++;
+                all += append.weight();
+                atGoal += wave.isShort(append.stream(), row.record()) ? 0 : append.weight();
+            }
+        }
+        return new WaveAppends(sampled, (int) (1000 * atGoal / Math.max(1, all)));
     }
 
     /** One page of a dry run. */

@@ -27,6 +27,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -48,6 +49,23 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
     }
 
     CompletableFuture<Reply> onWave(String id, LongFunction<AdminRequest> action) {
+        return withWave(id, (admin, wave) -> askForWave(admin, action.apply(wave)));
+    }
+
+    CompletableFuture<Reply> waveAppends(String id) {
+        return withWave(
+                id,
+                (admin, wave) -> admin.waveAppends(wave)
+                        .thenApply(appends -> Reply.json(out -> {
+                            out.writeNumberProperty("sampled", appends.sampled());
+                            Double share = appends.shareAtGoal();
+                            if (share != null) {
+                                out.writeNumberProperty("share_at_goal", share.doubleValue());
+                            }
+                        })));
+    }
+
+    private CompletableFuture<Reply> withWave(String id, BiFunction<Admin, Long, CompletableFuture<Reply>> action) {
         if (!id.matches("[0-9]{1,18}")) {
             throw ApiException.notFound("there is no wave '" + id + "'");
         }
@@ -56,7 +74,7 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         CompletableFuture<?> allowed = caller.isClusterAdmin()
                 ? CompletableFuture.completedFuture(true)
                 : admin.wave(wave).thenAccept(caller::require);
-        return allowed.thenCompose(_ -> askForWave(admin, action.apply(wave)));
+        return allowed.thenCompose(_ -> action.apply(admin, wave));
     }
 
     private CompletableFuture<Reply> askForWave(Admin admin, AdminRequest asked) {

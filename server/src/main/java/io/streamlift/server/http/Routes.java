@@ -66,6 +66,7 @@ final class Routes {
             get("/v1/waves", listing(TABLE, ClusterRoutes::new, ClusterRoutes::listWaves)),
             post("/v1/waves", cluster((routes, _) -> routes.startWave())).withBody(),
             get("/v1/waves/{id}", wave(AdminRequest.GetWave::new)),
+            get("/v1/waves/{id}/appends", cluster(ClusterRoutes::waveAppends)),
             post("/v1/waves/{id}/pause", wave(AdminRequest.PauseWave::new)),
             post("/v1/waves/{id}/resume", wave(AdminRequest.ResumeWave::new)),
             post("/v1/waves/{id}/cancel", wave(AdminRequest.CancelWave::new)),

@@ -11,6 +11,7 @@ public final class Window {
     private final long start;
     private final IntPredicate insideWave;
     private final Tally tally = Tally.none();
+    private final Reservoir appendsInsideWave = new Reservoir();
     private final int[] hotStreams;
     private final Operations[] hot;
     private volatile long end = Long.MAX_VALUE;
@@ -44,6 +45,10 @@ public final class Window {
         return tally;
     }
 
+    public Reservoir appendsInsideWave() {
+        return appendsInsideWave;
+    }
+
     void record(Sample sample, int stream, long scheduledAt, long finishedAt, long latency) {
         if (latency != Latencies.FAILED && covers(finishedAt)) {
             tally.answered().count(sample);
@@ -56,7 +61,11 @@ public final class Window {
         if (sample == Sample.APPEND && latency == Latencies.FAILED) {
             tally.refusals().record(Math.max(0, finishedAt - scheduledAt));
         }
-        (insideWave.test(stream) ? tally.insideWave() : tally.outsideWave()).record(sample, latency);
+        boolean inside = insideWave.test(stream);
+        if (inside && sample == Sample.APPEND && latency != Latencies.FAILED) {
+            appendsInsideWave.add(stream);
+        }
+        (inside ? tally.insideWave() : tally.outsideWave()).record(sample, latency);
         int index = Arrays.binarySearch(hotStreams, stream);
         if (index >= 0) {
             hot[index].record(sample, latency);

@@ -78,7 +78,12 @@ final class Waves {
             List<Part> parts = Stream.of(new Part(from, cut, true), new Part(cut, end.get(), false))
                     .filter(part -> part.from < part.toExclusive)
                     .toList();
-            WaveRun run = new WaveRun("wave " + number, wave.factor(), end.get() - from, window);
+            WaveRun run = new WaveRun(
+                    "wave " + number,
+                    wave.factor(),
+                    end.get() - from,
+                    window,
+                    new TrafficAtFactor(stage, desk, window.appendsInsideWave(), wave.factor()));
             runs.add(run);
             desk.display()
                     .say("Taking " + Words.count(run.streams()) + " streams to factor " + wave.factor()

@@ -12,6 +12,7 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -137,7 +138,16 @@ public final class JsonReport {
                 .put("finished", wave.finished())
                 .put("lost_streams", wave.lost())
                 .put("streams_per_second", number(wave.streamsPerSecond()));
+        out.put("share_of_appends_at_factor_after_a_fifth", share(wave.shareOfAppendsAtFactor(0.2)));
+        ArrayNode tenths = out.putArray("share_of_appends_at_factor_by_tenth");
+        for (int tenth = 1; tenth <= 10; tenth++) {
+            tenths.add(share(wave.shareOfAppendsAtFactor(tenth / 10.0)));
+        }
         span(out, wave.span());
+    }
+
+    private static @Nullable BigDecimal share(double value) {
+        return Double.isNaN(value) ? null : number(value);
     }
 
     private void span(ObjectNode out, Span span) {

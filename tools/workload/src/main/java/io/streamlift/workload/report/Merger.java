@@ -56,7 +56,8 @@ public final class Merger {
                                 wave.streams(),
                                 wave.lost(),
                                 wave.finished(),
-                                wave.progress()))
+                                wave.progress(),
+                                wave.appends()))
                         .toList(),
                 all.timeline(),
                 all.happenings(),
@@ -117,7 +118,14 @@ public final class Merger {
     }
 
     private static Wave add(Wave a, Wave b) {
-        return new Wave(add(a.span(), b.span()), a.factor(), a.streams(), a.lost(), a.finished(), a.progress());
+        return new Wave(
+                add(a.span(), b.span()),
+                a.factor(),
+                a.streams(),
+                a.lost(),
+                a.finished(),
+                a.progress(),
+                Stream.concat(a.appends().stream(), b.appends().stream()).toList());
     }
 
     private static Verdict add(Verdict a, Verdict b) {

@@ -103,13 +103,37 @@ public record Recording(
     }
 
     /** A wave. Those of its streams that are {@code lost} could not be upgraded: a fault destroyed their only copy. */
-    public record Wave(Span span, int factor, long streams, long lost, boolean finished, List<Step> progress) {
+    public record Wave(
+            Span span,
+            int factor,
+            long streams,
+            long lost,
+            boolean finished,
+            List<Step> progress,
+            List<Appends> appends) {
+        /** The share of the appends to its streams that were at its factor, in the twentieth of its time up to that part of it. NaN if there were none. */
+        public double shareOfAppendsAtFactor(double part) {
+            double until = span.start() + part * span.seconds();
+            double from = until - Math.max(1, span.seconds() / 20);
+            Appends sum = appends.stream()
+                    .filter(each -> each.second() + 0.5 > from && each.second() + 0.5 <= until)
+                    .reduce(new Appends(0, 0, 0), Appends::plus);
+            return sum.atFactor() / sum.all();
+        }
+
         public double streamsPerSecond() {
             return progress.isEmpty() ? 0 : progress.getLast().upgraded() / span.seconds();
         }
     }
 
     public record Step(double at, long upgraded) {}
+
+    /** One runner's appends to a wave's streams in one second, as estimated from a sample. */
+    public record Appends(long second, double all, double atFactor) {
+        public Appends plus(Appends other) {
+            return new Appends(second, all + other.all, atFactor + other.atFactor);
+        }
+    }
 
     /** An action or a fault, as it was carried out. */
     public record Happening(

@@ -57,12 +57,19 @@ public final class Summary {
         return lines;
     }
 
+    private static String earlyShare(Recording.Wave wave) {
+        double share = wave.shareOfAppendsAtFactor(0.2);
+        return Double.isNaN(share)
+                ? ""
+                : " After a fifth of that time, " + (int) (100 * share) + "% of their appends were at that factor.";
+    }
+
     static List<String> waves(Recording recording) {
         return recording.waves().stream()
                 .map(wave -> wave.span().name() + ": " + Words.count(wave.streams()) + " streams to factor "
                         + wave.factor() + (wave.finished() ? " in " : ", UNFINISHED after ")
                         + Words.seconds(wave.span().seconds()) + ", " + Words.count(wave.streamsPerSecond())
-                        + " a second, " + Words.bytes(wave.span().bytesCopied()) + " copied.")
+                        + " a second, " + Words.bytes(wave.span().bytesCopied()) + " copied." + earlyShare(wave))
                 .toList();
     }
 

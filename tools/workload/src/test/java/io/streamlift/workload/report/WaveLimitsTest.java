@@ -119,7 +119,7 @@ class WaveLimitsTest {
                                 List.of(0),
                                 new Recording.Preload(0, 0, 0)),
                         phases,
-                        List.of(new Recording.Wave(wave, 3, 10, 0, true, List.of())),
+                        List.of(new Recording.Wave(wave, 3, 10, 0, true, List.of(), List.of())),
                         recorder.timeline(),
                         List.of(),
                         new Recording.Tails(0, 0),
