@@ -31,8 +31,9 @@ final class JobPoller {
 
     private static final long BUSY_MILLIS = 5_000;
 
-    private final class Puller {
+    private final class Puller implements ActiveFirst.Wave {
         final Job job;
+        final ActiveFirst active = new ActiveFirst(shards, this);
 
         @Nullable
         StreamName after;
@@ -45,6 +46,15 @@ final class JobPoller {
 
         Puller(Job job) {
             this.job = job;
+        }
+
+        void start() {
+            pullBusy(job.kind() == Job.Kind.WAVE ? () -> active.start(this::pull) : this::pull);
+        }
+
+        @Override
+        public boolean isListed() {
+            return listed;
         }
 
         /**
@@ -66,7 +76,7 @@ final class JobPoller {
                     () -> findAmong(busy.stream().sorted().limit(PAGE).toList(), items -> {
                         // A repair's short streams would delay the last steps of these. They wait for seconds at most.
                         boolean othersWait = job.kind() == Job.Kind.REPAIR;
-                        share(items, true, () -> {
+                        share(items == null ? List.of() : items, true, () -> {
                             again.run();
                             if (othersWait) {
                                 taken.run();
@@ -78,15 +88,15 @@ final class JobPoller {
                     }));
         }
 
-        void findAmong(List<StreamName> streams, Consumer<List<WorkItem>> found) {
+        @Override
+        public void findAmong(List<StreamName> streams, Consumer<@Nullable List<WorkItem>> found) {
             if (streams.isEmpty()) {
                 found.accept(List.of());
                 return;
             }
             home.host.ask(
                     new NodeRequest.FindWork(home.self(), job.id(), null, PAGE, avoided, streams, firstPass),
-                    reply -> found.accept(
-                            listed && reply instanceof RegistryReply.Work work ? work.items() : List.of()));
+                    reply -> found.accept(listed && reply instanceof RegistryReply.Work work ? work.items() : null));
         }
 
         void pull() {
@@ -110,7 +120,7 @@ final class JobPoller {
             atEnd = after == null;
             firstPass &= !atEnd;
             pagesOut++;
-            share(work.items(), false, () -> {
+            share(work.items().stream().filter(item -> !active.hasGiven(item)).toList(), false, () -> {
                 pagesOut--;
                 pull();
             });
@@ -120,7 +130,8 @@ final class JobPoller {
             });
         }
 
-        void share(List<WorkItem> items, boolean ahead, Runnable finished) {
+        @Override
+        public void share(List<WorkItem> items, boolean ahead, Runnable finished) {
             shards.share(
                     items,
                     WorkItem::stream,
@@ -176,7 +187,7 @@ final class JobPoller {
             if (!pullers.containsKey(job.id())) {
                 Puller puller = new Puller(job);
                 pullers.put(job.id(), puller);
-                puller.pullBusy(puller::pull);
+                puller.start();
             }
         }
     }

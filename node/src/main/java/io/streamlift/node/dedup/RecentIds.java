@@ -178,6 +178,17 @@ public final class RecentIds implements RowRole {
                 };
     }
 
+    /** About how many events the stream has lately been given. It is 0 if the ids of all of them expire before that time. */
+    public long countIfAnyLasts(long untilMillis) {
+        long count = 0;
+        boolean anyLasts = false;
+        for (IdGeneration generation = current; generation != null; generation = generation.previous) {
+            count += generation.count;
+            anyLasts |= generation.expiryMillis >= untilMillis;
+        }
+        return anyLasts ? count : 0;
+    }
+
     public long sizeBytes() {
         return previousBytes + (current == null ? 0 : current.sizeBytes()) + (bulk == null ? 0 : bulk.sizeBytes());
     }

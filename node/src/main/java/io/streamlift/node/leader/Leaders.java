@@ -10,8 +10,10 @@ import io.streamlift.node.replication.ShardNode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Decides, on demand, who leads each of a shard's streams, and gives time to those leaders that need it. */
@@ -204,6 +206,11 @@ public final class Leaders {
                 && replica.record().quorum().contains(asker)) {
             leader.planner = asker;
         }
+    }
+
+    /** See {@link ActiveStreams}. */
+    public void surveyActive(Consumer<List<List<StreamName>>> byHeat) {
+        new ActiveStreams(shard, byHeat).step();
     }
 
     public void tick() {

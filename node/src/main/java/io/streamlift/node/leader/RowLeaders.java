@@ -144,7 +144,7 @@ public final class RowLeaders {
         }
     }
 
-    private static @Nullable RecentIds idsOf(@Nullable RowRole role) {
+    static @Nullable RecentIds idsOf(@Nullable RowRole role) {
         return role instanceof RowTails tails ? tails.ids : (RecentIds) role;
     }
 }

@@ -47,6 +47,15 @@ public final class Rows {
         return table.find(stream);
     }
 
+    /** The first row with that number or a higher one, or {@link RowTable#NONE}. */
+    public int next(int from) {
+        return table.next(from);
+    }
+
+    public StreamName stream(int row) {
+        return table.stream(row);
+    }
+
     public Group group(int row) {
         return table.group(row);
     }

@@ -87,11 +87,14 @@ public final class WorkFinder {
         if (request.only().isEmpty()) {
             return new Work(items, fill(range, items, limit, visitor));
         }
-        for (StreamName stream :
-                request.only().subList(0, Math.min(MAX_READS, request.only().size()))) {
-            Row row = tables.records.stored(stream);
-            if (row.record().exists()) {
-                visitor.visit(stream, row);
+        List<Map.Entry<StreamName, Row>> rows = beside.read(() -> request.only().stream()
+                .filter(range::contains)
+                .limit(MAX_READS)
+                .map(stream -> Map.entry(stream, tables.records.stored(stream)))
+                .toList());
+        for (Map.Entry<StreamName, Row> row : rows) {
+            if (row.getValue().record().exists()) {
+                visitor.visit(row.getKey(), row.getValue());
             }
         }
         return new Work(items, null);

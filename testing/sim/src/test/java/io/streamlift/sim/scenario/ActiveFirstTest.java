@@ -1,0 +1,106 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A wave takes the streams that people are using first, and says how much of their traffic it has taken. */
+class ActiveFirstTest {
+    private static final int IDLE = 1_500;
+
+    private final SimulatedCluster cluster = SimulatedCluster.of(59, "a", "b", "c");
+    private final List<SimStream> idle = written("chat/a", IDLE);
+
+    ActiveFirstTest() {
+        cluster.runFor(ofSeconds(130));
+    }
+
+    @Test
+    void activeStreamsGoBeforeIdleOnesWhateverTheirNamesAndTheBusiestGoFirst() {
+        List<SimStream> quiet = written("chat/y", 600);
+        List<SimStream> busy = written("chat/z", 6);
+        List<Traffic> writers = busy.stream()
+                .map(stream -> new Traffic(cluster, stream, ofMillis(50)))
+                .toList();
+        cluster.runFor(ofSeconds(2));
+
+        long wave = startSlowWave();
+        cluster.runUntil(() -> countBegun(busy) == busy.size());
+        assertThat(countBegun(quiet)).isLessThan(quiet.size() / 2);
+        cluster.runUntil(() -> countMoved(quiet) == quiet.size());
+        assertThat(countMoved(idle)).isLessThan(IDLE / 10);
+
+        cluster.registry().administer(new AdminRequest.SetWaveCap(wave, 0));
+        cluster.runUntil(() -> cluster.wave(wave).hasEnded());
+        writers.forEach(Traffic::finishWithNothingLost);
+    }
+
+    @Test
+    void aStreamThatWakesUpInTheWaveGoesAhead() {
+        startSlowWave();
+        cluster.runFor(ofSeconds(2));
+        SimStream last = idle.getLast();
+        last.appendAndAwaitAck("awake");
+
+        cluster.runUntil(() -> last.record().factor() == 3);
+        assertThat(countMoved(idle)).isLessThan(IDLE / 2);
+    }
+
+    @Test
+    void theShareCountsOnlyTheWavesAppendsAndWeighsStreamsByThem() {
+        SimStream moved = written("chat/y", 1).getFirst();
+        SimStream waiting = written("chat/z", 1).getFirst();
+        moved.moveTo("a", "b", "c");
+        cluster.runUntil(() -> moved.isSettledOn("a", "b", "c"));
+        long wave = startSlowWave();
+        cluster.registry().administer(new AdminRequest.PauseWave(wave));
+        var _ = new Traffic(cluster, moved, ofMillis(10));
+        var _ = new Traffic(cluster, waiting, ofMillis(30));
+        var _ = new Traffic(cluster, cluster.stream("other"), ofMillis(10));
+
+        cluster.runFor(ofSeconds(15));
+        assertThat(shareAtGoal(wave)).isBetween(0.65, 0.85);
+
+        cluster.registry().administer(new AdminRequest.ResumeWave(wave));
+        cluster.runUntil(() -> waiting.record().factor() == 3);
+        assertThat(shareAtGoal(wave)).isEqualTo(1.0);
+    }
+
+    private Double shareAtGoal(long wave) {
+        return ((RegistryReply.WaveAppends) cluster.registry().administer(new AdminRequest.GetWaveAppends(wave)))
+                .shareAtGoal();
+    }
+
+    private long startSlowWave() {
+        return cluster.startWave(WaveSpec.of(Selection.ofPrefix("chat/"), 3).withCap(40_000));
+    }
+
+    private List<SimStream> written(String prefix, int count) {
+        List<SimStream> streams = IntStream.range(0, count)
+                .mapToObj(number -> cluster.stream(prefix + (10_000 + number)))
+                .toList();
+        streams.stream()
+                .map(stream -> stream.append("x".repeat(1_000)))
+                .toList()
+                .forEach(cluster::await);
+        return streams;
+    }
+
+    private static long countMoved(List<SimStream> streams) {
+        return streams.stream().filter(stream -> stream.record().factor() == 3).count();
+    }
+
+    private static long countBegun(List<SimStream> streams) {
+        return streams.stream().filter(stream -> stream.record().epoch() > 1).count();
+    }
+}
