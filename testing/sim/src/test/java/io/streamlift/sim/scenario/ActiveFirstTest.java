@@ -12,6 +12,7 @@ import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** A wave takes the streams that people are using first, and says how much of their traffic it has taken. */
@@ -76,7 +77,7 @@ class ActiveFirstTest {
         assertThat(shareAtGoal(wave)).isEqualTo(1.0);
     }
 
-    private Double shareAtGoal(long wave) {
+    private @Nullable Double shareAtGoal(long wave) {
         return ((RegistryReply.WaveAppends) cluster.registry().administer(new AdminRequest.GetWaveAppends(wave)))
                 .shareAtGoal();
     }
