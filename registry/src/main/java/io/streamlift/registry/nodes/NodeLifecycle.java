@@ -130,15 +130,21 @@ public final class NodeLifecycle {
 
     public void retire(int id) {
         markRetired(id);
-        setSlots(SlotTables.without(nodes.slots(), id, lasting()));
+        setSlots(slotsWithout(id));
     }
 
     public void setDraining(int id, boolean draining) {
         nodes.setDraining(id, draining);
         setSlots(
                 draining
-                        ? SlotTables.without(nodes.slots(), id, lasting())
+                        ? slotsWithout(id)
                         : SlotTables.fill(nodes.slots(), lasting()));
+    }
+
+    private List<NodeList> slotsWithout(int id) {
+        return nodes.hasFourthVersion()
+                ? SlotTables.handOver(nodes.slots(), id, nodes.get(id).info.zone(), lasting())
+                : SlotTables.without(nodes.slots(), id, lasting());
     }
 
     public void spreadSlots() {

@@ -33,6 +33,14 @@ public final class Placement {
         return ring.accepts(node);
     }
 
+    boolean isTight(int node) {
+        return ring.isTight(node);
+    }
+
+    boolean isInZone(int node, String zone) {
+        return ring.isInZone(node, zone);
+    }
+
     /** The nodes that accept replicas, in ring order. */
     public NodeList accepting() {
         return NodeList.of(accepting);

@@ -72,7 +72,21 @@ public final class SlotTables {
                         .toArray()));
     }
 
-    /** Takes a node out. Each of its slots goes to its first replica, which often has the streams already. */
+    /**
+     * Takes a node of that zone out, and gives its slots to their {@link Heirs}. A row's last places are filled afresh, since in a small cluster
+     * they have whichever nodes joined first.
+     */
+    public static List<NodeList> handOver(List<NodeList> old, int node, String zone, Placement placement) {
+        Heirs heirs = new Heirs(old, zone, placement);
+        return rewrite(old, row -> row.contains(node), (row, slot) -> {
+            NodeList usual = NodeList.of(row.stream().limit(Home.USUAL_FACTOR).filter(id -> id != node).toArray());
+            int home = row.get(0) == node ? heirs.next(usual) : row.get(0);
+            NodeList begun = home == NodeList.NOBODY ? NodeList.EMPTY : NodeList.of(home);
+            return placement.extend(begun, Limits.MAX_FACTOR, begun.union(usual), slot);
+        });
+    }
+
+    /** Takes a node out as before the fourth cluster version: each of its slots goes to its first replica. */
     public static List<NodeList> without(List<NodeList> old, int node, Placement placement) {
         return rewrite(old, row -> row.contains(node), (row, slot) -> {
             NodeList rest = row.filter(id -> id != node);

@@ -105,8 +105,10 @@ final class Targets {
         if (target.isEmpty()) {
             return target;
         }
+        // Clients look for the stream at its slot's home, which may be a node that has just inherited it.
+        int home = nodes.slot(stream.slot()).first(_ -> true);
         NodeList settled = target.filter(
-                id -> quorum.first(member -> nodes.get(member).seat == nodes.get(id).seat) != NodeList.NOBODY);
+                id -> id == home || quorum.first(member -> nodes.get(member).seat == nodes.get(id).seat) != NodeList.NOBODY);
         return poolFor(quorum)
                 .extendWidely(settled, quorum.size(), nodes.slot(stream.slot()), stream.slot(), stream.hashCode());
     }
