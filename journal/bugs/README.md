@@ -511,3 +511,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Tails resumed seconds after their streams did](tails-resume-late-after-an-outage.md)
 - [Unread gRPC calls filled the heap](unread-calls-fill-the-heap.md)
 - [Four wrong assumptions about the JDK and Linux](salvage-export-and-the-file-system.md)
+- [Replaced nodes piled their streams on one new node](replaced-nodes-pile-on-one.md)

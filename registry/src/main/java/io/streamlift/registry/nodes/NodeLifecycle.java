@@ -135,10 +135,7 @@ public final class NodeLifecycle {
 
     public void setDraining(int id, boolean draining) {
         nodes.setDraining(id, draining);
-        setSlots(
-                draining
-                        ? slotsWithout(id)
-                        : SlotTables.fill(nodes.slots(), lasting()));
+        setSlots(draining ? slotsWithout(id) : SlotTables.fill(nodes.slots(), lasting()));
     }
 
     private List<NodeList> slotsWithout(int id) {

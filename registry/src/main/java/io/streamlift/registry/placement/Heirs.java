@@ -17,9 +17,13 @@ final class Heirs {
         this.placement = placement;
         NodeList accepting = placement.accepting();
         homes = new int[accepting.stream().max().orElse(0) + 1];
-        table.stream().mapToInt(row -> row.first(_ -> true)).filter(this::mayInherit).forEach(home -> homes[home]++);
+        table.stream()
+                .mapToInt(row -> row.first(_ -> true))
+                .filter(this::mayInherit)
+                .forEach(home -> homes[home]++);
         // A node counts as new until it has three quarters of an even share.
-        NodeList all = accepting.filter(id -> mayInherit(id) && 4L * homes[id] * accepting.size() < 3L * StreamName.SLOTS);
+        NodeList all =
+                accepting.filter(id -> mayInherit(id) && 4L * homes[id] * accepting.size() < 3L * StreamName.SLOTS);
         // One of the same zone also takes the copies that leave, so clients find the streams at their home.
         NodeList ofZone = all.filter(id -> placement.isInZone(id, zone));
         newcomers = ofZone.isEmpty() ? all : ofZone;

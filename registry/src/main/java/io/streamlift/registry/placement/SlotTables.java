@@ -79,7 +79,10 @@ public final class SlotTables {
     public static List<NodeList> handOver(List<NodeList> old, int node, String zone, Placement placement) {
         Heirs heirs = new Heirs(old, zone, placement);
         return rewrite(old, row -> row.contains(node), (row, slot) -> {
-            NodeList usual = NodeList.of(row.stream().limit(Home.USUAL_FACTOR).filter(id -> id != node).toArray());
+            NodeList usual = NodeList.of(row.stream()
+                    .limit(Home.USUAL_FACTOR)
+                    .filter(id -> id != node)
+                    .toArray());
             int home = row.get(0) == node ? heirs.next(usual) : row.get(0);
             NodeList begun = home == NodeList.NOBODY ? NodeList.EMPTY : NodeList.of(home);
             return placement.extend(begun, Limits.MAX_FACTOR, begun.union(usual), slot);

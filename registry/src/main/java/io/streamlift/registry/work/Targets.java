@@ -107,8 +107,8 @@ final class Targets {
         }
         // Clients look for the stream at its slot's home, which may be a node that has just inherited it.
         int home = nodes.slot(stream.slot()).first(_ -> true);
-        NodeList settled = target.filter(
-                id -> id == home || quorum.first(member -> nodes.get(member).seat == nodes.get(id).seat) != NodeList.NOBODY);
+        NodeList settled = target.filter(id ->
+                id == home || quorum.first(member -> nodes.get(member).seat == nodes.get(id).seat) != NodeList.NOBODY);
         return poolFor(quorum)
                 .extendWidely(settled, quorum.size(), nodes.slot(stream.slot()), stream.slot(), stream.hashCode());
     }

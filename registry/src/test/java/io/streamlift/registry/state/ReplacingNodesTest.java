@@ -37,10 +37,17 @@ class ReplacingNodesTest {
         }
 
         requireEven("homes", added, rows().map(row -> row.get(0)));
-        requireEven("places for new streams", added, rows().flatMap(row -> row.stream().limit(3).boxed()));
+        requireEven(
+                "places for new streams",
+                added,
+                rows().flatMap(row -> row.stream().limit(3).boxed()));
         requireEven("streams at factor 1", added, scene.quorums(alone).stream().map(quorum -> quorum.get(0)));
         requireEven("leads", added, scene.quorums(replicated).stream().map(quorum -> quorum.get(0)));
-        requireEven("replicas", added, scene.quorums(replicated).stream().flatMap(quorum -> quorum.stream().boxed()));
+        requireEven(
+                "replicas",
+                added,
+                scene.quorums(replicated).stream()
+                        .flatMap(quorum -> quorum.stream().boxed()));
     }
 
     @Test
@@ -53,7 +60,9 @@ class ReplacingNodesTest {
         scene.settle();
 
         ClusterView view = scene.view();
-        List<StreamName> inherited = streams.stream().filter(stream -> view.slotOf(stream).get(0) == 10).toList();
+        List<StreamName> inherited = streams.stream()
+                .filter(stream -> view.slotOf(stream).get(0) == 10)
+                .toList();
         assertThat(inherited).hasSizeBetween(60, 140);
         assertThat(scene.quorums(inherited)).allMatch(quorum -> quorum.get(0) == 10);
     }
@@ -68,7 +77,8 @@ class ReplacingNodesTest {
         List<NodeList> after = rows().toList();
         for (int slot = 0; slot < StreamName.SLOTS; slot++) {
             NodeList row = before.get(slot);
-            assertThat(after.get(slot).get(0)).isIn(row.get(0) == 7 ? List.of(row.get(1), row.get(2)) : List.of(row.get(0)));
+            assertThat(after.get(slot).get(0))
+                    .isIn(row.get(0) == 7 ? List.of(row.get(1), row.get(2)) : List.of(row.get(0)));
         }
     }
 
@@ -86,7 +96,8 @@ class ReplacingNodesTest {
     }
 
     private void add(int count, int zones) {
-        IntStream.range(0, count).forEach(_ -> scene.add("n" + (scene.nodes.size() + 1), "z" + scene.nodes.size() % zones));
+        IntStream.range(0, count)
+                .forEach(_ -> scene.add("n" + (scene.nodes.size() + 1), "z" + scene.nodes.size() % zones));
     }
 
     private Stream<NodeList> rows() {
