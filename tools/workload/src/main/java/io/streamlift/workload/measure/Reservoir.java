@@ -6,7 +6,7 @@ import java.util.SplittableRandom;
 
 /** A uniform sample of the streams of the appends since it was last taken. Any thread may use it. */
 public final class Reservoir {
-    /** A wave is polled twenty times a second, so this costs the cluster at most a hundred lookups a second. */
+    /** A wave is polled twenty times a second, so this costs the cluster a hundred lookups a second at most. */
     private static final int SIZE = 5;
 
     /** {@code streams} were drawn from so many {@code appends}. */

@@ -11,7 +11,8 @@ public final class Window {
     private final long start;
     private final IntPredicate insideWave;
     private final Tally tally = Tally.none();
-    private final Reservoir appendsInsideWave = new Reservoir();
+    private final Reservoir hotAppends = new Reservoir();
+    private final Reservoir otherAppends = new Reservoir();
     private final int[] hotStreams;
     private final Operations[] hot;
     private volatile long end = Long.MAX_VALUE;
@@ -45,8 +46,9 @@ public final class Window {
         return tally;
     }
 
-    public Reservoir appendsInsideWave() {
-        return appendsInsideWave;
+    /** Of the hot streams, or of the others. */
+    public Reservoir appendsInsideWave(boolean hotStreams) {
+        return hotStreams ? hotAppends : otherAppends;
     }
 
     void record(Sample sample, int stream, long scheduledAt, long finishedAt, long latency) {
@@ -61,12 +63,12 @@ public final class Window {
         if (sample == Sample.APPEND && latency == Latencies.FAILED) {
             tally.refusals().record(Math.max(0, finishedAt - scheduledAt));
         }
+        int index = Arrays.binarySearch(hotStreams, stream);
         boolean inside = insideWave.test(stream);
         if (inside && sample == Sample.APPEND && latency != Latencies.FAILED) {
-            appendsInsideWave.add(stream);
+            appendsInsideWave(index >= 0).add(stream);
         }
         (inside ? tally.insideWave() : tally.outsideWave()).record(sample, latency);
-        int index = Arrays.binarySearch(hotStreams, stream);
         if (index >= 0) {
             hot[index].record(sample, latency);
         }

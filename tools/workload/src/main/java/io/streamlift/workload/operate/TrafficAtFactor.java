@@ -1,5 +1,11 @@
 package io.streamlift.workload.operate;
 
+import java.util.Collections;
+
+import java.util.TreeSet;
+
+import io.streamlift.workload.measure.Window;
+
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.workload.measure.Reservoir;
@@ -12,21 +18,23 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Measures how many of the appends to a wave's streams are at its factor. It looks up the streams of a sample of the runner's own appends, just
+ * Measures how many of the appends to a wave's hot streams, or to its others, are at its factor. It looks up the streams of a sample of the runner's own appends, just
  * after they were answered, and so does not rely on the share that the cluster reports. Any thread may use it.
  */
 final class TrafficAtFactor {
     private final Stage stage;
     private final Desk desk;
     private final Reservoir appends;
+    private final boolean hot;
     private final int factor;
     private final BitSet arrived = new BitSet();
     private final Map<Long, Recording.Appends> bySecond = new TreeMap<>();
 
-    TrafficAtFactor(Stage stage, Desk desk, Reservoir appends, int factor) {
+    TrafficAtFactor(Stage stage, Desk desk, Window window, boolean hot, int factor) {
         this.stage = stage;
         this.desk = desk;
-        this.appends = appends;
+        this.hot = hot;
+        appends = window.appendsInsideWave(hot);
         this.factor = factor;
     }
 
@@ -34,8 +42,8 @@ final class TrafficAtFactor {
     synchronized void sample() {
         Reservoir.Drawn drawn = appends.take();
         long second = (long) RunClock.seconds(stage.clock().now());
-        for (int stream : drawn.streams()) {
-            double weight = (double) drawn.appends() / drawn.streams().size();
+        for (int stream : new TreeSet<>(drawn.streams())) {
+            double weight = (double) drawn.appends() * Collections.frequency(drawn.streams(), stream) / drawn.streams().size();
             if (arrived.get(stream)) {
                 count(second, stream, weight, true);
             } else {
@@ -59,6 +67,6 @@ final class TrafficAtFactor {
         if (atFactor) {
             arrived.set(stream);
         }
-        bySecond.merge(second, new Recording.Appends(second, weight, atFactor ? weight : 0), Recording.Appends::plus);
+        bySecond.merge(second, new Recording.Appends(second, hot, weight, atFactor ? weight : 0), Recording.Appends::plus);
     }
 }

@@ -14,13 +14,13 @@ public final class WaveRun {
     private final String name;
     private final int factor;
     private final Window window;
-    private final TrafficAtFactor traffic;
+    private final List<TrafficAtFactor> traffic;
     private final List<Recording.Step> progress = new ArrayList<>();
     private long streams;
     private long lost;
     private boolean finished;
 
-    WaveRun(String name, int factor, long streams, Window window, TrafficAtFactor traffic) {
+    WaveRun(String name, int factor, long streams, Window window, List<TrafficAtFactor> traffic) {
         this.traffic = traffic;
         this.name = name;
         this.factor = factor;
@@ -50,12 +50,12 @@ public final class WaveRun {
     }
 
     public synchronized Recording.Wave toRecording(Recording.Span span) {
-        return new Recording.Wave(span, factor, streams, lost, finished, List.copyOf(progress), traffic.bySecond());
+        return new Recording.Wave(span, factor, streams, lost, finished, List.copyOf(progress), traffic.stream().flatMap(each -> each.bySecond().stream()).toList());
     }
 
     /** Takes the status of the registry's waves that make up this one. */
     synchronized void update(List<WaveStatus> parts, long now) {
-        traffic.sample();
+        traffic.forEach(TrafficAtFactor::sample);
         if (parts.stream().allMatch(WaveStatus::counted)) {
             streams = parts.stream().mapToLong(WaveStatus::selected).sum();
         }

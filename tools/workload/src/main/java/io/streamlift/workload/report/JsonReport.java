@@ -138,12 +138,17 @@ public final class JsonReport {
                 .put("finished", wave.finished())
                 .put("lost_streams", wave.lost())
                 .put("streams_per_second", number(wave.streamsPerSecond()));
-        out.put("share_of_appends_at_factor_after_a_fifth", share(wave.shareOfAppendsAtFactor(0.2)));
-        ArrayNode tenths = out.putArray("share_of_appends_at_factor_by_tenth");
-        for (int tenth = 1; tenth <= 10; tenth++) {
-            tenths.add(share(wave.shareOfAppendsAtFactor(tenth / 10.0)));
-        }
+        shares(out.putObject("share_of_appends_at_factor"), wave, true);
+        shares(out.putObject("share_of_appends_at_factor_without_hot"), wave, false);
         span(out, wave.span());
+    }
+
+    private static void shares(ObjectNode out, Recording.Wave wave, boolean withHot) {
+        out.put("after_a_fifth", share(wave.shareOfAppendsAtFactor(0.2, withHot)));
+        ArrayNode tenths = out.putArray("by_tenth");
+        for (int tenth = 1; tenth <= 10; tenth++) {
+            tenths.add(share(wave.shareOfAppendsAtFactor(tenth / 10.0, withHot)));
+        }
     }
 
     private static @Nullable BigDecimal share(double value) {

@@ -112,12 +112,13 @@ public record Recording(
             List<Step> progress,
             List<Appends> appends) {
         /** The share of the appends to its streams that were at its factor, in the twentieth of its time up to that part of it. NaN if there were none. */
-        public double shareOfAppendsAtFactor(double part) {
+        public double shareOfAppendsAtFactor(double part, boolean withHot) {
             double until = span.start() + part * span.seconds();
             double from = until - Math.max(1, span.seconds() / 20);
             Appends sum = appends.stream()
                     .filter(each -> each.second() + 0.5 > from && each.second() + 0.5 <= until)
-                    .reduce(new Appends(0, 0, 0), Appends::plus);
+                    .filter(each -> withHot || !each.hot())
+                    .reduce(new Appends(0, withHot, 0, 0), Appends::plus);
             return sum.atFactor() / sum.all();
         }
 
@@ -128,10 +129,10 @@ public record Recording(
 
     public record Step(double at, long upgraded) {}
 
-    /** One runner's appends to a wave's streams in one second, as estimated from a sample. */
-    public record Appends(long second, double all, double atFactor) {
+    /** One runner's appends to a wave's hot streams, or to its others, in one second, as estimated from a sample. */
+    public record Appends(long second, boolean hot, double all, double atFactor) {
         public Appends plus(Appends other) {
-            return new Appends(second, all + other.all, atFactor + other.atFactor);
+            return new Appends(second, hot, all + other.all, atFactor + other.atFactor);
         }
     }
 

@@ -58,10 +58,12 @@ public final class Summary {
     }
 
     private static String earlyShare(Recording.Wave wave) {
-        double share = wave.shareOfAppendsAtFactor(0.2);
-        return Double.isNaN(share)
+        double all = wave.shareOfAppendsAtFactor(0.2, true);
+        double others = wave.shareOfAppendsAtFactor(0.2, false);
+        return Double.isNaN(others)
                 ? ""
-                : " After a fifth of that time, " + (int) (100 * share) + "% of their appends were at that factor.";
+                : " After a fifth of that time, " + (int) (100 * all) + "% of their appends were at that factor, and "
+                        + (int) (100 * others) + "% without the hot streams.";
     }
 
     static List<String> waves(Recording recording) {
