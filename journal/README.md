@@ -13,6 +13,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [How a replica converges when nobody asks for it](unsettled-replicas.md)
 - [Statuses that an operator can act on](statuses.md)
 - [Pacing a wave](waves-under-load.md), and [the design that replaced it](pacing-by-grants.md); [pacing by the waits that clients see](pacing-by-latency.md); [even waves and quick repair](even-waves.md)
+- [A reboot copies nothing](maintenance.md)
 - [A wave takes active streams first](active-streams-first.md)
 - [When the registry is a wave's bottleneck](registry-backlog.md)
 - [Windows that follow completions](completion-windows.md)

@@ -506,6 +506,35 @@ paths:
     parameters: [$ref: "#/components/parameters/Wave"]
     post: { operationId: cancelWave, tags: [waves], summary: End it for good. Each stream stays as far as it got., responses: *wave }
 
+  /v1/nodes/{name}/maintenance:
+    parameters: [{ name: name, in: path, required: true, schema: { type: string } }]
+    put:
+      operationId: beginMaintenance
+      tags: [operations]
+      summary: Have a node hand over its leads, and start no repair for its absence. It needs cluster version 4.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [seconds]
+              additionalProperties: false
+              properties:
+                seconds: { type: integer, minimum: 1, maximum: 86400, description: From now. It replaces any earlier time. }
+      responses: &maintenance
+        "200":
+          description: The registry has stored it.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [maintenance_seconds_left]
+                properties:
+                  maintenance_seconds_left: { $ref: "#/components/schemas/Count" }
+        default: { $ref: "#/components/responses/Error" }
+    delete: { operationId: endMaintenance, tags: [operations], summary: End a node's maintenance now., responses: *maintenance }
+
   /v1/cluster:
     get:
       operationId: cluster
@@ -785,6 +814,7 @@ components:
               http: { type: string }
               state: { enum: [up, down, retired] }
               draining: { type: boolean }
+              maintenance_seconds_left: { $ref: "#/components/schemas/Count", description: 0 unless it is in maintenance. }
               proven: { type: boolean, description: False from a restart until none of its replicas needs a particular peer in order to vote. }
               readiness:
                 enum: [unproven, unreachable, full, catching_up, backlogged, wrong_clock, ready]

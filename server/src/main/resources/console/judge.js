@@ -97,7 +97,7 @@ function* ofStreams({ streams, nodes, grace_seconds, vouch_advice }) {
     yield {
       level: "warn",
       title: `${are(streams.degraded)} short of a copy`,
-      advice: `They still serve. Repair starts by itself once a node has been down or cut off for ${duration(grace_seconds)}. Restart no other node until then.`,
+      advice: `They still serve. Repair starts by itself once a node has been down or cut off for ${duration(grace_seconds)}, unless it is in maintenance. Restart no other node until then.`,
       link: "#/streams/degraded",
     };
   }
@@ -106,7 +106,12 @@ function* ofStreams({ streams, nodes, grace_seconds, vouch_advice }) {
 function* ofNodes(cluster) {
   const kinds = [
     [
-      (node) => node.state === "down",
+      (node) => node.state === "down" && node.maintenance_seconds_left > 0,
+      "down for maintenance",
+      "Repair waits until the maintenance ends. If the node will not be back, `streamlift node maintenance NAME --end`.",
+    ],
+    [
+      (node) => node.state === "down" && !node.maintenance_seconds_left,
       "down",
       "Start what has stopped, or read why in its log. For a machine that is gone for good, `streamlift node retire NAME`.",
     ],

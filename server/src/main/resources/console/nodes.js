@@ -153,9 +153,12 @@ function zonesOf({ cluster, recent }) {
 }
 
 function conditionOf(node) {
+  const inMaintenance = node.maintenance_seconds_left > 0;
+  if (node.state === "down" && inMaintenance) return { level: "warn", condition: "down for maintenance" };
   if (node.state === "down") return { level: "bad", condition: "down" };
   if (!node.proven) return { level: "warn", condition: "recovering" };
   if (node.readiness !== "ready") return { level: "warn", condition: node.readiness.replace("_", " ") };
   if (isNearlyFull(node)) return { level: "warn", condition: "nearly full" };
+  if (inMaintenance) return { level: "busy", condition: "in maintenance" };
   return node.draining ? { level: "busy", condition: "draining" } : { level: "good", condition: "up" };
 }

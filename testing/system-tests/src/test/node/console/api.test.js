@@ -174,6 +174,17 @@ test("the cluster, and the node's own pages", async () => {
   await call("GET /console/{file}", { subject: "app.js" });
 });
 
+test("a node's maintenance", async () => {
+  const subject = nodes[0].name;
+  const secondsLeft = async () =>
+    (await call("GET /v1/cluster")).nodes.findLast((node) => node.name === subject).maintenance_seconds_left;
+  await call("PUT /v1/nodes/{name}/maintenance", { subject, body: { seconds: 600 } });
+  assert.ok((await secondsLeft()) > 500);
+  await call("DELETE /v1/nodes/{name}/maintenance", { subject });
+  assert.equal(await secondsLeft(), 0);
+  await call("PUT /v1/nodes/{name}/maintenance", { subject: "nobody", body: { seconds: 600 }, status: 400 });
+});
+
 test("listing by prefix", async () => {
   const names = ["listed/a", "listed/b", "listed/c", "listed/é"];
   for (const subject of [...names, "listed", "listee"])

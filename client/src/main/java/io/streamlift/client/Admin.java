@@ -1,5 +1,9 @@
 package io.streamlift.client;
 
+import java.time.Duration;
+
+import java.util.Map;
+
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Secret;
 import io.streamlift.protocol.access.Token;
@@ -135,6 +139,22 @@ public final class Admin {
     /** Takes a drain back, whether or not it has ended. A {@link #rebalance} then gives the node its share again. */
     public CompletableFuture<Void> undrain(String node) {
         return send(new AdminRequest.Undrain(node), RegistryReply.Done.class).thenAccept(done -> {});
+    }
+
+    /** Has a node hand over its leads, and puts off the repair of its streams, for that long from now. Zero ends it. It needs cluster version 4. */
+    public CompletableFuture<String> setMaintenance(String node, Duration duration) {
+        return versions()
+                .thenCompose(versions -> versions.cluster() < ClusterVersion.FOURTH
+                        ? CompletableFuture.failedFuture(new StreamliftException(ErrorCode.INVALID, "a node can be put into maintenance only after 'cluster finalize'"))
+                        : send(new AdminRequest.SetMaintenance(node, duration.toMillis()), RegistryReply.Done.class))
+                .thenApply(RegistryReply.Done::message);
+    }
+
+    /** The nodes that are in maintenance, in a cluster that has these {@link #versions}. */
+    public CompletableFuture<RegistryReply.Maintenance> maintenance(ClusterVersions versions) {
+        return versions.cluster() < ClusterVersion.FOURTH
+                ? CompletableFuture.completedFuture(new RegistryReply.Maintenance(Map.of()))
+                : send(new AdminRequest.ListMaintenance(), RegistryReply.Maintenance.class);
     }
 
     /** Starts a wave that spreads the streams over all nodes. A cap of 0 is none. */

@@ -35,7 +35,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "node", header = "Run a storage node, or look after the cluster's.", subcommands = RunNodeCommand.class)
+@Command(name = "node", header = "Run a storage node, or look after the cluster's.", subcommands = {RunNodeCommand.class, MaintenanceCommand.class})
 public final class NodeCommand {
     /** How long a drain's watch goes on while the node frees no copy. */
     private static final Duration FREEING_PATIENCE = Duration.ofMillis(3 * Limits.LEFT_COPY_MILLIS);
@@ -65,6 +65,7 @@ public final class NodeCommand {
             String zone,
             String state,
             boolean draining,
+            long maintenanceSecondsLeft,
             boolean proven,
             String readiness,
             String address,
@@ -75,7 +76,7 @@ public final class NodeCommand {
             int savedCopies,
             long usedBytes,
             long freeBytes) {
-        static Entry of(ClusterStatus.NodeStatus node, List<Integer> savedCopies) {
+        static Entry of(ClusterStatus.NodeStatus node, List<Integer> savedCopies, RegistryReply.Maintenance maintenance) {
             NodeInfo info = node.info();
             return new Entry(
                     info.id(),
@@ -83,6 +84,7 @@ public final class NodeCommand {
                     info.zone(),
                     Output.word(info.state()),
                     node.draining(),
+                    maintenance.secondsLeft(info.id()),
                     node.proven(),
                     Output.word(node.readiness()),
                     info.address(),
@@ -97,6 +99,7 @@ public final class NodeCommand {
 
         List<?> cells() {
             String notes = (draining ? ", draining" : "")
+                    + (maintenanceSecondsLeft > 0 ? ", in maintenance for " + Output.duration(maintenanceSecondsLeft) : "")
                     + (state.equals("up") && !readiness.equals("ready") ? ", " + readiness : "");
             return List.of(
                     id,
@@ -122,9 +125,11 @@ public final class NodeCommand {
         ClusterReport report;
         ClusterVersions versions;
         List<Integer> savedCopies;
+        RegistryReply.Maintenance maintenance;
         try (Session session = target.connect()) {
             report = BlockingClient.await(session.client().admin().report());
             versions = BlockingClient.await(session.client().admin().versions());
+            maintenance = BlockingClient.await(session.client().admin().maintenance(versions));
             savedCopies = versions.cluster() < ClusterVersion.FOURTH
                     ? List.of()
                     : session.ask(new AdminRequest.CountSavedCopies(), RegistryReply.SavedCopies.class)
@@ -133,7 +138,7 @@ public final class NodeCommand {
         ClusterStatus status = report.status();
         List<Entry> nodes = status.nodes().stream()
                 .filter(node -> node.info().state() != NodeInfo.State.RETIRED || node.replicas() > 0)
-                .map(node -> Entry.of(node, savedCopies))
+                .map(node -> Entry.of(node, savedCopies, maintenance))
                 .toList();
         if (!status.isHealthy()) {
             target.ask(new AdminRequest.ListCertificates(), RegistryReply.Certificates.class)

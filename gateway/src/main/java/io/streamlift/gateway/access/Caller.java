@@ -145,6 +145,7 @@ public final class Caller {
             case AdminRequest.Status _,
                     AdminRequest.CountUnreachable _,
                     AdminRequest.CountSavedCopies _,
+                    AdminRequest.ListMaintenance _,
                     AdminRequest.ListCertificates _,
                     AdminRequest.GetFeed _,
                     AdminRequest.GetVersions _

@@ -1,5 +1,9 @@
 package io.streamlift.node.agent;
 
+import io.streamlift.protocol.cluster.NodeInfo;
+
+import io.streamlift.protocol.cluster.ClusterView;
+
 import io.streamlift.node.pacing.WaveOutlook;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.shard.Shards;
@@ -158,16 +162,29 @@ final class JobPoller {
     private NodeList avoided = NodeList.EMPTY;
     private List<Job> limits = List.of();
     private boolean hadWaves;
+    private boolean inMaintenance;
+    private ClusterView lastView;
     private boolean hadRepairs;
 
     JobPoller(Shards shards) {
         this.shards = shards;
         this.home = shards.home();
+        lastView = home.membership.view();
     }
 
-    void update(List<Job> jobs) {
+    /** Takes the jobs of a heartbeat's answer, and the node's view, which may be one answer older. */
+    void update(List<Job> listed, ClusterView view) {
+        boolean handsOver = listed.stream().anyMatch(job -> job.kind() == Job.Kind.HAND_OVER);
+        if (handsOver != inMaintenance) {
+            inMaintenance = handsOver;
+            shards.tell(shard -> shard.context().load.setInMaintenance(handsOver));
+        }
+        List<Job> jobs = listed.stream().filter(job -> job.kind() != Job.Kind.HAND_OVER).toList();
+        // A repair that waits here may no longer be needed, though others are. So the job begins afresh.
+        boolean repairsMayBeStale = hasAnyReturned(view);
         for (Puller puller : List.copyOf(pullers.values())) {
-            if (jobs.stream().noneMatch(job -> job.id() == puller.job.id() && job.kind() == puller.job.kind())) {
+            if (jobs.stream().noneMatch(job -> job.id() == puller.job.id() && job.kind() == puller.job.kind())
+ || (repairsMayBeStale && puller.job.kind() == Job.Kind.REPAIR)) {
                 puller.listed = false;
                 pullers.remove(puller.job.id());
                 shards.tell(shard -> shard.moveScheduler().cancelWaiting(puller.job));
@@ -190,6 +207,16 @@ final class JobPoller {
                 puller.start();
             }
         }
+    }
+
+    private boolean hasAnyReturned(ClusterView view) {
+        ClusterView before = lastView;
+        lastView = view;
+        return before.version() != view.version()
+                && before.nodes().stream()
+                        .anyMatch(node -> node.state() == NodeInfo.State.DOWN
+                                && view.node(node.id()) instanceof NodeInfo now
+                                && now.state() == NodeInfo.State.UP);
     }
 
     private void gatherAvoided(Runnable then) {

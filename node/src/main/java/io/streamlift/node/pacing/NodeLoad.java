@@ -13,6 +13,7 @@ public final class NodeLoad {
     private final List<LoadMonitor> shards;
     private Response.Window window = Response.Window.FIRST;
     private int subscribers;
+    private boolean inMaintenance;
     private Fitness fitness = Fitness.BUSY;
     private Connectivity connectivity = Connectivity.UNKNOWN;
 
@@ -85,8 +86,18 @@ public final class NodeLoad {
         return fitness;
     }
 
+    /** Takes the registry's word on whether an operator is about to stop the node. */
+    public void setInMaintenance(boolean inMaintenance) {
+        this.inMaintenance = inMaintenance;
+    }
+
+    /** What peers are told. They give no stream back to a busy node, but go on sending it events and copies at full speed. */
+    public Fitness fitnessToLead() {
+        return inMaintenance ? fitness.worse(Fitness.BUSY) : fitness;
+    }
+
     /** Whether the node should give away the streams that it leads. */
     public boolean isStruggling() {
-        return window.slow() || connectivity == Connectivity.LOSSY;
+        return window.slow() || connectivity == Connectivity.LOSSY || inMaintenance;
     }
 }

@@ -142,6 +142,18 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Takes a drain back, whether or not it has ended. The node gets its share in the next rebalance. Answered {@code Done}. */
     record Undrain(String node) implements Sequenced {}
 
+    /**
+     * Puts a node into maintenance for that long from now, or ends that with 0. Meanwhile it hands over its leads, and its absence starts no repair.
+     * Answered {@code Done}. Needs the fourth cluster version.
+     */
+    record SetMaintenance(String node, long millis) implements Sequenced {
+        /** Its streams are one failure from stopping for all that time. */
+        public static final long MAX_MILLIS = 24 * 3_600_000L;
+    }
+
+    /** Answered {@code Maintenance}. Needs the fourth cluster version. */
+    record ListMaintenance() implements AdminRequest {}
+
     /** The operator's word that the process of a retired node has ended, so that no revocation need wait for it. Answered {@code Done}. */
     record ConfirmStopped(int node) implements AdminRequest {}
 

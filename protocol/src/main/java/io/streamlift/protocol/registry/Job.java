@@ -23,6 +23,8 @@ public record Job(long id, Kind kind, long capBytesPerSecond, boolean paced, lon
         DROP,
         /** They are in mid-move, and no running job selects them. The job has the id and the cap of the wave that began those moves, if one did. */
         FINISH,
-        WAVE
+        WAVE,
+        /** The node is in maintenance, and should leave the lead of all to other members. It has no streams to page through. */
+        HAND_OVER
     }
 }

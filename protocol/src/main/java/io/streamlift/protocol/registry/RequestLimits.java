@@ -92,6 +92,8 @@ public final class RequestLimits {
             checkLabel(drain.node());
         } else if (request instanceof AdminRequest.Undrain undrain) {
             checkLabel(undrain.node());
+        } else if (request instanceof AdminRequest.SetMaintenance set) {
+            checkLabel(set.node());
         } else if (request instanceof AdminRequest.ReportCertificate report) {
             checkLabel(report.certificate().name());
         } else if (request instanceof AdminRequest.Retire retire) {

@@ -46,6 +46,9 @@ public final class NodeLifecycle {
             if (node.isUp() && now - node.heardMillis >= DOWN_AFTER_MILLIS) {
                 markDown(node.id());
             }
+            if (node.isInMaintenance() && now >= node.maintenanceUntilMillis) {
+                nodes.setMaintenanceUntil(node.id(), 0);
+            }
         }
     }
 
@@ -169,6 +172,7 @@ public final class NodeLifecycle {
     }
 
     private void markRetired(int id) {
+        nodes.setMaintenanceUntil(id, 0);
         nodes.edit(id).downMillis = tables.globals.nowMillis;
         nodes.setState(id, NodeInfo.State.RETIRED);
         nodes.edit(id).lossViewVersion = tables.globals.viewVersion;

@@ -128,6 +128,7 @@ final class Service {
     /** Not null for a command that a member of the third release could not read in the log. */
     private static @Nullable String whatNeedsFourthVersion(RegistryRequest request) {
         return switch (request instanceof AdminRequest admin ? admin.unwrapped() : request) {
+            case AdminRequest.SetMaintenance _ -> "a node can be put into maintenance";
             case AdminRequest.RestoreToken _ -> "tokens can be restored";
             case AdminRequest.MarkSalvage _ -> "a salvage's restore can be marked";
             default -> null;

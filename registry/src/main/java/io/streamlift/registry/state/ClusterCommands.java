@@ -1,5 +1,7 @@
 package io.streamlift.registry.state;
 
+import io.streamlift.protocol.registry.AdminRequest.SetMaintenance;
+
 import static io.streamlift.registry.command.Rejection.require;
 
 import io.streamlift.protocol.registry.AdminRequest.Retire;
@@ -42,6 +44,17 @@ final class ClusterCommands {
         require(millis >= 0, "the grace period cannot be negative");
         tables.globals.graceMillis = millis;
         return new Done("a node's streams are repaired once it has been down for " + millis + " ms");
+    }
+
+    Done setMaintenance(SetMaintenance request) {
+        require(nodes.hasFourthVersion(), "a node can be put into maintenance only after 'cluster finalize'");
+        require(request.millis() >= 0 && request.millis() <= SetMaintenance.MAX_MILLIS, "maintenance lasts a day at most");
+        NodeEntry node = Rejection.requireUnretiredNode(nodes, request.node());
+        nodes.setMaintenanceUntil(node.id(), request.millis() == 0 ? 0 : tables.globals.nowMillis + request.millis());
+        return new Done(
+                request.millis() == 0
+                        ? "Node '" + node.name() + "' is out of maintenance."
+                        : "Node '" + node.name() + "' is in maintenance. It hands over its leads, and its streams are not repaired while it is away.");
     }
 
     /** All attempts of one call have the same first ticket. */

@@ -1,5 +1,11 @@
 package io.streamlift.registry.state;
 
+import io.streamlift.registry.table.NodeEntry;
+
+import java.util.stream.Collectors;
+
+import java.util.TreeMap;
+
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest.ListByPrefix;
@@ -102,6 +108,12 @@ final class ClusterReports {
         return new RegistryReply.SavedCopies(nodes.all().stream()
                 .map(node -> node.isRetired() ? 0 : node.health.savedCopies())
                 .toList());
+    }
+
+    RegistryReply listMaintenance() {
+        return new RegistryReply.Maintenance(nodes.all().stream()
+                .filter(NodeEntry::isInMaintenance)
+                .collect(Collectors.toMap(node -> (long) node.id(), node -> Math.max(1, node.maintenanceUntilMillis - tables.globals.nowMillis), (one, _) -> one, TreeMap::new)));
     }
 
     RegistryReply requireReady(int node) {

@@ -125,6 +125,8 @@ final class Sequencer {
             requireSameNode(drain.node(), ticket);
         } else if (change instanceof Undrain undrain) {
             requireSameNode(undrain.node(), ticket);
+        } else if (change instanceof AdminRequest.SetMaintenance set) {
+            requireSameNode(set.node(), ticket);
         }
     }
 
@@ -148,6 +150,7 @@ final class Sequencer {
             case AddMember(String name) -> "member '" + name + "'";
             case RemoveMember(String name) -> "member '" + name + "'";
             case Drain drain -> "node '" + drain.node() + "'";
+            case AdminRequest.SetMaintenance set -> "the maintenance of node '" + set.node() + "'";
             case Undrain undrain -> "node '" + undrain.node() + "'";
 
             case StartWave _, Rebalance _, CancelWave _, Retire _, VouchForNodes _, FinalizeVersion _ -> "";

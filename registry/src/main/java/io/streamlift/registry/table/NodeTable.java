@@ -191,13 +191,23 @@ public final class NodeTable {
         return Quorums.needsRecovery(quorum, id -> id == node || get(id).isRetired(), id -> get(id).unvouched);
     }
 
-    /** Whether the node is retired, or has been down or isolated for longer than the grace period. */
+    /** Whether the node is retired, or has been down or isolated for longer than the grace period and is not in maintenance. */
     public boolean isOverdue(int id) {
         return isOverdueIn(NodeList.EMPTY, id);
     }
 
     /** The same, or has for so long been cut off from a majority of that quorum or in a crash loop beside other members, or is too full to keep up with it. */
     public boolean isOverdueIn(NodeList quorum, int id) {
+        return isPastGraceIn(quorum, id) && !isExcusedIn(quorum, id);
+    }
+
+    /** Repair needs every member that stays. So maintenance does not excuse an absence from a quorum that has lost another member. */
+    private boolean isExcusedIn(NodeList quorum, int id) {
+        return get(id).isInMaintenance()
+                && quorum.all(member -> get(member).isInMaintenance() || !isPastGraceIn(quorum, member));
+    }
+
+    private boolean isPastGraceIn(NodeList quorum, int id) {
         NodeEntry node = get(id);
         long troubledMillis = globals.nowMillis - node.downMillis;
         return node.isRetired()
@@ -261,6 +271,11 @@ public final class NodeTable {
 
     public void setDraining(int id, boolean draining) {
         edit(id).draining = draining;
+        placement = null;
+    }
+
+    public void setMaintenanceUntil(int id, long untilMillis) {
+        edit(id).maintenanceUntilMillis = untilMillis;
         placement = null;
     }
 

@@ -19,6 +19,7 @@ public final class JobBoard {
 
     static final long DROP = REPAIR - 1;
     static final long FINISH = REPAIR - 2;
+    private static final long HAND_OVER = REPAIR - 3;
 
     /** Going through this many shapes takes about 2 ms. A thousand nodes have five times as many. */
     private static final int SHAPES_A_TICK = 2_500;
@@ -102,7 +103,10 @@ public final class JobBoard {
         });
         tables.nodes.all().forEach(node -> drop.nodes().set(node.id(), node.toDrop > 0));
 
-        List<Posting> all = new ArrayList<>(List.of(repair, drop));
+        Posting handOver = standing(HAND_OVER, Job.Kind.HAND_OVER);
+        tables.nodes.all().forEach(node -> handOver.nodes().set(node.id(), node.isInMaintenance()));
+
+        List<Posting> all = new ArrayList<>(List.of(handOver, repair, drop));
         finishing.forEach((id, workers) -> {
             Wave wave = waves.get(id);
             if (wave == null || wave.state != WaveStatus.State.RUNNING) {

@@ -103,7 +103,8 @@ public final class StreamReports {
         if (targets.needsRepair(shape)) {
             reasons.add(prospect("repair", quorum, targets.forRepair(stream, shape)));
         } else if (!down(quorum).isEmpty()) {
-            reasons.add("repair waits out the grace period of " + names(down(quorum)));
+            String wait = down(quorum).all(id -> nodes.get(id).isInMaintenance()) ? "maintenance" : "grace period";
+            reasons.add("repair waits out the " + wait + " of " + names(down(quorum)));
         }
         for (Wave wave : waves.active()) {
             if (waves.isPending(wave, stream, row)) {

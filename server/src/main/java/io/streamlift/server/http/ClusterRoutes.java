@@ -91,11 +91,42 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
     }
 
     CompletableFuture<Reply> status() {
-        return admin().report()
+        CompletableFuture<ClusterReport> reported = admin().report();
+        return admin().versions().thenCompose(versions -> reported
                 .thenCombineAsync(
-                        admin().versions(),
-                        (report, versions) -> Reply.json(out -> writeCluster(report, versions, out)),
-                        request.thread());
+                        admin().maintenance(versions),
+                        (report, maintenance) -> Reply.json(out -> writeCluster(report, versions, maintenance, out)),
+                        request.thread()));
+    }
+
+    CompletableFuture<Reply> beginMaintenance(String node) {
+        caller.requireClusterAdmin();
+        return setMaintenance(node, Json.parse(request.body(), ClusterRoutes::readSeconds));
+    }
+
+    CompletableFuture<Reply> endMaintenance(String node) {
+        caller.requireClusterAdmin();
+        return setMaintenance(node, 0);
+    }
+
+    private CompletableFuture<Reply> setMaintenance(String node, long seconds) {
+        return admin().setMaintenance(node, Duration.ofSeconds(seconds))
+                .thenApply(_ -> Reply.json(out -> out.writeNumberProperty("maintenance_seconds_left", seconds)));
+    }
+
+    private static long readSeconds(JsonInput in) {
+        long seconds = 0;
+        in.beginObject("the body");
+        for (String field = in.nextField(); field != null; field = in.nextField()) {
+            if (!field.equals("seconds")) {
+                throw in.unknownField();
+            }
+            seconds = in.number(1, AdminRequest.SetMaintenance.MAX_MILLIS / 1000);
+        }
+        if (seconds == 0) {
+            throw ApiException.malformed("a maintenance needs its length in seconds");
+        }
+        return seconds;
     }
 
     CompletableFuture<Reply> activity() {
@@ -175,7 +206,7 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         }
     }
 
-    private static void writeCluster(ClusterReport report, ClusterVersions versions, JsonGenerator out) {
+    private static void writeCluster(ClusterReport report, ClusterVersions versions, RegistryReply.Maintenance maintenance, JsonGenerator out) {
         ClusterStatus status = report.status();
         out.writeStringProperty("cluster", status.cluster().toString());
         out.writeBooleanProperty("healthy", status.isHealthy());
@@ -205,6 +236,7 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         Map<String, VersionRange> ofMembers = byName(versions.members());
         Json.objects(out, "nodes", status.nodes(), (node, to) -> {
             writeNode(node, to);
+            to.writeNumberProperty("maintenance_seconds_left", maintenance.secondsLeft(node.info().id()));
             writeVersions(
                     node.info().state() == NodeInfo.State.RETIRED
                             ? null

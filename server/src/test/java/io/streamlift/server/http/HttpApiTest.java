@@ -284,6 +284,8 @@ class HttpApiTest {
                 "\"streams\": []",
                 "/v1/tails",
                 "\"add\": []",
+                "/v1/nodes/1/maintenance",
+                "\"seconds\": 1",
                 "/v1/tails/1",
                 "\"drop\": []",
                 "/v1/waves",

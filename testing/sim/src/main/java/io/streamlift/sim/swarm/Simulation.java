@@ -82,6 +82,7 @@ public final class Simulation {
         Deleter deleter = new Deleter(cluster, mix, load, seed);
         Eraser eraser = new Eraser(cluster, mix, load, seed);
         Indexer indexer = new Indexer(cluster, mix, seed);
+        MaintenanceWindows windows = new MaintenanceWindows(cluster, mix, seed);
         Maintenance maintenance = new Maintenance(cluster, mix, load, operator.spare());
         Vouches vouches = new Vouches(cluster, mix, load, seed);
         load.preload();
@@ -92,6 +93,7 @@ public final class Simulation {
             deleter.beginStorm();
             eraser.beginStorm();
             indexer.beginStorm();
+            windows.beginStorm();
             nemesis.beginStorm();
             vouches.beginStorm();
             cluster.runFor(mix.storm());
