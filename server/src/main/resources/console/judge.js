@@ -56,7 +56,8 @@ function outlook(waves, recent, subject) {
   if (waves.length === 0) return "No wave is running.";
   if (waves.every((wave) => wave.state === "paused")) return `${subject} is paused.`;
   const paces = waves.filter((wave) => wave.state === "running").map((wave) => ({ wave, ...paceOf(wave, recent) }));
-  if (paces.some((pace) => pace.stalled || pace.wave.obstacle)) return `${subject} is held up.`;
+  if (paces.some((pace) => pace.stalled || (pace.wave.obstacle && !pace.moving))) return `${subject} is held up.`;
+  if (paces.some((pace) => pace.wave.obstacle)) return `${subject} goes on, but some streams may have to wait.`;
   if (paces.some((pace) => pace.secondsLeft === null)) return `${subject} is getting under way.`;
   const seconds = Math.max(1, ...paces.map((pace) => pace.secondsLeft));
   const at = seconds > 60 && seconds < 20 * 3600 ? `, at ${clock(recent.time + 1000 * seconds)}` : "";
@@ -176,7 +177,10 @@ function* ofRegistry({ registry }) {
 function* ofWave(wave, recent) {
   const link = `#/streams/wave/${wave.id}`;
   if (wave.state === "running" && wave.obstacle) {
-    yield { level: "warn", title: `Wave ${wave.id} cannot move every stream`, advice: `${wave.obstacle}.`, link };
+    const title = paceOf(wave, recent).moving
+      ? `Wave ${wave.id} is moving, but some streams may wait`
+      : `Wave ${wave.id} is waiting`;
+    yield { level: "warn", title, advice: `${wave.obstacle}.`, link };
   } else if (paceOf(wave, recent).stalled) {
     const copying = recent.nodes.some((node) => node.copied_bytes_per_second > 0);
     const advice = copying

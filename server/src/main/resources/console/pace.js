@@ -5,6 +5,9 @@ import { sum } from "./format.js";
 /** A wave has stalled when no stream has finished for this long. */
 const STALL_SECONDS = 20;
 
+/** A wave is moving if a stream has finished within this time. */
+const MOVING_SECONDS = 3;
+
 export const isActive = (wave) => wave.state === "running" || wave.state === "paused";
 
 export const shareDone = (wave) => (wave.selected > 0 ? wave.upgraded / wave.selected : Number(wave.state === "done"));
@@ -14,13 +17,15 @@ export function paceOf(wave, recent) {
   const run = recent.points
     .slice(recent.points.findLastIndex((point) => !(wave.id in point.upgraded)) + 1)
     .filter((point) => wave.id in point.moved);
-  if (wave.state !== "running" || run.length < 2) return { rate: null, secondsLeft: null, stalled: false };
+  if (wave.state !== "running" || run.length < 2) return { rate: null, secondsLeft: null, stalled: false, moving: false };
   const last = run.at(-1);
   const secondsSince = (point) => (last.time - point.time) / 1000;
   const rate = Math.max(0, last.moved[wave.id] - run[0].moved[wave.id]) / secondsSince(run[0]);
-  const stalled = secondsSince(run.find((point) => point.moved[wave.id] >= last.moved[wave.id])) >= STALL_SECONDS;
+  const idleSeconds = secondsSince(run.find((point) => point.moved[wave.id] >= last.moved[wave.id]));
+  const stalled = idleSeconds >= STALL_SECONDS;
+  const moving = rate > 0 && idleSeconds < MOVING_SECONDS;
   const remaining = wave.selected - wave.upgraded - wave.lost;
-  return { rate, stalled, secondsLeft: rate > 0 && !stalled && !wave.obstacle ? remaining / rate : null };
+  return { rate, stalled, moving, secondsLeft: rate > 0 && !stalled && !wave.obstacle ? remaining / rate : null };
 }
 
 /** The append p99 of the last ten seconds, or null if there were no appends. A few bad seconds outweigh the typical one. */

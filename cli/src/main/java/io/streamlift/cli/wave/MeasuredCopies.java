@@ -1,5 +1,13 @@
 package io.streamlift.cli.wave;
 
+import io.streamlift.protocol.cluster.StreamRecord;
+
+import java.util.function.Predicate;
+
+import java.util.ArrayList;
+
+import java.util.OptionalLong;
+
 import static io.streamlift.client.BlockingClient.await;
 
 import io.streamlift.client.StreamliftClient;
@@ -20,50 +28,66 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** Corrects a dry run of a few streams by asking their leaders. The registry knows only the size of each node's whole directory. */
+/** Measures a dry run's bytes by asking the streams' leaders. The registry knows only the size of each node's whole directory. */
 final class MeasuredCopies {
-    private static final int MAX_STREAMS = AdminRequest.ListByPrefix.MAX_LIMIT;
+    /** Each may cost its leader a read from its disk. A sample would not do, since a few streams have most of the bytes. */
+    private static final int MAX_STREAMS = 100_000;
+
+    private static final int PAGE = AdminRequest.ListByPrefix.MAX_LIMIT;
+
+    /** A selection by node is found among all the names of its range. */
+    private static final int MAX_PAGES = 3 * MAX_STREAMS / PAGE;
+
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     private MeasuredCopies() {}
 
-    /** Returns the estimate as it is, unless every selected stream can be measured. */
-    static WaveEstimate correct(WaveEstimate estimate, WaveSpec spec, StreamliftClient client) {
-        if (estimate.toMove() == 0 || estimate.selected() > MAX_STREAMS) {
-            return estimate;
+    /** The bytes that the wave would copy. It is empty unless every selected stream can be measured. */
+    static OptionalLong bytes(WaveEstimate estimate, WaveSpec spec, StreamliftClient client) {
+        if (estimate.toMove() == 0) {
+            return OptionalLong.of(0);
         }
         try {
-            ClusterView view = await(client.view());
-            String node = spec.selection().node();
-            List<Response.Surveyed> selected = survey(spec.selection(), client.withDeadline(PATIENCE)).stream()
-                    .filter(stream -> stream.record().exists() && stream.bytes() != Long.MAX_VALUE)
-                    .filter(stream -> node == null || members(stream, view).anyMatch(node::equals))
-                    .toList();
-            long bytes = selected.stream()
-                    .mapToLong(stream -> stream.bytes() * newCopies(stream, spec, view))
-                    .sum();
-            return selected.size() < estimate.selected()
-                    ? estimate
-                    : new WaveEstimate(estimate.selected(), estimate.toMove(), bytes, estimate.copiesByNode());
+            return estimate.selected() > MAX_STREAMS
+                    ? OptionalLong.empty()
+                    : measure(estimate.selected(), spec, client.withDeadline(PATIENCE));
         } catch (StreamliftException _) {
-            return estimate;
+            return OptionalLong.empty();
         }
     }
 
-    private static List<Response.Surveyed> survey(Selection selection, StreamliftClient client) {
-        var afterFirst = new AdminRequest.ListByPrefix(selection.prefix(), selection.from(), MAX_STREAMS, true);
-        List<StreamEntry> listed = await(client.admin().send(afterFirst, RegistryReply.Streams.class))
-                .streams();
+    private static OptionalLong measure(long selected, WaveSpec spec, StreamliftClient client) {
+        ClusterView view = await(client.view());
+        Selection selection = spec.selection();
+        Predicate<StreamRecord> isOnItsNode = record -> selection.node() == null || members(record, view).anyMatch(selection.node()::equals);
+        StreamName after = selection.from();
         StreamName end = selection.toExclusive();
-        var answers = Stream.concat(
-                        Stream.ofNullable(selection.from())
-                                .filter(first -> first.toString().startsWith(selection.prefix()))
-                                .map(first -> client.transfer(first).survey()),
-                        listed.stream()
-                                .filter(entry -> end == null || entry.stream().compareTo(end) < 0)
-                                .map(entry -> survey(entry, client)))
-                .toList();
-        return answers.stream().map(answer -> await(answer)).toList();
+        // A listing begins after a name.
+        List<CompletableFuture<Response.Surveyed>> answers = new ArrayList<>();
+        if (after != null && after.toString().startsWith(selection.prefix())) {
+            answers.add(client.transfer(after).survey());
+        }
+        long measured = 0;
+        long bytes = 0;
+        for (int pages = 0; pages < MAX_PAGES; pages++) {
+            RegistryReply.Streams page = await(client.admin().send(new AdminRequest.ListByPrefix(selection.prefix(), after, PAGE, true), RegistryReply.Streams.class));
+            page.streams().stream()
+                    .filter(entry -> (end == null || entry.stream().compareTo(end) < 0) && isOnItsNode.test(entry.record()))
+                    .forEach(entry -> answers.add(survey(entry, client)));
+            for (CompletableFuture<Response.Surveyed> answer : answers) {
+                Response.Surveyed stream = await(answer);
+                if (stream.record().exists() && stream.bytes() != Long.MAX_VALUE && isOnItsNode.test(stream.record())) {
+                    measured++;
+                    bytes += stream.bytes() * newCopies(stream, spec, view);
+                }
+            }
+            answers.clear();
+            after = page.resumeAfter();
+            if (after == null || (end != null && after.compareTo(end) >= 0)) {
+                break;
+            }
+        }
+        return measured < selected ? OptionalLong.empty() : OptionalLong.of(bytes);
     }
 
     private static CompletableFuture<Response.Surveyed> survey(StreamEntry entry, StreamliftClient client) {
@@ -74,15 +98,15 @@ final class MeasuredCopies {
     }
 
     private static long newCopies(Response.Surveyed stream, WaveSpec spec, ClusterView view) {
-        long staying = members(stream, view)
+        long staying = members(stream.record(), view)
                 .filter(name -> spec.onto().isEmpty() || spec.onto().contains(name))
                 .count();
         return Math.max(0, spec.factor() - staying);
     }
 
-    private static Stream<String> members(Response.Surveyed stream, ClusterView view) {
+    private static Stream<String> members(StreamRecord record, ClusterView view) {
         return view.nodes().stream()
-                .filter(node -> stream.record().quorum().contains(node.id()))
+                .filter(node -> record.quorum().contains(node.id()))
                 .map(NodeInfo::name);
     }
 }

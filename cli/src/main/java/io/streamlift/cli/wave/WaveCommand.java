@@ -1,5 +1,7 @@
 package io.streamlift.cli.wave;
 
+import java.util.OptionalLong;
+
 import io.streamlift.cli.session.Durations;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
@@ -90,7 +92,7 @@ public final class WaveCommand {
         }
     }
 
-    record DryRun(long selected, long toMove, long bytes, Map<String, Long> copiesByNode, long seconds) {}
+    record DryRun(long selected, long toMove, long bytes, boolean bytesMeasured, Map<String, Long> copiesByNode, long seconds) {}
 
     /** What a dry run assumes of a node that has no cap: the design's target for one that also serves its load. */
     private static final long ASSUMED_BYTES_PER_SECOND = 50_000_000;
@@ -117,7 +119,7 @@ public final class WaveCommand {
         try (Session session = target.connect()) {
             WaveEstimate estimate =
                     BlockingClient.await(session.client().admin().dryRun(spec));
-            showDryRun(MeasuredCopies.correct(estimate, spec, session.client()), spec, output);
+            showDryRun(estimate, MeasuredCopies.bytes(estimate, spec, session.client()), spec, output);
         }
         return 0;
     }
@@ -185,7 +187,8 @@ public final class WaveCommand {
         return new Watch().show(target, new AdminRequest.SetWaveCap(id, Cap.toBytes(mibPerSecond)), output);
     }
 
-    private static void showDryRun(WaveEstimate estimate, WaveSpec spec, Output output) {
+    private static void showDryRun(WaveEstimate estimate, OptionalLong measured, WaveSpec spec, Output output) {
+        long bytes = measured.orElse(estimate.bytes());
         // The node that gets the most copies finishes last.
         Collection<Long> copies = estimate.copiesByNode().values();
         long most = copies.stream().mapToLong(Long::longValue).max().orElse(0);
@@ -195,16 +198,17 @@ public final class WaveCommand {
                 ? Math.min(spec.capBytesPerSecond(), ASSUMED_BYTES_PER_SECOND)
                 : ASSUMED_BYTES_PER_SECOND;
         long seconds =
-                (long) Math.ceil(Math.max(share * estimate.bytes() / rate, (double) most / ASSUMED_STREAMS_PER_SECOND));
+                (long) Math.ceil(Math.max(share * bytes / rate, (double) most / ASSUMED_STREAMS_PER_SECOND));
         output.print(
-                new DryRun(estimate.selected(), estimate.toMove(), estimate.bytes(), estimate.copiesByNode(), seconds),
+                new DryRun(estimate.selected(), estimate.toMove(), bytes, measured.isPresent(), estimate.copiesByNode(), seconds),
                 String.format(
                         Locale.ROOT,
-                        "%,d streams are selected, and %,d would move, copying about %s.%n"
+                        "%,d streams are selected, and %,d would move, copying about %s.%s%n"
                                 + "That takes about %s if each node copies %s and %,d streams a second.%n%s",
                         estimate.selected(),
                         estimate.toMove(),
-                        Output.bytes(estimate.bytes()),
+                        Output.bytes(bytes),
+                        measured.isPresent() ? "" : " That was not measured. It takes each stream for an even share of its node's directory, journal included.",
                         Output.duration(seconds),
                         Output.bytes(rate),
                         ASSUMED_STREAMS_PER_SECOND,

@@ -1,5 +1,7 @@
 package io.streamlift.registry.work;
 
+import java.util.function.BiPredicate;
+
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.RegistryReply.Explanations;
@@ -36,14 +38,15 @@ public final class StreamReports {
                 .toList());
     }
 
-    /** One page of the streams that are short of a wave's goal. A wave that has ended wants nothing of any. */
+    /** One page of the streams that a wave has yet to move, or whose repair it waits for. A wave that has ended wants nothing of any. */
     public Streams pending(Wave wave, @Nullable StreamName after, int limit) {
         List<StreamEntry> found = new ArrayList<>();
         if (!wave.isActive()) {
             return new Streams(found, null);
         }
+        BiPredicate<StreamName, Row> awaitsRepair = waves.backlog.isAwaitingRepair(wave);
         StreamName last = tables.records.scan(wave.range.after(after), (stream, row) -> {
-            if (waves.isPending(wave, stream, row)) {
+            if (waves.isPending(wave, stream, row) || awaitsRepair.test(stream, row)) {
                 found.add(new StreamEntry(stream, row.record()));
             }
             return found.size() < limit;

@@ -1,5 +1,11 @@
 package io.streamlift.registry.work;
 
+import io.streamlift.registry.table.Row;
+
+import io.streamlift.protocol.stream.StreamName;
+
+import java.util.function.BiPredicate;
+
 import io.streamlift.protocol.registry.WaveStatus.Kind;
 import io.streamlift.protocol.registry.WaveStatus.State;
 import io.streamlift.registry.table.Shape;
@@ -51,10 +57,25 @@ final class WaveBacklog {
     long awaitingRepair(Wave wave, Predicate<Shape> test) {
         return wave.retiredMeanwhile.isEmpty()
                 ? wave.reached.sum(awaitsRepair(wave).and(test))
-                : tables.census.sum(shape -> isAlive(shape)
-                        && !shape.lists(wave.drained)
-                        && shape.quorum().count(wave.retiredMeanwhile::contains) > 0
-                        && test.test(shape));
+                : tables.census.sum(shape -> isOnNodeRetiredMeanwhile(wave, shape) && test.test(shape));
+    }
+
+    /** Tells the streams that {@link #awaitingRepair} counts. */
+    BiPredicate<StreamName, Row> isAwaitingRepair(Wave wave) {
+        if (!wave.retiredMeanwhile.isEmpty()) {
+            return (_, row) -> isOnNodeRetiredMeanwhile(wave, Shape.of(row));
+        }
+        Predicate<Shape> awaitsRepair = awaitsRepair(wave);
+        return (stream, row) -> wave.kind != Kind.DRAIN
+                && awaitsRepair.test(Shape.of(row))
+                && wave.selects(stream, row)
+                && !wave.isShort(stream, row.record());
+    }
+
+    private boolean isOnNodeRetiredMeanwhile(Wave drain, Shape shape) {
+        return isAlive(shape)
+                && !shape.lists(drain.drained)
+                && shape.quorum().count(drain.retiredMeanwhile::contains) > 0;
     }
 
     /** Repair spreads no stream over the zones during a rebalance, so that cannot wait for it. */

@@ -40,6 +40,21 @@ class ZonesTest {
     }
 
     @Test
+    void theStreamsThatHoldUpAWaveForTheirZonesAreListed() {
+        scene.ask(new SetDefaultFactor(3));
+        scene.create(1, "sound");
+        scene.kill(3);
+        scene.create(1, "s");
+        scene.start(scene.node(3));
+        long wave = scene.startWave(WaveSpec.of(Selection.EVERYTHING, 3));
+        scene.pass(1_000);
+
+        assertThat(scene.wave(wave).obstacle()).startsWith("1 streams have a retired node or span too few zones");
+        var listed = (RegistryReply.Streams) scene.ask(new AdminRequest.ListPending(wave, null, 10));
+        assertThat(listed.streams()).extracting(entry -> entry.stream()).containsExactly(STREAM);
+    }
+
+    @Test
     void aNodeIsNotSafeToWipeWhileRepairMayBringItStreamsWithTwoCopies() {
         scene.create(1, "s");
         scene.move(STREAM, 1, 4);
