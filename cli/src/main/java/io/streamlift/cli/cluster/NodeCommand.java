@@ -1,5 +1,7 @@
 package io.streamlift.cli.cluster;
 
+import io.streamlift.client.Admin;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.streamlift.cli.serve.RunNodeCommand;
 import io.streamlift.cli.session.Output;
@@ -248,7 +250,7 @@ public final class NodeCommand {
         }
     }
 
-    /** A node that is stopped before it has freed its copies of streams at factor 1 can be retired only by force. */
+    /** A node that is stopped before it has freed its copies of streams at factor 1, or saved those from before a vouch, can be retired only by force. */
     private static boolean awaitLeftCopies(Session session, String name, Output output) throws InterruptedException {
         long fewest = Long.MAX_VALUE;
         long dueNanos = 0;
@@ -258,12 +260,8 @@ public final class NodeCommand {
                     .filter(node -> node.info().name().equals(name))
                     .mapToLong(ClusterStatus.NodeStatus::toDrop)
                     .sum();
-            if (copies == 0 || status.streamsByFactor().stream().limit(1).allMatch(streams -> streams == 0)) {
-                return true;
-            }
-            RegistryReply.RestartSafety safety =
-                    BlockingClient.await(session.client().admin().checkRestart(name));
-            if (safety.unreplicated() == 0) {
+            String need = copies == 0 ? null : whyDiskIsNeeded(session, status, name);
+            if (need == null) {
                 return true;
             }
             if (fewest == Long.MAX_VALUE) {
@@ -273,11 +271,30 @@ public final class NodeCommand {
                 fewest = copies;
                 dueNanos = System.nanoTime() + FREEING_PATIENCE.toNanos();
             } else if (System.nanoTime() - dueNanos >= 0) {
-                output.warn("The drain is done, but the disk of " + name + " is still needed. " + safety.reason());
+                output.warn("The drain is done, but the disk of " + name + " is still needed. " + need);
                 return false;
             }
             Thread.sleep(FREEING_POLL);
         }
+    }
+
+    private static @Nullable String whyDiskIsNeeded(Session session, ClusterStatus status, String name) {
+        Admin admin = session.client().admin();
+        if (BlockingClient.await(admin.versions()).cluster() >= ClusterVersion.FOURTH) {
+            List<Long> byNode = session.ask(new AdminRequest.CountSavedCopies(), RegistryReply.SavedCopies.class).unsaved();
+            long unsaved = status.nodes().stream()
+                    .filter(node -> node.info().name().equals(name))
+                    .mapToLong(node -> byNode.get(node.info().id() - 1))
+                    .sum();
+            if (unsaved > 0) {
+                return "It has yet to save and free " + unsaved + " copies from before a vouch. See that it runs, and can write to saved-copies/ in its data directory.";
+            }
+        }
+        if (status.streamsByFactor().stream().limit(1).allMatch(streams -> streams == 0)) {
+            return null;
+        }
+        RegistryReply.RestartSafety safety = BlockingClient.await(admin.checkRestart(name));
+        return safety.unreplicated() == 0 ? null : safety.reason();
     }
 
     @Command(

@@ -107,7 +107,7 @@ final class ClusterReports {
     RegistryReply countSavedCopies() {
         return new RegistryReply.SavedCopies(nodes.all().stream()
                 .map(node -> node.isRetired() ? 0 : node.health.savedCopies())
-                .toList());
+                .toList(), nodes.all().stream().map(node -> tables.drops.countExcluded(node.id())).toList());
     }
 
     RegistryReply listMaintenance() {

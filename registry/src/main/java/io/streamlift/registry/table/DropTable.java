@@ -192,7 +192,12 @@ public final class DropTable {
 
     /** Counts the node's notes that have an exclusion. */
     public long countExcluded(int node) {
-        return countShapes(node, shape -> shape.chosen() == EXCLUDED);
+        return countExcluded(node, _ -> true);
+    }
+
+    /** The same, of the streams with such a quorum. */
+    public long countExcluded(int node, Predicate<NodeList> quorum) {
+        return countShapes(node, shape -> shape.chosen() == EXCLUDED && quorum.test(shape.quorum()));
     }
 
     /** As {@link #count}. A shape has its next quorum only if that lists the node. */

@@ -1,5 +1,9 @@
 package io.streamlift.registry.work;
 
+import java.util.HashSet;
+
+import java.util.Set;
+
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.RegistryReply.Estimate;
@@ -30,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 public final class WaveReports {
     private static final int NAMES_SHOWN = 5;
 
+    private static final String UNSAVED = " copies from before a vouch (if this lasts, see that it can write to its saved-copies/)";
+
     /** Each of these may cost a random read. They put a share within five points, nineteen times in twenty. */
     private static final int MAX_APPENDS_JUDGED = 400;
 
@@ -55,6 +61,10 @@ public final class WaveReports {
                 : wave.overruled.sum(shape -> !nodes.isLost(shape.quorum()));
         if (overruled > 0) {
             obstacles.add(overruled + " streams are short of its goal, and a later wave has taken them over");
+        }
+        long unsaved = wave.kind == WaveStatus.Kind.DRAIN && wave.state != WaveStatus.State.CANCELLED ? tables.drops.countExcluded(wave.drained) : 0;
+        if (unsaved > 0) {
+            obstacles.add("the disk of " + nodes.get(wave.drained).name() + " is still needed, since it has yet to save and free " + unsaved + UNSAVED);
         }
         if (lost > 0) {
             obstacles.add(lost + " streams are lost and were left out");
@@ -192,6 +202,8 @@ public final class WaveReports {
                     + names(nodes, node -> isSlowTarget(wave, node)));
         }
 
+        obstacles.addAll(unsavedCopiesOnTargets(wave));
+
         String looping = names(nodes, node -> node.restarts.isLoop());
         if (waiting + unplaced > 0 && !looping.isEmpty()) {
             obstacles.add("these count as down, since they crash soon after each start: " + looping);
@@ -215,6 +227,27 @@ public final class WaveReports {
             obstacles.add("streams that belong on these nodes wait until they are up and have room: " + awaited);
         }
         return obstacles;
+    }
+
+    /** A node can take no new copy of a stream beside one that has left. */
+    private List<String> unsavedCopiesOnTargets(Wave wave) {
+        List<NodeEntry> holders = nodes.all().stream()
+                .filter(node -> node.isUp() && !node.draining && wave.allows(node.id()) && tables.drops.countExcluded(node.id()) > 0)
+                .toList();
+        if (holders.isEmpty()) {
+            return List.of();
+        }
+        Set<NodeList> pending = new HashSet<>();
+        waves.backlog.forEachPending(wave, (shape, _) -> pending.add(shape.quorum()));
+        return holders.stream()
+                .flatMap(node -> {
+                    long copies = tables.drops.countExcluded(node.id(), pending::contains);
+                    return copies == 0
+                            ? Stream.empty()
+                            : Stream.of("streams may wait for " + node.name() + " to save and free " + copies + UNSAVED);
+                })
+                .limit(NAMES_SHOWN)
+                .toList();
     }
 
     /** The streams that keep a slow member, are moving to one, or have no other node to go to. */

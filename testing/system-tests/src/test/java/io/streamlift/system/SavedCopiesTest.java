@@ -20,9 +20,58 @@ import org.junit.jupiter.api.io.TempDir;
 class SavedCopiesTest {
     private static final String STREAM = "chat/1";
 
+    private record FalseVouch(UUID first, List<UUID> lost, List<String> members, LocalProcess absent) {}
+
     @Test
     void thePeerSavesTheLostEventsWhenItReturnsAndAnImportBringsThemBack(@TempDir Path dir) throws Exception {
         try (TestCluster cluster = new TestCluster("false-vouch", 3)) {
+            FalseVouch story = vouchFalsely(cluster, dir);
+            LocalProcess absent = story.absent();
+            UUID later = append(cluster);
+
+            absent.start();
+
+            eventually(
+                    "node list counts the saved copy",
+                    () -> cluster.cli("node list").succeeded().out().contains("Saved copies: 1 on " + absent.name()));
+            eventually("the cluster is healthy again", () -> cluster.status().isHealthy());
+            assertThat(contentOf(absent.log().toFile())).contains("A vouch was false: stream '" + STREAM + "'");
+            assertThat(cluster.blocking.describe(STREAM).nodes()).containsExactlyInAnyOrderElementsOf(story.members());
+            assertThat(idsOf(cluster.readAll(STREAM))).containsExactly(story.first(), later);
+
+            Path saved;
+            try (Stream<Path> files = Files.list(absent.dataDir().resolve("saved-copies"))) {
+                saved = files.findAny().orElseThrow();
+            }
+            Path renamed = Files.writeString(
+                    dir.resolve("renamed.jsonl"),
+                    Files.readString(saved).replace("{\"stream\":\"", "{\"stream\":\"saved/"));
+            cluster.cli("import " + renamed).succeeded();
+            assertThat(idsOf(cluster.blocking.read("saved/" + STREAM, 1, 100))).isEqualTo(story.lost());
+
+            Files.delete(saved);
+            eventually(
+                    "node list counts it no more",
+                    () -> !cluster.cli("node list").succeeded().out().contains("Saved copies"));
+        }
+    }
+
+    @Test
+    void aDrainFailsWhileItsNodeCannotSaveItsCopy(@TempDir Path dir) throws Exception {
+        try (TestCluster cluster = new TestCluster("unsaved-copy", 3)) {
+            LocalProcess absent = vouchFalsely(cluster, dir).absent();
+            append(cluster);
+            Files.writeString(absent.dataDir().resolve("saved-copies"), "in the way of the directory");
+            String drain = cluster.json("node drain " + absent.name()).get("id").asString();
+            absent.start();
+
+            eventually("the wave has ended", () -> cluster.cli("wave status " + drain).out().contains(" done "));
+            assertThat(cluster.cli("wave status " + drain).out()).contains("is still needed");
+            cluster.cli("node drain " + absent.name() + " --watch").failedSaying("yet to save and free 1 copies");
+        }
+    }
+
+    private static FalseVouch vouchFalsely(TestCluster cluster, Path dir) throws Exception {
             UUID first = append(cluster);
             cluster.wave(STREAM, 3);
             List<String> members = cluster.blocking.describe(STREAM).nodes();
@@ -43,33 +92,7 @@ class SavedCopiesTest {
             cluster.local.start(cluster.local.registry());
             cluster.local.start(List.of(old, behind));
             cluster.cli("cluster vouch").succeeded();
-            UUID later = append(cluster);
-
-            absent.start();
-
-            eventually(
-                    "node list counts the saved copy",
-                    () -> cluster.cli("node list").succeeded().out().contains("Saved copies: 1 on " + absent.name()));
-            eventually("the cluster is healthy again", () -> cluster.status().isHealthy());
-            assertThat(contentOf(absent.log().toFile())).contains("A vouch was false: stream '" + STREAM + "'");
-            assertThat(cluster.blocking.describe(STREAM).nodes()).containsExactlyInAnyOrderElementsOf(members);
-            assertThat(idsOf(cluster.readAll(STREAM))).containsExactly(first, later);
-
-            Path saved;
-            try (Stream<Path> files = Files.list(absent.dataDir().resolve("saved-copies"))) {
-                saved = files.findAny().orElseThrow();
-            }
-            Path renamed = Files.writeString(
-                    dir.resolve("renamed.jsonl"),
-                    Files.readString(saved).replace("{\"stream\":\"", "{\"stream\":\"saved/"));
-            cluster.cli("import " + renamed).succeeded();
-            assertThat(idsOf(cluster.blocking.read("saved/" + STREAM, 1, 100))).isEqualTo(lost);
-
-            Files.delete(saved);
-            eventually(
-                    "node list counts it no more",
-                    () -> !cluster.cli("node list").succeeded().out().contains("Saved copies"));
-        }
+        return new FalseVouch(first, lost, members, absent);
     }
 
     private static UUID append(TestCluster cluster) {

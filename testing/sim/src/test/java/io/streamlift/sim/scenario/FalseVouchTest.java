@@ -1,5 +1,11 @@
 package io.streamlift.sim.scenario;
 
+import io.streamlift.protocol.registry.Selection;
+
+import io.streamlift.protocol.registry.WaveSpec;
+
+import java.util.UUID;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -56,7 +62,7 @@ class FalseVouchTest {
         assertThat(cluster.registry().administer(new AdminRequest.CountSavedCopies()))
                 .isEqualTo(new RegistryReply.SavedCopies(cluster.registry().view().nodes().stream()
                         .map(node -> node.id() == c.id() ? 1 : 0)
-                        .toList()));
+                        .toList(), List.of(0L, 0L, 0L)));
         assertThat(stream.isSettledOn("a", "b", "c")).isTrue();
         assertThat(stream.readAll())
                 .isEqualTo(Stream.concat(Stream.of("first"), later.stream()).toList());
@@ -103,6 +109,30 @@ class FalseVouchTest {
         cluster.runFor(ofMinutes(2));
         assertThat(saved()).isEqualTo(LOST);
         cluster.healAndVerify();
+    }
+
+    @Test
+    void aWaveAndADrainSayThatItCannotSaveItsCopy() {
+        vouchFalsely(Absence.CRASHED, LOST);
+        stream.appendAndAwaitAck("later");
+        c.savedCopies().setFailing(true);
+        c.start();
+        long wave = cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 3));
+        cluster.runFor(ofMinutes(1));
+        assertThat(cluster.wave(wave).obstacle()).contains("wait for c to save and free 1 copies", "saved-copies/");
+
+        cluster.addNode("d", Hardware.ordinary("zone", 1)).start();
+        cluster.runUntil(() -> cluster.wave(wave).hasEnded());
+        var started = (RegistryReply.Wave) cluster.registry().administer(new AdminRequest.Drain(new UUID(1, 1), "c", 0));
+        long drain = started.status().id();
+        cluster.runFor(ofMinutes(1));
+        assertThat(cluster.wave(drain).obstacle()).contains("the disk of c is still needed");
+        var counts = (RegistryReply.SavedCopies) cluster.registry().administer(new AdminRequest.CountSavedCopies());
+        assertThat(counts.unsaved().get(c.id() - 1)).isOne();
+
+        c.savedCopies().setFailing(false);
+        cluster.runUntil(() -> cluster.wave(drain).obstacle().isEmpty());
+        assertThat(saved()).isEqualTo(LOST);
     }
 
     /** Both members that stayed have damage where the peer has other events. */
