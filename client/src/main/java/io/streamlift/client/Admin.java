@@ -1,9 +1,5 @@
 package io.streamlift.client;
 
-import java.time.Duration;
-
-import java.util.Map;
-
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Secret;
 import io.streamlift.protocol.access.Token;
@@ -23,7 +19,9 @@ import io.streamlift.protocol.registry.WaveEstimate;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.protocol.stream.StreamName;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -145,7 +143,8 @@ public final class Admin {
     public CompletableFuture<String> setMaintenance(String node, Duration duration) {
         return versions()
                 .thenCompose(versions -> versions.cluster() < ClusterVersion.FOURTH
-                        ? CompletableFuture.failedFuture(new StreamliftException(ErrorCode.INVALID, "a node can be put into maintenance only after 'cluster finalize'"))
+                        ? CompletableFuture.failedFuture(new StreamliftException(
+                                ErrorCode.INVALID, "a node can be put into maintenance only after 'cluster finalize'"))
                         : send(new AdminRequest.SetMaintenance(node, duration.toMillis()), RegistryReply.Done.class))
                 .thenApply(RegistryReply.Done::message);
     }

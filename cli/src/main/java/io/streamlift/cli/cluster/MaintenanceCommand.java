@@ -16,8 +16,9 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "maintenance",
         header = "Let a node be away for a while with no repair.",
-        description = "The node hands over the lead of its replicated streams, and nothing is copied because it is down until the time has passed."
-                + " Its streams at factor 1 or 2 stop while it is down, so still ask 'safe-to-restart' first. Repeat the command to change the time.",
+        description =
+                "The node hands over the lead of its replicated streams, and nothing is copied because it is down until the time has passed."
+                        + " Its streams at factor 1 or 2 stop while it is down, so still ask 'safe-to-restart' first. Repeat the command to change the time.",
         footer = {"%nExample:", "  streamlift node maintenance n3 --for 30m --dir /tmp/c"})
 final class MaintenanceCommand implements Runnable {
     @Parameters(paramLabel = "NODE")
@@ -27,7 +28,8 @@ final class MaintenanceCommand implements Runnable {
     @Nullable
     String duration;
 
-    // Ends a maintenance before its time. Off, because the command is meant to begin one. Turn it on once the node is back.
+    // Ends a maintenance before its time. Off, because the command is meant to begin one. Turn it on once the node is
+    // back.
     // Nothing was measured. See journal/maintenance.md.
     @Option(names = "--end", description = "End it now. If the node has been down for the grace period, repair begins.")
     boolean end;
@@ -45,7 +47,8 @@ final class MaintenanceCommand implements Runnable {
         }
         Duration time = Duration.ofMillis(duration == null ? 0 : Durations.millis("--for", duration));
         try (Session session = target.connect()) {
-            var done = new RegistryReply.Done(BlockingClient.await(session.client().admin().setMaintenance(node, time)));
+            var done = new RegistryReply.Done(
+                    BlockingClient.await(session.client().admin().setMaintenance(node, time)));
             output.print(done, done.message());
         }
     }

@@ -1,7 +1,5 @@
 package io.streamlift.cli.cluster;
 
-import io.streamlift.client.Admin;
-
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.streamlift.cli.serve.RunNodeCommand;
 import io.streamlift.cli.session.Output;
@@ -10,6 +8,7 @@ import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
 import io.streamlift.cli.wave.Cap;
 import io.streamlift.cli.wave.Watch;
+import io.streamlift.client.Admin;
 import io.streamlift.client.BlockingClient;
 import io.streamlift.client.ClusterReport;
 import io.streamlift.client.StreamliftException;
@@ -37,7 +36,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "node", header = "Run a storage node, or look after the cluster's.", subcommands = {RunNodeCommand.class, MaintenanceCommand.class})
+@Command(
+        name = "node",
+        header = "Run a storage node, or look after the cluster's.",
+        subcommands = {RunNodeCommand.class, MaintenanceCommand.class})
 public final class NodeCommand {
     /** How long a drain's watch goes on while the node frees no copy. */
     private static final Duration FREEING_PATIENCE = Duration.ofMillis(3 * Limits.LEFT_COPY_MILLIS);
@@ -78,7 +80,8 @@ public final class NodeCommand {
             int savedCopies,
             long usedBytes,
             long freeBytes) {
-        static Entry of(ClusterStatus.NodeStatus node, List<Integer> savedCopies, RegistryReply.Maintenance maintenance) {
+        static Entry of(
+                ClusterStatus.NodeStatus node, List<Integer> savedCopies, RegistryReply.Maintenance maintenance) {
             NodeInfo info = node.info();
             return new Entry(
                     info.id(),
@@ -101,7 +104,9 @@ public final class NodeCommand {
 
         List<?> cells() {
             String notes = (draining ? ", draining" : "")
-                    + (maintenanceSecondsLeft > 0 ? ", in maintenance for " + Output.duration(maintenanceSecondsLeft) : "")
+                    + (maintenanceSecondsLeft > 0
+                            ? ", in maintenance for " + Output.duration(maintenanceSecondsLeft)
+                            : "")
                     + (state.equals("up") && !readiness.equals("ready") ? ", " + readiness : "");
             return List.of(
                     id,
@@ -281,13 +286,15 @@ public final class NodeCommand {
     private static @Nullable String whyDiskIsNeeded(Session session, ClusterStatus status, String name) {
         Admin admin = session.client().admin();
         if (BlockingClient.await(admin.versions()).cluster() >= ClusterVersion.FOURTH) {
-            List<Long> byNode = session.ask(new AdminRequest.CountSavedCopies(), RegistryReply.SavedCopies.class).unsaved();
+            List<Long> byNode = session.ask(new AdminRequest.CountSavedCopies(), RegistryReply.SavedCopies.class)
+                    .unsaved();
             long unsaved = status.nodes().stream()
                     .filter(node -> node.info().name().equals(name))
                     .mapToLong(node -> byNode.get(node.info().id() - 1))
                     .sum();
             if (unsaved > 0) {
-                return "It has yet to save and free " + unsaved + " copies from before a vouch. See that it runs, and can write to saved-copies/ in its data directory.";
+                return "It has yet to save and free " + unsaved
+                        + " copies from before a vouch. See that it runs, and can write to saved-copies/ in its data directory.";
             }
         }
         if (status.streamsByFactor().stream().limit(1).allMatch(streams -> streams == 0)) {

@@ -1,13 +1,5 @@
 package io.streamlift.cli.wave;
 
-import io.streamlift.protocol.cluster.StreamRecord;
-
-import java.util.function.Predicate;
-
-import java.util.ArrayList;
-
-import java.util.OptionalLong;
-
 import static io.streamlift.client.BlockingClient.await;
 
 import io.streamlift.client.StreamliftClient;
@@ -15,6 +7,7 @@ import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Selection;
@@ -24,8 +17,11 @@ import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.stream.GoneIds;
 import io.streamlift.protocol.stream.StreamName;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Measures a dry run's bytes by asking the streams' leaders. The registry knows only the size of each node's whole directory. */
@@ -59,7 +55,8 @@ final class MeasuredCopies {
     private static OptionalLong measure(long selected, WaveSpec spec, StreamliftClient client) {
         ClusterView view = await(client.view());
         Selection selection = spec.selection();
-        Predicate<StreamRecord> isOnItsNode = record -> selection.node() == null || members(record, view).anyMatch(selection.node()::equals);
+        Predicate<StreamRecord> isOnItsNode =
+                record -> selection.node() == null || members(record, view).anyMatch(selection.node()::equals);
         StreamName after = selection.from();
         StreamName end = selection.toExclusive();
         // A listing begins after a name.
@@ -70,9 +67,13 @@ final class MeasuredCopies {
         long measured = 0;
         long bytes = 0;
         for (int pages = 0; pages < MAX_PAGES; pages++) {
-            RegistryReply.Streams page = await(client.admin().send(new AdminRequest.ListByPrefix(selection.prefix(), after, PAGE, true), RegistryReply.Streams.class));
+            RegistryReply.Streams page = await(client.admin()
+                    .send(
+                            new AdminRequest.ListByPrefix(selection.prefix(), after, PAGE, true),
+                            RegistryReply.Streams.class));
             page.streams().stream()
-                    .filter(entry -> (end == null || entry.stream().compareTo(end) < 0) && isOnItsNode.test(entry.record()))
+                    .filter(entry ->
+                            (end == null || entry.stream().compareTo(end) < 0) && isOnItsNode.test(entry.record()))
                     .forEach(entry -> answers.add(survey(entry, client)));
             for (CompletableFuture<Response.Surveyed> answer : answers) {
                 Response.Surveyed stream = await(answer);

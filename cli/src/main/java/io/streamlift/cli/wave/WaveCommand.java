@@ -1,7 +1,5 @@
 package io.streamlift.cli.wave;
 
-import java.util.OptionalLong;
-
 import io.streamlift.cli.session.Durations;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
@@ -19,6 +17,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -92,7 +91,13 @@ public final class WaveCommand {
         }
     }
 
-    record DryRun(long selected, long toMove, long bytes, boolean bytesMeasured, Map<String, Long> copiesByNode, long seconds) {}
+    record DryRun(
+            long selected,
+            long toMove,
+            long bytes,
+            boolean bytesMeasured,
+            Map<String, Long> copiesByNode,
+            long seconds) {}
 
     /** What a dry run assumes of a node that has no cap: the design's target for one that also serves its load. */
     private static final long ASSUMED_BYTES_PER_SECOND = 50_000_000;
@@ -197,10 +202,15 @@ public final class WaveCommand {
         long rate = spec.capBytesPerSecond() > 0
                 ? Math.min(spec.capBytesPerSecond(), ASSUMED_BYTES_PER_SECOND)
                 : ASSUMED_BYTES_PER_SECOND;
-        long seconds =
-                (long) Math.ceil(Math.max(share * bytes / rate, (double) most / ASSUMED_STREAMS_PER_SECOND));
+        long seconds = (long) Math.ceil(Math.max(share * bytes / rate, (double) most / ASSUMED_STREAMS_PER_SECOND));
         output.print(
-                new DryRun(estimate.selected(), estimate.toMove(), bytes, measured.isPresent(), estimate.copiesByNode(), seconds),
+                new DryRun(
+                        estimate.selected(),
+                        estimate.toMove(),
+                        bytes,
+                        measured.isPresent(),
+                        estimate.copiesByNode(),
+                        seconds),
                 String.format(
                         Locale.ROOT,
                         "%,d streams are selected, and %,d would move, copying about %s.%s%n"
@@ -208,7 +218,9 @@ public final class WaveCommand {
                         estimate.selected(),
                         estimate.toMove(),
                         Output.bytes(bytes),
-                        measured.isPresent() ? "" : " That was not measured. It takes each stream for an even share of its node's directory, journal included.",
+                        measured.isPresent()
+                                ? ""
+                                : " That was not measured. It takes each stream for an even share of its node's directory, journal included.",
                         Output.duration(seconds),
                         Output.bytes(rate),
                         ASSUMED_STREAMS_PER_SECOND,

@@ -1,12 +1,10 @@
 package io.streamlift.node.agent;
 
-import io.streamlift.protocol.cluster.NodeInfo;
-
-import io.streamlift.protocol.cluster.ClusterView;
-
 import io.streamlift.node.pacing.WaveOutlook;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.shard.Shards;
+import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.Job;
 import io.streamlift.protocol.registry.NodeRequest;
@@ -179,12 +177,13 @@ final class JobPoller {
             inMaintenance = handsOver;
             shards.tell(shard -> shard.context().load.setInMaintenance(handsOver));
         }
-        List<Job> jobs = listed.stream().filter(job -> job.kind() != Job.Kind.HAND_OVER).toList();
+        List<Job> jobs =
+                listed.stream().filter(job -> job.kind() != Job.Kind.HAND_OVER).toList();
         // A repair that waits here may no longer be needed, though others are. So the job begins afresh.
         boolean repairsMayBeStale = hasAnyReturned(view);
         for (Puller puller : List.copyOf(pullers.values())) {
             if (jobs.stream().noneMatch(job -> job.id() == puller.job.id() && job.kind() == puller.job.kind())
- || (repairsMayBeStale && puller.job.kind() == Job.Kind.REPAIR)) {
+                    || (repairsMayBeStale && puller.job.kind() == Job.Kind.REPAIR)) {
                 puller.listed = false;
                 pullers.remove(puller.job.id());
                 shards.tell(shard -> shard.moveScheduler().cancelWaiting(puller.job));

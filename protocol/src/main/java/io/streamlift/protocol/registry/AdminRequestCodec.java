@@ -201,10 +201,14 @@ final class AdminRequestCodec {
                 AdminRequest.FinalizeVersion.class,
                 in -> new AdminRequest.FinalizeVersion(in.varint()),
                 (raise, out) -> out.varint(raise.version()));
-        codec.add(103, AdminRequest.SetMaintenance.class, in -> new AdminRequest.SetMaintenance(in.string(), in.fixed64()), (set, out) -> {
-            out.string(set.node());
-            out.fixed64(set.millis());
-        });
+        codec.add(
+                103,
+                AdminRequest.SetMaintenance.class,
+                in -> new AdminRequest.SetMaintenance(in.string(), in.fixed64()),
+                (set, out) -> {
+                    out.string(set.node());
+                    out.fixed64(set.millis());
+                });
         codec.add(104, AdminRequest.ListMaintenance.class, in -> new AdminRequest.ListMaintenance(), (list, out) -> {});
         codec.add(170, Undrain.class, in -> new Undrain(in.string()), (undrain, out) -> out.string(undrain.node()));
         codec.add(57, Rebalance.class, in -> new Rebalance(in.uuid(), in.fixed64()), (rebalance, out) -> {

@@ -1,10 +1,9 @@
 package io.streamlift.registry.state;
 
-import io.streamlift.protocol.registry.AdminRequest.SetMaintenance;
-
 import static io.streamlift.registry.command.Rejection.require;
 
 import io.streamlift.protocol.registry.AdminRequest.Retire;
+import io.streamlift.protocol.registry.AdminRequest.SetMaintenance;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Done;
 import io.streamlift.registry.command.Rejection;
@@ -48,13 +47,16 @@ final class ClusterCommands {
 
     Done setMaintenance(SetMaintenance request) {
         require(nodes.hasFourthVersion(), "a node can be put into maintenance only after 'cluster finalize'");
-        require(request.millis() >= 0 && request.millis() <= SetMaintenance.MAX_MILLIS, "maintenance lasts a day at most");
+        require(
+                request.millis() >= 0 && request.millis() <= SetMaintenance.MAX_MILLIS,
+                "maintenance lasts a day at most");
         NodeEntry node = Rejection.requireUnretiredNode(nodes, request.node());
         nodes.setMaintenanceUntil(node.id(), request.millis() == 0 ? 0 : tables.globals.nowMillis + request.millis());
         return new Done(
                 request.millis() == 0
                         ? "Node '" + node.name() + "' is out of maintenance."
-                        : "Node '" + node.name() + "' is in maintenance. It hands over its leads, and its streams are not repaired while it is away.");
+                        : "Node '" + node.name()
+                                + "' is in maintenance. It hands over its leads, and its streams are not repaired while it is away.");
     }
 
     /** All attempts of one call have the same first ticket. */

@@ -1,11 +1,5 @@
 package io.streamlift.registry.state;
 
-import io.streamlift.registry.table.NodeEntry;
-
-import java.util.stream.Collectors;
-
-import java.util.TreeMap;
-
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest.ListByPrefix;
@@ -28,6 +22,7 @@ import io.streamlift.registry.nodes.Availability;
 import io.streamlift.registry.nodes.NodeClocks;
 import io.streamlift.registry.table.Globals;
 import io.streamlift.registry.table.NameRange;
+import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
@@ -36,7 +31,9 @@ import io.streamlift.registry.work.Zones;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
 /** An operator's questions about the cluster, answered from the census wherever possible. */
 final class ClusterReports {
@@ -105,15 +102,23 @@ final class ClusterReports {
 
     /** A retired node's files are counted by the node that has its directory now, if any. */
     RegistryReply countSavedCopies() {
-        return new RegistryReply.SavedCopies(nodes.all().stream()
-                .map(node -> node.isRetired() ? 0 : node.health.savedCopies())
-                .toList(), nodes.all().stream().map(node -> tables.drops.countExcluded(node.id())).toList());
+        return new RegistryReply.SavedCopies(
+                nodes.all().stream()
+                        .map(node -> node.isRetired() ? 0 : node.health.savedCopies())
+                        .toList(),
+                nodes.all().stream()
+                        .map(node -> tables.drops.countExcluded(node.id()))
+                        .toList());
     }
 
     RegistryReply listMaintenance() {
         return new RegistryReply.Maintenance(nodes.all().stream()
                 .filter(NodeEntry::isInMaintenance)
-                .collect(Collectors.toMap(node -> (long) node.id(), node -> Math.max(1, node.maintenanceUntilMillis - tables.globals.nowMillis), (one, _) -> one, TreeMap::new)));
+                .collect(Collectors.toMap(
+                        node -> (long) node.id(),
+                        node -> Math.max(1, node.maintenanceUntilMillis - tables.globals.nowMillis),
+                        (one, _) -> one,
+                        TreeMap::new)));
     }
 
     RegistryReply requireReady(int node) {

@@ -1,15 +1,12 @@
 package io.streamlift.registry.work;
 
-import io.streamlift.registry.table.Row;
-
-import io.streamlift.protocol.stream.StreamName;
-
-import java.util.function.BiPredicate;
-
 import io.streamlift.protocol.registry.WaveStatus.Kind;
 import io.streamlift.protocol.registry.WaveStatus.State;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.table.Row;
 import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
+import java.util.function.BiPredicate;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 

@@ -1,9 +1,5 @@
 package io.streamlift.registry.work;
 
-import java.util.HashSet;
-
-import java.util.Set;
-
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.RegistryReply.Estimate;
@@ -22,8 +18,10 @@ import io.streamlift.registry.table.Row;
 import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -34,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 public final class WaveReports {
     private static final int NAMES_SHOWN = 5;
 
-    private static final String UNSAVED = " copies from before a vouch (if this lasts, see that it can write to its saved-copies/)";
+    private static final String UNSAVED =
+            " copies from before a vouch (if this lasts, see that it can write to its saved-copies/)";
 
     /** Each of these may cost a random read. They put a share within five points, nineteen times in twenty. */
     private static final int MAX_APPENDS_JUDGED = 400;
@@ -62,9 +61,12 @@ public final class WaveReports {
         if (overruled > 0) {
             obstacles.add(overruled + " streams are short of its goal, and a later wave has taken them over");
         }
-        long unsaved = wave.kind == WaveStatus.Kind.DRAIN && wave.state != WaveStatus.State.CANCELLED ? tables.drops.countExcluded(wave.drained) : 0;
+        long unsaved = wave.kind == WaveStatus.Kind.DRAIN && wave.state != WaveStatus.State.CANCELLED
+                ? tables.drops.countExcluded(wave.drained)
+                : 0;
         if (unsaved > 0) {
-            obstacles.add("the disk of " + nodes.get(wave.drained).name() + " is still needed, since it has yet to save and free " + unsaved + UNSAVED);
+            obstacles.add("the disk of " + nodes.get(wave.drained).name()
+                    + " is still needed, since it has yet to save and free " + unsaved + UNSAVED);
         }
         if (lost > 0) {
             obstacles.add(lost + " streams are lost and were left out");
@@ -232,7 +234,10 @@ public final class WaveReports {
     /** A node can take no new copy of a stream beside one that has left. */
     private List<String> unsavedCopiesOnTargets(Wave wave) {
         List<NodeEntry> holders = nodes.all().stream()
-                .filter(node -> node.isUp() && !node.draining && wave.allows(node.id()) && tables.drops.countExcluded(node.id()) > 0)
+                .filter(node -> node.isUp()
+                        && !node.draining
+                        && wave.allows(node.id())
+                        && tables.drops.countExcluded(node.id()) > 0)
                 .toList();
         if (holders.isEmpty()) {
             return List.of();
@@ -244,7 +249,8 @@ public final class WaveReports {
                     long copies = tables.drops.countExcluded(node.id(), pending::contains);
                     return copies == 0
                             ? Stream.empty()
-                            : Stream.of("streams may wait for " + node.name() + " to save and free " + copies + UNSAVED);
+                            : Stream.of(
+                                    "streams may wait for " + node.name() + " to save and free " + copies + UNSAVED);
                 })
                 .limit(NAMES_SHOWN)
                 .toList();

@@ -58,7 +58,10 @@ class MaintenanceTest {
     @Test
     void aStreamThatLosesAnotherMemberIsRepairedAllTheSame() {
         List<StreamName> streams = createAtFactor(5);
-        List<StreamName> onBoth = streams.stream().filter(stream -> scene.record(stream).lists(1) && scene.record(stream).lists(2)).toList();
+        List<StreamName> onBoth = streams.stream()
+                .filter(stream ->
+                        scene.record(stream).lists(1) && scene.record(stream).lists(2))
+                .toList();
         scene.ask(new SetMaintenance("n1", 3_600_000));
         scene.kill(1);
         scene.kill(2);
@@ -83,7 +86,8 @@ class MaintenanceTest {
 
     @Test
     void itIsRefusedForOverADayForNoNodeAndBeforeTheFourthVersion() {
-        assertThat(scene.rejection(new SetMaintenance("n1", SetMaintenance.MAX_MILLIS + 1))).contains("a day");
+        assertThat(scene.rejection(new SetMaintenance("n1", SetMaintenance.MAX_MILLIS + 1)))
+                .contains("a day");
         assertThat(scene.rejection(new SetMaintenance("n1", -1))).contains("a day");
         assertThat(scene.rejection(new SetMaintenance("nobody", 1))).contains("nobody");
 

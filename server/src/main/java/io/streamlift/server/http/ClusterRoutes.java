@@ -92,8 +92,8 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
 
     CompletableFuture<Reply> status() {
         CompletableFuture<ClusterReport> reported = admin().report();
-        return admin().versions().thenCompose(versions -> reported
-                .thenCombineAsync(
+        return admin().versions()
+                .thenCompose(versions -> reported.thenCombineAsync(
                         admin().maintenance(versions),
                         (report, maintenance) -> Reply.json(out -> writeCluster(report, versions, maintenance, out)),
                         request.thread()));
@@ -206,7 +206,8 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         }
     }
 
-    private static void writeCluster(ClusterReport report, ClusterVersions versions, RegistryReply.Maintenance maintenance, JsonGenerator out) {
+    private static void writeCluster(
+            ClusterReport report, ClusterVersions versions, RegistryReply.Maintenance maintenance, JsonGenerator out) {
         ClusterStatus status = report.status();
         out.writeStringProperty("cluster", status.cluster().toString());
         out.writeBooleanProperty("healthy", status.isHealthy());
@@ -236,7 +237,9 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         Map<String, VersionRange> ofMembers = byName(versions.members());
         Json.objects(out, "nodes", status.nodes(), (node, to) -> {
             writeNode(node, to);
-            to.writeNumberProperty("maintenance_seconds_left", maintenance.secondsLeft(node.info().id()));
+            to.writeNumberProperty(
+                    "maintenance_seconds_left",
+                    maintenance.secondsLeft(node.info().id()));
             writeVersions(
                     node.info().state() == NodeInfo.State.RETIRED
                             ? null

@@ -70,7 +70,8 @@ final class Routes {
             post("/v1/waves/{id}/pause", wave(AdminRequest.PauseWave::new)),
             post("/v1/waves/{id}/resume", wave(AdminRequest.ResumeWave::new)),
             post("/v1/waves/{id}/cancel", wave(AdminRequest.CancelWave::new)),
-            put("/v1/nodes/{name}/maintenance", cluster(ClusterRoutes::beginMaintenance)).withBody(),
+            put("/v1/nodes/{name}/maintenance", cluster(ClusterRoutes::beginMaintenance))
+                    .withBody(),
             delete("/v1/nodes/{name}/maintenance", cluster(ClusterRoutes::endMaintenance)),
             get("/v1/cluster", listing(TABLE, ClusterRoutes::new, ClusterRoutes::status)),
             get("/v1/cluster/activity", cluster((routes, _) -> routes.activity()))

@@ -19,7 +19,9 @@ class OperatorReportsTest {
             assertThat(whole.get("bytes_measured").asBoolean()).isTrue();
             assertThat(whole.get("bytes").asLong()).isBetween(2_500L * 2 * 16, 2_500L * 2 * 400);
             long byNode = cluster.local.nodes().stream()
-                    .mapToLong(node -> cluster.json("wave start --on " + node.name() + " --factor 3 --dry-run").get("bytes").asLong())
+                    .mapToLong(node -> cluster.json("wave start --on " + node.name() + " --factor 3 --dry-run")
+                            .get("bytes")
+                            .asLong())
                     .sum();
             assertThat(byNode).isEqualTo(whole.get("bytes").asLong());
 
@@ -27,12 +29,15 @@ class OperatorReportsTest {
             for (int round = 0; round < 20; round++) {
                 cluster.appendToEach(busy);
             }
-            String wave = cluster.json("wave start --prefix chat/ --factor 3 --cap-mib 0.01").get("id").asString();
+            String wave = cluster.json("wave start --prefix chat/ --factor 3 --cap-mib 0.01")
+                    .get("id")
+                    .asString();
             eventually("the busy streams have moved", () -> {
                 cluster.appendToEach(busy);
                 return cluster.cli("wave status " + wave).succeeded().out().contains("which take 100% of the appends");
             });
-            assertThat(cluster.json("wave status " + wave).get("upgraded").asInt()).isLessThan(1_250);
+            assertThat(cluster.json("wave status " + wave).get("upgraded").asInt())
+                    .isLessThan(1_250);
         }
     }
 

@@ -65,33 +65,35 @@ class SavedCopiesTest {
             String drain = cluster.json("node drain " + absent.name()).get("id").asString();
             absent.start();
 
-            eventually("the wave has ended", () -> cluster.cli("wave status " + drain).out().contains(" done "));
+            eventually(
+                    "the wave has ended",
+                    () -> cluster.cli("wave status " + drain).out().contains(" done "));
             assertThat(cluster.cli("wave status " + drain).out()).contains("is still needed");
             cluster.cli("node drain " + absent.name() + " --watch").failedSaying("yet to save and free 1 copies");
         }
     }
 
     private static FalseVouch vouchFalsely(TestCluster cluster, Path dir) throws Exception {
-            UUID first = append(cluster);
-            cluster.wave(STREAM, 3);
-            List<String> members = cluster.blocking.describe(STREAM).nodes();
-            LocalProcess old = cluster.local.process(members.get(0));
-            LocalProcess absent = cluster.local.process(members.get(1));
-            LocalProcess behind = cluster.local.process(members.get(2));
-            eventually("the cluster is healthy", () -> cluster.status().isHealthy());
+        UUID first = append(cluster);
+        cluster.wave(STREAM, 3);
+        List<String> members = cluster.blocking.describe(STREAM).nodes();
+        LocalProcess old = cluster.local.process(members.get(0));
+        LocalProcess absent = cluster.local.process(members.get(1));
+        LocalProcess behind = cluster.local.process(members.get(2));
+        eventually("the cluster is healthy", () -> cluster.status().isHealthy());
 
-            cluster.local.kill(cluster.local.registry());
-            behind.kill();
-            old.pause();
-            old.copyDataTo(dir.resolve("copy"));
-            old.resume();
-            List<UUID> lost = Stream.generate(() -> append(cluster)).limit(5).toList();
-            cluster.local.kill(cluster.local.nodes());
-            cluster.local.nodes().forEach(LocalProcess::clearSharedMemory);
-            old.restoreDataFrom(dir.resolve("copy"));
-            cluster.local.start(cluster.local.registry());
-            cluster.local.start(List.of(old, behind));
-            cluster.cli("cluster vouch").succeeded();
+        cluster.local.kill(cluster.local.registry());
+        behind.kill();
+        old.pause();
+        old.copyDataTo(dir.resolve("copy"));
+        old.resume();
+        List<UUID> lost = Stream.generate(() -> append(cluster)).limit(5).toList();
+        cluster.local.kill(cluster.local.nodes());
+        cluster.local.nodes().forEach(LocalProcess::clearSharedMemory);
+        old.restoreDataFrom(dir.resolve("copy"));
+        cluster.local.start(cluster.local.registry());
+        cluster.local.start(List.of(old, behind));
+        cluster.cli("cluster vouch").succeeded();
         return new FalseVouch(first, lost, members, absent);
     }
 

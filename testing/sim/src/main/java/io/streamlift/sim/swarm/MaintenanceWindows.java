@@ -39,7 +39,8 @@ final class MaintenanceWindows {
 
     private void setAtSomeMoment(SimNode node, long millis) {
         cluster.world().after(mix.moment(dice), () -> {
-            if (cluster.registry().administer(new AdminRequest.SetMaintenance(node.name(), millis)) instanceof RegistryReply.Done) {
+            if (cluster.registry().administer(new AdminRequest.SetMaintenance(node.name(), millis))
+                    instanceof RegistryReply.Done) {
                 cluster.count("maintenance_set");
             }
         });

@@ -1,11 +1,5 @@
 package io.streamlift.sim.scenario;
 
-import io.streamlift.protocol.registry.Selection;
-
-import io.streamlift.protocol.registry.WaveSpec;
-
-import java.util.UUID;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -14,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.sim.cluster.Backup;
 import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimNode;
@@ -21,6 +17,7 @@ import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -60,9 +57,11 @@ class FalseVouchTest {
 
         assertThat(saved()).isEqualTo(LOST);
         assertThat(cluster.registry().administer(new AdminRequest.CountSavedCopies()))
-                .isEqualTo(new RegistryReply.SavedCopies(cluster.registry().view().nodes().stream()
-                        .map(node -> node.id() == c.id() ? 1 : 0)
-                        .toList(), List.of(0L, 0L, 0L)));
+                .isEqualTo(new RegistryReply.SavedCopies(
+                        cluster.registry().view().nodes().stream()
+                                .map(node -> node.id() == c.id() ? 1 : 0)
+                                .toList(),
+                        List.of(0L, 0L, 0L)));
         assertThat(stream.isSettledOn("a", "b", "c")).isTrue();
         assertThat(stream.readAll())
                 .isEqualTo(Stream.concat(Stream.of("first"), later.stream()).toList());
@@ -123,7 +122,8 @@ class FalseVouchTest {
 
         cluster.addNode("d", Hardware.ordinary("zone", 1)).start();
         cluster.runUntil(() -> cluster.wave(wave).hasEnded());
-        var started = (RegistryReply.Wave) cluster.registry().administer(new AdminRequest.Drain(new UUID(1, 1), "c", 0));
+        var started =
+                (RegistryReply.Wave) cluster.registry().administer(new AdminRequest.Drain(new UUID(1, 1), "c", 0));
         long drain = started.status().id();
         cluster.runFor(ofMinutes(1));
         assertThat(cluster.wave(drain).obstacle()).contains("the disk of c is still needed");

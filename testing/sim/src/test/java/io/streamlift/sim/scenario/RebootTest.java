@@ -38,19 +38,26 @@ class RebootTest {
     void theyAreCalledOffThoughAnotherNodeStillNeedsRepair() {
         List<SimStream> its = streamsOn(rebooted, 3_000);
         SimNode gone = cluster.node("d");
-        List<SimStream> others = cluster.streams().stream().filter(stream -> stream.record().quorum().contains(gone.id())).toList();
+        List<SimStream> others = cluster.streams().stream()
+                .filter(stream -> stream.record().quorum().contains(gone.id()))
+                .toList();
         cluster.registry().slowBy(ofMillis(300));
         rebooted.stop();
         gone.stop();
 
-        requireRepairToEndWithTheReturn(its.stream().filter(stream -> !others.contains(stream)).toList());
-        cluster.runUntil(() -> others.stream().noneMatch(stream -> stream.record().lists(gone.id())));
+        requireRepairToEndWithTheReturn(
+                its.stream().filter(stream -> !others.contains(stream)).toList());
+        cluster.runUntil(
+                () -> others.stream().noneMatch(stream -> stream.record().lists(gone.id())));
     }
 
     @Test
     void aNodeInMaintenanceHandsOverItsLeadsAndNothingIsCopiedWhileItIsAway() {
         List<SimStream> its = streamsOn(rebooted, 60);
-        SimStream led = its.stream().filter(stream -> stream.record().quorum().get(0) == rebooted.id()).findFirst().orElseThrow();
+        SimStream led = its.stream()
+                .filter(stream -> stream.record().quorum().get(0) == rebooted.id())
+                .findFirst()
+                .orElseThrow();
         var traffic = new Traffic(cluster, led, ofMillis(20));
         cluster.runFor(ofSeconds(10));
 
@@ -96,9 +103,13 @@ class RebootTest {
     }
 
     private List<SimStream> streamsOn(SimNode node, int ofHowMany) {
-        List<SimStream> all = IntStream.range(0, ofHowMany).mapToObj(number -> cluster.stream("chat/" + number)).toList();
+        List<SimStream> all = IntStream.range(0, ofHowMany)
+                .mapToObj(number -> cluster.stream("chat/" + number))
+                .toList();
         all.stream().map(stream -> stream.append("first")).toList().forEach(cluster::await);
-        return all.stream().filter(stream -> stream.record().quorum().contains(node.id())).toList();
+        return all.stream()
+                .filter(stream -> stream.record().quorum().contains(node.id()))
+                .toList();
     }
 
     private static long countBegun(List<SimStream> streams) {

@@ -1,21 +1,18 @@
 package io.streamlift.workload.operate;
 
-import java.util.Collections;
-
-import java.util.TreeSet;
-
-import io.streamlift.workload.measure.Window;
-
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.workload.measure.Reservoir;
+import io.streamlift.workload.measure.Window;
 import io.streamlift.workload.report.Recording;
 import io.streamlift.workload.traffic.RunClock;
 import io.streamlift.workload.traffic.Stage;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Measures how many of the appends to a wave's hot streams, or to its others, are at its factor. It looks up the streams of a sample of the runner's own appends, just
@@ -43,7 +40,9 @@ final class TrafficAtFactor {
         Reservoir.Drawn drawn = appends.take();
         long second = (long) RunClock.seconds(stage.clock().now());
         for (int stream : new TreeSet<>(drawn.streams())) {
-            double weight = (double) drawn.appends() * Collections.frequency(drawn.streams(), stream) / drawn.streams().size();
+            double weight = (double) drawn.appends()
+                    * Collections.frequency(drawn.streams(), stream)
+                    / drawn.streams().size();
             if (arrived.get(stream)) {
                 count(second, stream, weight, true);
             } else {
@@ -67,6 +66,7 @@ final class TrafficAtFactor {
         if (atFactor) {
             arrived.set(stream);
         }
-        bySecond.merge(second, new Recording.Appends(second, hot, weight, atFactor ? weight : 0), Recording.Appends::plus);
+        bySecond.merge(
+                second, new Recording.Appends(second, hot, weight, atFactor ? weight : 0), Recording.Appends::plus);
     }
 }

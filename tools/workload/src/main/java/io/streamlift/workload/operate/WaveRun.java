@@ -50,7 +50,14 @@ public final class WaveRun {
     }
 
     public synchronized Recording.Wave toRecording(Recording.Span span) {
-        return new Recording.Wave(span, factor, streams, lost, finished, List.copyOf(progress), traffic.stream().flatMap(each -> each.bySecond().stream()).toList());
+        return new Recording.Wave(
+                span,
+                factor,
+                streams,
+                lost,
+                finished,
+                List.copyOf(progress),
+                traffic.stream().flatMap(each -> each.bySecond().stream()).toList());
     }
 
     /** Takes the status of the registry's waves that make up this one. */

@@ -83,7 +83,9 @@ final class Waves {
                     wave.factor(),
                     end.get() - from,
                     window,
-                    Stream.of(true, false).map(hot -> new TrafficAtFactor(stage, desk, window, hot, wave.factor())).toList());
+                    Stream.of(true, false)
+                            .map(hot -> new TrafficAtFactor(stage, desk, window, hot, wave.factor()))
+                            .toList());
             runs.add(run);
             desk.display()
                     .say("Taking " + Words.count(run.streams()) + " streams to factor " + wave.factor()
