@@ -17,7 +17,8 @@ export function paceOf(wave, recent) {
   const run = recent.points
     .slice(recent.points.findLastIndex((point) => !(wave.id in point.upgraded)) + 1)
     .filter((point) => wave.id in point.moved);
-  if (wave.state !== "running" || run.length < 2) return { rate: null, secondsLeft: null, stalled: false, moving: false };
+  if (wave.state !== "running" || run.length < 2)
+    return { rate: null, secondsLeft: null, stalled: false, moving: false };
   const last = run.at(-1);
   const secondsSince = (point) => (last.time - point.time) / 1000;
   const rate = Math.max(0, last.moved[wave.id] - run[0].moved[wave.id]) / secondsSince(run[0]);

@@ -29,7 +29,7 @@ class OperatorReportsTest {
             for (int round = 0; round < 20; round++) {
                 cluster.appendToEach(busy);
             }
-            String wave = cluster.json("wave start --prefix chat/ --factor 3 --cap-mib 0.01")
+            String wave = cluster.json("wave start --prefix chat/ --factor 3 --cap 0.01")
                     .get("id")
                     .asString();
             eventually("the busy streams have moved", () -> {
