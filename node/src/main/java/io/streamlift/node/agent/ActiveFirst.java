@@ -1,5 +1,7 @@
 package io.streamlift.node.agent;
 
+import java.util.ArrayDeque;
+
 import io.streamlift.node.leader.ActiveStreams;
 import io.streamlift.node.shard.Shards;
 import io.streamlift.protocol.registry.WorkItem;
@@ -41,6 +43,7 @@ final class ActiveFirst {
     private final BitSet asked = new BitSet();
 
     private final Set<StreamName> given = new HashSet<>();
+    private final ArrayDeque<Runnable> awaitingRound = new ArrayDeque<>();
 
     /** The round's pages that have yet to be moved, and one more until it has asked for the last. */
     private int unfinished;
@@ -58,6 +61,11 @@ final class ActiveFirst {
     /** Whether the stream has its place already. A second start would be paid for, and would count towards the wave's deadline. */
     boolean hasGiven(WorkItem item) {
         return given.contains(item.stream());
+    }
+
+    /** Runs the task once the streams that have been given so far have had their turns. There must be some. */
+    void afterRound(Runnable task) {
+        awaitingRound.add(task);
     }
 
     private void beginRound(boolean ahead, Runnable queued) {
@@ -115,6 +123,9 @@ final class ActiveFirst {
 
     private void finishOne() {
         if (--unfinished == 0) {
+            while (!awaitingRound.isEmpty()) {
+                awaitingRound.remove().run();
+            }
             shards.home().host.schedule(ROUND_GAP_MILLIS, () -> beginRound(true, () -> {}));
         }
     }

@@ -121,15 +121,25 @@ final class JobPoller {
             after = work.resumeAfter();
             atEnd = after == null;
             firstPass &= !atEnd;
-            pagesOut++;
-            share(work.items().stream().filter(item -> !active.hasGiven(item)).toList(), false, () -> {
-                pagesOut--;
-                pull();
-            });
+            List<WorkItem> others = work.items().stream().filter(item -> !active.hasGiven(item)).toList();
+            if (others.size() < work.items().size()) {
+                // Another pass would only find them again.
+                active.afterRound(pageOut());
+            }
+            share(others, false, pageOut());
             shards.ask((shard, ready) -> shard.moveScheduler().whenHungry(job, ready), () -> {
                 asking = false;
                 pull();
             });
+        }
+
+        /** Keeps the pass from ending until the result has been run. */
+        Runnable pageOut() {
+            pagesOut++;
+            return () -> {
+                pagesOut--;
+                pull();
+            };
         }
 
         @Override
