@@ -22,6 +22,10 @@ Those reads used to hold up the registry's commands. That did not matter for 32 
 The pass by name at first found the active streams again, and started each a second time. That did no harm to the stream, but a deadline's rate is
 worked out from the mean cost of a start, which halved. `WavePacingTest.aDeadlineIsKeptForMiddlingStreams` caught it. The pass now leaves them out.
 
+The first version only handed the active streams over before the others. On real processes nine tenths of the appends then needed 9,000 moves, for 3,750 active
+streams. A workload's wave is two in the registry, and the first had queued 4,096 idle streams in each loop before the second began. So a loop's queues now
+have three ranks, whatever the job.
+
 I also expected the busiest streams to begin strictly first. The pacer starts up to 32 moves in a row for the same targets, so one can wait for
 that many of each other route. That is kept, since those moves share their frames and flushes.
 

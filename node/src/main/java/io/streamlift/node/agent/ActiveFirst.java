@@ -1,11 +1,11 @@
 package io.streamlift.node.agent;
 
-import java.util.ArrayDeque;
-
+import io.streamlift.node.background.MoveScheduler.Precedence;
 import io.streamlift.node.leader.ActiveStreams;
 import io.streamlift.node.shard.Shards;
 import io.streamlift.protocol.registry.WorkItem;
 import io.streamlift.protocol.stream.StreamName;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -33,7 +33,7 @@ final class ActiveFirst {
         /** Asks the registry which of the streams it has yet to move. The answer is null if there was none. */
         void findAmong(List<StreamName> streams, Consumer<@Nullable List<WorkItem>> found);
 
-        void share(List<WorkItem> items, boolean ahead, Runnable finished);
+        void share(List<WorkItem> items, Precedence precedence, Runnable finished);
     }
 
     private final Shards shards;
@@ -55,7 +55,7 @@ final class ActiveFirst {
 
     /** {@code queued} runs once the first round's streams are waiting for their turns. */
     void start(Runnable queued) {
-        beginRound(false, queued);
+        beginRound(queued);
     }
 
     /** Whether the stream has its place already. A second start would be paid for, and would count towards the wave's deadline. */
@@ -68,7 +68,7 @@ final class ActiveFirst {
         awaitingRound.add(task);
     }
 
-    private void beginRound(boolean ahead, Runnable queued) {
+    private void beginRound(Runnable queued) {
         if (!wave.isListed()) {
             return;
         }
@@ -79,7 +79,7 @@ final class ActiveFirst {
                     byShard.set(shard.context().index, byHeat);
                     done.run();
                 }),
-                () -> askFrom(busiestFirst(byShard), ahead, queued));
+                () -> askFrom(busiestFirst(byShard), queued));
     }
 
     private List<StreamName> busiestFirst(List<List<List<StreamName>>> byShard) {
@@ -99,21 +99,20 @@ final class ActiveFirst {
         return streams;
     }
 
-    private void askFrom(List<StreamName> streams, boolean ahead, Runnable queued) {
+    private void askFrom(List<StreamName> streams, Runnable queued) {
         List<StreamName> page = streams.subList(0, Math.min(PAGE, streams.size()));
         wave.findAmong(List.copyOf(page), items -> {
             if (items != null) {
                 page.forEach(stream -> asked.set(bitOf(stream)));
                 items.forEach(item -> given.add(item.stream()));
                 unfinished++;
-                // Each that goes ahead is put at the very front.
-                wave.share(ahead ? items.reversed() : items, ahead, () -> {
+                wave.share(items, Precedence.ACTIVE, () -> {
                     items.forEach(item -> given.remove(item.stream()));
                     finishOne();
                 });
             }
             if (items != null && page.size() < streams.size()) {
-                askFrom(streams.subList(page.size(), streams.size()), ahead, queued);
+                askFrom(streams.subList(page.size(), streams.size()), queued);
             } else {
                 queued.run();
                 finishOne();
@@ -126,7 +125,7 @@ final class ActiveFirst {
             while (!awaitingRound.isEmpty()) {
                 awaitingRound.remove().run();
             }
-            shards.home().host.schedule(ROUND_GAP_MILLIS, () -> beginRound(true, () -> {}));
+            shards.home().host.schedule(ROUND_GAP_MILLIS, () -> beginRound(() -> {}));
         }
     }
 

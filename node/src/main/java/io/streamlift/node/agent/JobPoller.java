@@ -1,5 +1,6 @@
 package io.streamlift.node.agent;
 
+import io.streamlift.node.background.MoveScheduler.Precedence;
 import io.streamlift.node.pacing.WaveOutlook;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.shard.Shards;
@@ -78,7 +79,7 @@ final class JobPoller {
                     () -> findAmong(busy.stream().sorted().limit(PAGE).toList(), items -> {
                         // A repair's short streams would delay the last steps of these. They wait for seconds at most.
                         boolean othersWait = job.kind() == Job.Kind.REPAIR;
-                        share(items == null ? List.of() : items, true, () -> {
+                        share(items == null ? List.of() : items, Precedence.FIRST, () -> {
                             again.run();
                             if (othersWait) {
                                 taken.run();
@@ -121,12 +122,13 @@ final class JobPoller {
             after = work.resumeAfter();
             atEnd = after == null;
             firstPass &= !atEnd;
-            List<WorkItem> others = work.items().stream().filter(item -> !active.hasGiven(item)).toList();
+            List<WorkItem> others =
+                    work.items().stream().filter(item -> !active.hasGiven(item)).toList();
             if (others.size() < work.items().size()) {
                 // Another pass would only find them again.
                 active.afterRound(pageOut());
             }
-            share(others, false, pageOut());
+            share(others, Precedence.USUAL, pageOut());
             shards.ask((shard, ready) -> shard.moveScheduler().whenHungry(job, ready), () -> {
                 asking = false;
                 pull();
@@ -143,11 +145,11 @@ final class JobPoller {
         }
 
         @Override
-        public void share(List<WorkItem> items, boolean ahead, Runnable finished) {
+        public void share(List<WorkItem> items, Precedence precedence, Runnable finished) {
             shards.share(
                     items,
                     WorkItem::stream,
-                    (shard, share, done) -> shard.moveScheduler().take(job, share, ahead, done),
+                    (shard, share, done) -> shard.moveScheduler().take(job, share, precedence, done),
                     finished);
         }
 
@@ -222,10 +224,10 @@ final class JobPoller {
         ClusterView before = lastView;
         lastView = view;
         return before.version() != view.version()
-                && before.nodes().stream()
-                        .anyMatch(node -> node.state() == NodeInfo.State.DOWN
-                                && view.node(node.id()) instanceof NodeInfo now
-                                && now.state() == NodeInfo.State.UP);
+                && view.nodes().stream().anyMatch(node -> {
+                    NodeInfo was = before.node(node.id());
+                    return node.state() == NodeInfo.State.UP && was != null && was.state() == NodeInfo.State.DOWN;
+                });
     }
 
     private void gatherAvoided(Runnable then) {

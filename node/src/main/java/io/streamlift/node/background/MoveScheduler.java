@@ -12,12 +12,14 @@ import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.Job;
 import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.WorkItem;
-import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,19 @@ import org.jspecify.annotations.Nullable;
 public final class MoveScheduler {
     /** A target is waited for this long, so that a blip does not send streams away from their usual nodes. */
     private static final long SILENT_MILLIS = 5_000;
+
+    /** Which streams go before which, whatever their jobs. */
+    public enum Precedence {
+        /** Long streams that are being written, the latest to be taken first. */
+        FIRST,
+        /** Other streams that are being written, in the order in which they were taken. */
+        ACTIVE,
+        /** The rest, in that order. */
+        USUAL
+    }
+
+    /** More than a shard will ever take. */
+    private static final long FIRST_USUAL_ORDER = 1L << 60;
 
     /** A job asks for more streams once fewer of its own than this are waiting. */
     private static final int HUNGRY_BELOW = 4_096;
@@ -38,7 +53,7 @@ public final class MoveScheduler {
     private final Exclusions exclusions;
     private final CapLookup capLookup;
     private final Planner planner;
-    private final Map<Route, ArrayDeque<MoveTask>> queues = new LinkedHashMap<>();
+    private final Map<Route, Queue<MoveTask>> queues = new LinkedHashMap<>();
     private final Set<Route> awaitingPacer = new HashSet<>();
     private final Map<Long, Integer> waitingByJob = new HashMap<>();
     private final Map<Long, Runnable> hungry = new HashMap<>();
@@ -55,18 +70,20 @@ public final class MoveScheduler {
         open = new OpenMoves(shard, this::requestStarts);
     }
 
-    /**
-     * Takes streams of a job. {@code done} runs once each has been moved, skipped, or left to carry on by itself.
-     *
-     * @param ahead whether they go before all that are waiting
-     */
-    public void take(Job job, List<WorkItem> items, boolean ahead, Runnable done) {
+    /** Takes streams of a job. {@code done} runs once each has been moved, skipped, or left to carry on by itself. */
+    public void take(Job job, List<WorkItem> items, Precedence precedence, Runnable done) {
         Runnable one = Countdown.of(items.size(), done);
         for (WorkItem item : items) {
+            taken++;
+            long order = switch (precedence) {
+                case FIRST -> -taken;
+                case ACTIVE -> taken;
+                case USUAL -> FIRST_USUAL_ORDER + taken;
+            };
             if (job.kind() == Job.Kind.DROP) {
-                drop(new MoveTask(item, job, ++taken, one));
+                drop(new MoveTask(item, job, order, one));
             } else {
-                enqueue(new MoveTask(item, job, ahead ? 0 : ++taken, one), ahead);
+                enqueue(new MoveTask(item, job, order, one));
             }
         }
     }
@@ -97,10 +114,10 @@ public final class MoveScheduler {
         }
     }
 
-    private void enqueue(MoveTask task, boolean ahead) {
+    private void enqueue(MoveTask task) {
         Route route = task.route(shard.self());
-        ArrayDeque<MoveTask> same = queues.get(route);
-        if (!ahead
+        Queue<MoveTask> same = queues.get(route);
+        if (!task.ahead()
                 && !task.due()
                 && !task.urgent()
                 && same != null
@@ -108,12 +125,8 @@ public final class MoveScheduler {
                 && shard.pacer.hasLaggard(route.nodes())) {
             route = new Route(NodeList.EMPTY, false, false, task.cappedBy(), true);
         }
-        ArrayDeque<MoveTask> queue = queues.computeIfAbsent(route, _ -> new ArrayDeque<>());
-        if (ahead) {
-            queue.addFirst(task);
-        } else {
-            queue.addLast(task);
-        }
+        queues.computeIfAbsent(route, _ -> new PriorityQueue<>(Comparator.comparingLong(MoveTask::order)))
+                .add(task);
         waitingByJob.merge(task.job().id(), 1, Integer::sum);
         requestStart(route);
     }
@@ -161,7 +174,7 @@ public final class MoveScheduler {
     }
 
     private void requestStart(Route route) {
-        ArrayDeque<MoveTask> queue = queues.get(route);
+        Queue<MoveTask> queue = queues.get(route);
         if (queue == null || !open.hasRoom(route) || !awaitingPacer.add(route)) {
             return;
         }
@@ -172,14 +185,14 @@ public final class MoveScheduler {
                     route.nodes(),
                     route.due(),
                     route.cappedBy(),
-                    queue.element().order(),
+                    Math.max(0, queue.element().order()),
                     () -> startNext(route));
         }
     }
 
     private void startNext(Route route) {
         awaitingPacer.remove(route);
-        ArrayDeque<MoveTask> queue = queues.get(route);
+        Queue<MoveTask> queue = queues.get(route);
         if (queue == null) {
             return;
         }

@@ -8,7 +8,7 @@ import io.streamlift.protocol.registry.WorkItem;
 /**
  * One stream of a job.
  *
- * @param order its place among all that the shard has taken, or 0 if it goes before them
+ * @param order its place among all that the shard has taken, which is negative if it goes before all others
  * @param done tells the job's pass to wait for it no longer
  */
 record MoveTask(WorkItem item, Job job, long order, Runnable done) {
@@ -16,7 +16,7 @@ record MoveTask(WorkItem item, Job job, long order, Runnable done) {
     record Route(NodeList nodes, boolean urgent, boolean due, long cappedBy, boolean leftForLater) {}
 
     boolean ahead() {
-        return order == 0;
+        return order < 0;
     }
 
     boolean urgent() {

@@ -47,6 +47,17 @@ class ActiveFirstTest {
     }
 
     @Test
+    void theyGoBeforeTheIdleStreamsOfAnEarlierWave() {
+        List<SimStream> active = written("later/", 60);
+        cluster.registry().slowBy(ofMillis(400));
+        cluster.startWave(WaveSpec.of(Selection.ofPrefix("chat/"), 3));
+        cluster.startWave(WaveSpec.of(Selection.ofPrefix("later/"), 3));
+
+        cluster.runUntil(() -> countBegun(active) == active.size());
+        assertThat(countBegun(idle)).isLessThan(IDLE * 2 / 3);
+    }
+
+    @Test
     void aStreamThatWakesUpInTheWaveGoesAhead() {
         startSlowWave();
         cluster.runFor(ofSeconds(2));
