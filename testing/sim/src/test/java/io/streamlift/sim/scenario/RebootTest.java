@@ -61,7 +61,7 @@ class RebootTest {
         var traffic = new Traffic(cluster, led, ofMillis(20));
         cluster.runFor(ofSeconds(10));
 
-        setMaintenance(ofSeconds(600));
+        setMaintenance(Duration.ofMinutes(10));
         cluster.runFor(ofSeconds(2));
         assertThat(appendsLedIn(ofSeconds(10))).isZero();
 
