@@ -35,3 +35,23 @@ A node does not know which streams a wave selects, and the registry does not see
 and the registry's leader looks their streams up when it is asked. The sample is not in the heartbeat, which would put names in the log.
 It judges a stream by its record now, so it runs a few seconds ahead of the truth. The load generator therefore samples its own appends, and looks each
 up within 70 ms of its answer.
+
+## What it gains, and what it does not
+
+These are single runs on shared cores, of Hearthline with a fifth of its history on three nodes and three new ones. They show shares, and no latency.
+
+| run | the wave | share of appends at factor 3, by tenth of the wave |
+|---|---|---|
+| 75,000 streams and no hot one, before the ranks | 80 s | 15, 74, 91, 98, 99, 100% |
+| The same, with the ranks | 47 s | 0, 29, 67, 93, 94, 99% |
+| 25,000 streams, and two of 4,000 appends a second, before the ranks | 84 s | under 3% for eight tenths, then 37 and 58% |
+
+**The target of nine tenths within a fifth is missed.** With the ranks, nine tenths came after 16 s and 6,900 streams, which is 9% of them. Before, it took 19 s and
+9,700. The second wave was shorter only because its pace rose further, late, on a calmer machine. The order is no longer what binds:
+
+- The first move ends 4 s after the wave is asked for, and the pacer begins slowly.
+- Busy streams are long. The active 5% hold most of the bytes, and a long copy shares its loop's budget with the starts of idle streams.
+- The two hot streams took 98% of the appends and nearly all of the 2.3 GB, and the pacer lets long copies end with the wave. To move them in a fifth of it,
+  their nodes would have had to copy about 45 MB/s, which is twice what leaves the p99 alone.
+
+A demoted node needs no rule of its own here. Each node moves its own active streams first, all at the same time, and demotion does not lower its pace.
