@@ -8,9 +8,11 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -20,14 +22,10 @@ class ActiveFirstTest {
     private static final int IDLE = 1_500;
 
     private final SimulatedCluster cluster = SimulatedCluster.of(59, "a", "b", "c");
-    private final List<SimStream> idle = written("chat/a", IDLE);
-
-    ActiveFirstTest() {
-        cluster.runFor(ofSeconds(130));
-    }
 
     @Test
     void activeStreamsGoBeforeIdleOnesWhateverTheirNamesAndTheBusiestGoFirst() {
+        List<SimStream> idle = idle(written("chat/a", IDLE));
         List<SimStream> quiet = written("chat/y", 600);
         List<SimStream> busy = written("chat/z", 6);
         List<Traffic> writers = busy.stream()
@@ -48,28 +46,31 @@ class ActiveFirstTest {
 
     @Test
     void theyGoBeforeTheIdleStreamsOfAnEarlierWave() {
-        List<SimStream> active = written("later/", 60);
-        cluster.registry().slowBy(ofMillis(400));
-        cluster.startWave(WaveSpec.of(Selection.ofPrefix("chat/"), 3));
-        cluster.startWave(WaveSpec.of(Selection.ofPrefix("later/"), 3));
+        List<SimStream> queued = idleOnA();
+        List<SimStream> active = writtenOnA("later/", 40);
+        startWaveBesideSlowRegistry("queued/");
+        cluster.runFor(ofSeconds(10));
+        startWaveBesideSlowRegistry("later/");
 
         cluster.runUntil(() -> countBegun(active) == active.size());
-        assertThat(countBegun(idle)).isLessThan(IDLE * 2 / 3);
+        assertThat(countBegun(queued)).isLessThan(queued.size() / 2);
     }
 
     @Test
     void aStreamThatWakesUpInTheWaveGoesAhead() {
-        startSlowWave();
-        cluster.runFor(ofSeconds(2));
-        SimStream last = idle.getLast();
+        List<SimStream> queued = idleOnA();
+        startWaveBesideSlowRegistry("queued/");
+        cluster.runFor(ofSeconds(3));
+        SimStream last = queued.getLast();
         last.appendAndAwaitAck("awake");
 
-        cluster.runUntil(() -> last.record().factor() == 3);
-        assertThat(countMoved(idle)).isLessThan(IDLE / 2);
+        cluster.runUntil(() -> last.record().epoch() > 1);
+        assertThat(countBegun(queued)).isLessThan(queued.size() / 2);
     }
 
     @Test
     void theShareCountsOnlyTheWavesAppendsAndWeighsStreamsByThem() {
+        idle(written("chat/a", 300));
         SimStream moved = written("chat/y", 1).getFirst();
         SimStream waiting = written("chat/z", 1).getFirst();
         moved.moveTo("a", "b", "c");
@@ -97,9 +98,38 @@ class ActiveFirstTest {
         return cluster.startWave(WaveSpec.of(Selection.ofPrefix("chat/"), 3).withCap(40_000));
     }
 
+    /** A cap holds back copies. This holds back the starts of moves. */
+    private void startWaveBesideSlowRegistry(String prefix) {
+        cluster.registry().slowBy(ofMillis(400));
+        cluster.startWave(WaveSpec.of(Selection.ofPrefix(prefix), 3));
+    }
+
+    private List<SimStream> idleOnA() {
+        return idle(writtenOnA("queued/", 3_000));
+    }
+
+    private List<SimStream> idle(List<SimStream> streams) {
+        cluster.runFor(ofSeconds(130));
+        return streams;
+    }
+
+    private List<SimStream> writtenOnA(String prefix, int count) {
+        cluster.runFor(ofSeconds(2));
+        int home = cluster.node("a").id();
+        return written(
+                prefix, count, name -> cluster.registry().view().slotOf(name).get(0) == home);
+    }
+
     private List<SimStream> written(String prefix, int count) {
-        List<SimStream> streams = IntStream.range(0, count)
-                .mapToObj(number -> cluster.stream(prefix + (10_000 + number)))
+        return written(prefix, count, _ -> true);
+    }
+
+    private List<SimStream> written(String prefix, int count, Predicate<StreamName> wanted) {
+        List<SimStream> streams = IntStream.iterate(10_000, number -> number + 1)
+                .mapToObj(number -> StreamName.of(prefix + number))
+                .filter(wanted)
+                .limit(count)
+                .map(cluster::stream)
                 .toList();
         streams.stream()
                 .map(stream -> stream.append("x".repeat(1_000)))
