@@ -96,6 +96,7 @@ function openOn(t, state, path, options) {
     const json = {
       "/v1/cluster": () => state.cluster,
       "/v1/waves": () => ({ waves: [state.wave] }),
+      "/v1/waves/7/appends": () => ({ sampled: 400, share_at_goal: 0.96 }),
       "/v1/cluster/activity": () => activity(state, Number(url.searchParams.get("seconds"))),
     }[url.pathname]();
     assert.equal(complaintsAbout("GET", url.pathname, 200, json), null);
@@ -107,6 +108,7 @@ function openOn(t, state, path, options) {
 test("a wave that goes well is called safe, however many streams are syncing, and its end is foretold", async (t) => {
   const page = await openOn(t, world(), "");
   await sees(page, ".verdict.good h1", "The upgrade is safe. It ends in about 33 min, at 03:33.");
+  await sees(page, ".wave .facts", /96(\.0)?% of its appends are at the goal/);
   await sees(page, ".facts", "10,000 streams/s");
   await sees(page, ".figure", /5.0 ms\s*4.0 ms before the wave/);
   assert.equal(await page.locator(".cells a").count(), 1000);
