@@ -46,6 +46,9 @@ public final class NodeLifecycle {
             if (node.isUp() && now - node.heardMillis >= DOWN_AFTER_MILLIS) {
                 markDown(node.id());
             }
+            if (node.isInMaintenance() && now >= node.maintenanceUntilMillis) {
+                nodes.setMaintenanceUntil(node.id(), 0);
+            }
         }
     }
 
@@ -130,15 +133,18 @@ public final class NodeLifecycle {
 
     public void retire(int id) {
         markRetired(id);
-        setSlots(SlotTables.without(nodes.slots(), id, lasting()));
+        setSlots(slotsWithout(id));
     }
 
     public void setDraining(int id, boolean draining) {
         nodes.setDraining(id, draining);
-        setSlots(
-                draining
-                        ? SlotTables.without(nodes.slots(), id, lasting())
-                        : SlotTables.fill(nodes.slots(), lasting()));
+        setSlots(draining ? slotsWithout(id) : SlotTables.fill(nodes.slots(), lasting()));
+    }
+
+    private List<NodeList> slotsWithout(int id) {
+        return nodes.hasFourthVersion()
+                ? SlotTables.handOver(nodes.slots(), id, nodes.get(id).info.zone(), lasting())
+                : SlotTables.without(nodes.slots(), id, lasting());
     }
 
     public void spreadSlots() {
@@ -166,6 +172,7 @@ public final class NodeLifecycle {
     }
 
     private void markRetired(int id) {
+        nodes.setMaintenanceUntil(id, 0);
         nodes.edit(id).downMillis = tables.globals.nowMillis;
         nodes.setState(id, NodeInfo.State.RETIRED);
         nodes.edit(id).lossViewVersion = tables.globals.viewVersion;

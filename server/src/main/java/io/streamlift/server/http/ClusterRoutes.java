@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -53,6 +54,23 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
     }
 
     CompletableFuture<Reply> onWave(String id, LongFunction<AdminRequest> action) {
+        return withWave(id, (admin, wave) -> askForWave(admin, action.apply(wave)));
+    }
+
+    CompletableFuture<Reply> waveAppends(String id) {
+        return withWave(
+                id,
+                (admin, wave) -> admin.waveAppends(wave)
+                        .thenApply(appends -> Reply.json(out -> {
+                            out.writeNumberProperty("sampled", appends.sampled());
+                            Double share = appends.shareAtGoal();
+                            if (share != null) {
+                                out.writeNumberProperty("share_at_goal", share.doubleValue());
+                            }
+                        })));
+    }
+
+    private CompletableFuture<Reply> withWave(String id, BiFunction<Admin, Long, CompletableFuture<Reply>> action) {
         if (!id.matches("[0-9]{1,18}")) {
             throw ApiException.notFound("there is no wave '" + id + "'");
         }
@@ -61,7 +79,7 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         CompletableFuture<?> allowed = caller.isClusterAdmin()
                 ? CompletableFuture.completedFuture(true)
                 : admin.wave(wave).thenAccept(caller::require);
-        return allowed.thenCompose(_ -> askForWave(admin, action.apply(wave)));
+        return allowed.thenCompose(_ -> action.apply(admin, wave));
     }
 
     private CompletableFuture<Reply> askForWave(Admin admin, AdminRequest asked) {
@@ -78,11 +96,42 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
     }
 
     CompletableFuture<Reply> status() {
-        return admin().report()
-                .thenCombineAsync(
-                        admin().versions(),
-                        (report, versions) -> Reply.json(out -> writeCluster(report, versions, out)),
-                        request.thread());
+        CompletableFuture<ClusterReport> reported = admin().report();
+        return admin().versions()
+                .thenCompose(versions -> reported.thenCombineAsync(
+                        admin().maintenance(versions),
+                        (report, maintenance) -> Reply.json(out -> writeCluster(report, versions, maintenance, out)),
+                        request.thread()));
+    }
+
+    CompletableFuture<Reply> beginMaintenance(String node) {
+        caller.requireClusterAdmin();
+        return setMaintenance(node, Json.parse(request.body(), ClusterRoutes::readSeconds));
+    }
+
+    CompletableFuture<Reply> endMaintenance(String node) {
+        caller.requireClusterAdmin();
+        return setMaintenance(node, 0);
+    }
+
+    private CompletableFuture<Reply> setMaintenance(String node, long seconds) {
+        return admin().setMaintenance(node, Duration.ofSeconds(seconds))
+                .thenApply(_ -> Reply.json(out -> out.writeNumberProperty("maintenance_seconds_left", seconds)));
+    }
+
+    private static long readSeconds(JsonInput in) {
+        long seconds = 0;
+        in.beginObject("the body");
+        for (String field = in.nextField(); field != null; field = in.nextField()) {
+            if (!field.equals("seconds")) {
+                throw in.unknownField();
+            }
+            seconds = in.number(1, AdminRequest.SetMaintenance.MAX_MILLIS / 1000);
+        }
+        if (seconds == 0) {
+            throw ApiException.malformed("a maintenance needs its length in seconds");
+        }
+        return seconds;
     }
 
     CompletableFuture<Reply> activity() {
@@ -172,7 +221,8 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         }
     }
 
-    private static void writeCluster(ClusterReport report, ClusterVersions versions, JsonGenerator out) {
+    private static void writeCluster(
+            ClusterReport report, ClusterVersions versions, RegistryReply.Maintenance maintenance, JsonGenerator out) {
         ClusterStatus status = report.status();
         out.writeStringProperty("cluster", status.cluster().toString());
         out.writeBooleanProperty("healthy", status.isHealthy());
@@ -202,6 +252,9 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         Map<String, VersionRange> ofMembers = byName(versions.members());
         Json.objects(out, "nodes", status.nodes(), (node, to) -> {
             writeNode(node, to);
+            to.writeNumberProperty(
+                    "maintenance_seconds_left",
+                    maintenance.secondsLeft(node.info().id()));
             writeVersions(
                     node.info().state() == NodeInfo.State.RETIRED
                             ? null

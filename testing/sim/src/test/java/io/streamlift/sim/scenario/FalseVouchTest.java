@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.sim.cluster.Backup;
 import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimNode;
@@ -15,6 +17,7 @@ import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -54,9 +57,11 @@ class FalseVouchTest {
 
         assertThat(saved()).isEqualTo(LOST);
         assertThat(cluster.registry().administer(new AdminRequest.CountSavedCopies()))
-                .isEqualTo(new RegistryReply.SavedCopies(cluster.registry().view().nodes().stream()
-                        .map(node -> node.id() == c.id() ? 1 : 0)
-                        .toList()));
+                .isEqualTo(new RegistryReply.SavedCopies(
+                        cluster.registry().view().nodes().stream()
+                                .map(node -> node.id() == c.id() ? 1 : 0)
+                                .toList(),
+                        List.of(0L, 0L, 0L)));
         assertThat(stream.isSettledOn("a", "b", "c")).isTrue();
         assertThat(stream.readAll())
                 .isEqualTo(Stream.concat(Stream.of("first"), later.stream()).toList());
@@ -103,6 +108,31 @@ class FalseVouchTest {
         cluster.runFor(ofMinutes(2));
         assertThat(saved()).isEqualTo(LOST);
         cluster.healAndVerify();
+    }
+
+    @Test
+    void aWaveAndADrainSayThatItCannotSaveItsCopy() {
+        vouchFalsely(Absence.CRASHED, LOST);
+        stream.appendAndAwaitAck("later");
+        c.savedCopies().setFailing(true);
+        c.start();
+        long wave = cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 3));
+        cluster.runFor(ofMinutes(1));
+        assertThat(cluster.wave(wave).obstacle()).contains("wait for c to save and free 1 copies", "saved-copies/");
+
+        cluster.addNode("d", Hardware.ordinary("zone", 1)).start();
+        cluster.runUntil(() -> cluster.wave(wave).hasEnded());
+        var started =
+                (RegistryReply.Wave) cluster.registry().administer(new AdminRequest.Drain(new UUID(1, 1), "c", 0));
+        long drain = started.status().id();
+        cluster.runFor(ofMinutes(1));
+        assertThat(cluster.wave(drain).obstacle()).contains("the disk of c is still needed");
+        var counts = (RegistryReply.SavedCopies) cluster.registry().administer(new AdminRequest.CountSavedCopies());
+        assertThat(counts.unsaved().get(c.id() - 1)).isOne();
+
+        c.savedCopies().setFailing(false);
+        cluster.runUntil(() -> cluster.wave(drain).obstacle().isEmpty());
+        assertThat(saved()).isEqualTo(LOST);
     }
 
     /** Both members that stayed have damage where the peer has other events. */

@@ -11,6 +11,8 @@ public final class Window {
     private final long start;
     private final IntPredicate insideWave;
     private final Tally tally = Tally.none();
+    private final Reservoir hotAppends = new Reservoir();
+    private final Reservoir otherAppends = new Reservoir();
     private final int[] hotStreams;
     private final Operations[] hot;
     private volatile long end = Long.MAX_VALUE;
@@ -44,6 +46,11 @@ public final class Window {
         return tally;
     }
 
+    /** Of the hot streams, or of the others. */
+    public Reservoir appendsInsideWave(boolean hotStreams) {
+        return hotStreams ? hotAppends : otherAppends;
+    }
+
     void record(Sample sample, int stream, long scheduledAt, long finishedAt, long latency) {
         if (latency != Latencies.FAILED && covers(finishedAt)) {
             tally.answered().count(sample);
@@ -56,8 +63,12 @@ public final class Window {
         if (sample == Sample.APPEND && latency == Latencies.FAILED) {
             tally.refusals().record(Math.max(0, finishedAt - scheduledAt));
         }
-        (insideWave.test(stream) ? tally.insideWave() : tally.outsideWave()).record(sample, latency);
         int index = Arrays.binarySearch(hotStreams, stream);
+        boolean inside = insideWave.test(stream);
+        if (inside && sample == Sample.APPEND && latency != Latencies.FAILED) {
+            appendsInsideWave(index >= 0).add(stream);
+        }
+        (inside ? tally.insideWave() : tally.outsideWave()).record(sample, latency);
         if (index >= 0) {
             hot[index].record(sample, latency);
         }
