@@ -45,3 +45,5 @@ A failover excuses that queue for 5 s. Among retries, each call earned its strea
 A stream now has one place among the retries, however many calls it has there.
 
 `CrowdsTest` has a scripted node with the least window, and 20 other calls a second. Beside a stuck hot stream, those were refused or went unanswered. All are now served, the slowest within 1.5 s, since the first stuck calls keep their room for a second.
+
+A node's own bound on open calls was shared too, so a caller that heeded no window had everybody refused. A token or address that has no more than a sixteenth of that bound open may now go a quarter beyond it (`FloodingCallerTest`). The bounds on bytes are still shared.

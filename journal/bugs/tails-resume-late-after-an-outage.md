@@ -12,4 +12,6 @@ The first fix shortened the pause only after a redirect. One seed still took 1.9
 
 **Test.** `TailsAfterOutageTest`, with the promise check's limit of 3 s. Its first draft asked for 1 s, which 7 of 45 seeds still miss. The worst of those takes 2.2 s. In the two that were traced, the client had yet to reach the node that had returned.
 
+**The last second.** Of 90 seeds, 13 still took a second or more, and the worst 2.2 s. What a client sends to a machine that is off is repeated only after seconds, so it now dials anew when a peer names that node as a leader. That left 5. The long pause is now 0.6 s and not 2, since nothing may tell the client that a stream serves again. The test's limit is now 1 s.
+
 **Cost.** While a majority is up and elects nobody, as when it waits for a vouch, a tail asks as often as a request does.

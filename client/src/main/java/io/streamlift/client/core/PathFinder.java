@@ -59,6 +59,12 @@ final class PathFinder {
     private int recommended = NodeList.NOBODY;
     private boolean wasLastRelayed;
 
+    /** Whether a peer has just named the node as a leader. What was sent while its machine was off is repeated only after seconds, so it is dialled anew. */
+    private boolean isNamedByPeer;
+
+    private long nextRedialTick;
+    private int redialGapTicks = FIRST_GAP_TICKS;
+
     /** {@code firstTurn} spreads different clients over different relays. */
     PathFinder(Link link, Links links, int firstTurn) {
         this.link = link;
@@ -74,6 +80,7 @@ final class PathFinder {
     /** That peer has named the node as a leader, so it probably reaches it. */
     void recommend(int peer) {
         recommended = peer;
+        isNamedByPeer = true;
     }
 
     /** The node has gone down. One that closed its connection is most likely dead, and its peers are busy replacing it. */
@@ -82,6 +89,10 @@ final class PathFinder {
         gapTicks = FIRST_GAP_TICKS;
         nextRelayTick = silently ? tick : tick + FIRST_GAP_TICKS;
         nextDirectTick = tick + TICKS_TO_REDIAL;
+        // Its peers may take as long to miss it.
+        nextRedialTick = tick + TICKS_TO_REDIAL;
+        redialGapTicks = FIRST_GAP_TICKS;
+        isNamedByPeer = false;
         recommended = NodeList.NOBODY;
     }
 
@@ -116,7 +127,12 @@ final class PathFinder {
         if (open != null && (link.isDown() || relayed) && tick >= nextDirectTick) {
             nextDirectTick = tick + TICKS_TO_ANSWER;
             probes.add(new Probe(NodeList.NOBODY));
+        } else if (isNamedByPeer && link.isDown() && tick >= nextRedialTick) {
+            nextRedialTick = tick + redialGapTicks;
+            redialGapTicks = Math.min(2 * redialGapTicks, TICKS_TO_ANSWER);
+            probes.add(new Probe(NodeList.NOBODY));
         }
+        isNamedByPeer = false;
         if ((link.isDown() || (isSlow() && link.wasJustHeard())) && tick >= nextRelayTick) {
             probeNextRelay(open == null ? NodeList.NOBODY : open.relay);
         }

@@ -16,7 +16,8 @@ public final class Tail extends StreamCall {
     /** Tails come by the ten thousand. Those that have failed this often ask less often, while they wait for a repair or for room. */
     private static final int SETBACKS_OF_A_LONG_OUTAGE = 16;
 
-    private static final long LONG_OUTAGE_PAUSE_MILLIS = 2_000;
+    /** Nothing may tell the client that a stream serves again, and its tails must follow within a second. */
+    private static final long LONG_OUTAGE_PAUSE_MILLIS = 600;
 
     /** A tail that is ended sooner than this after opening keeps its setbacks, so that flapping slows down. */
     private static final long STEADY_MILLIS = 1_000;

@@ -1,5 +1,7 @@
 package io.streamlift.node.call;
 
+import java.util.Map;
+import java.util.HashMap;
 import io.streamlift.node.host.ClientLink;
 import io.streamlift.node.loop.Turn;
 import io.streamlift.node.memory.Claim;
@@ -42,6 +44,12 @@ public final class AdmissionControl {
     /** However quiet it has been, a burst of this many is admitted. A hot stream brings one when it fails over. */
     private static final int MIN_OPEN_CALLS = Response.Window.MOST;
 
+    /** A caller with no more than this part of the open calls that are allowed is modest. */
+    private static final double MODEST_SHARE = 1.0 / 16;
+
+    /** Modest callers may go so far beyond the bounds on calls, so that one caller's flood is refused and theirs are not. */
+    private static final double ROOM_FOR_THE_MODEST = 1.25;
+
     /** A failover adds about a second to a request, and a node must have room for that within the two that P4 allows. */
     private static final long SLOW_MILLIS = 250;
 
@@ -54,6 +62,9 @@ public final class AdmissionControl {
 
     /** See {@link Call#keepDeadline}. */
     final List<Call> unattended = new ArrayList<>();
+
+    /** By identity, for as long as it has a connection. */
+    private final Map<Object, Account> accounts = new HashMap<>();
 
     private final Replies replies;
     private final ShardMemory.Meter requestMeter;
@@ -76,6 +87,12 @@ public final class AdmissionControl {
     private long mostUnreadNanos;
     private int connections;
 
+    /** What all the connections of one token, or of one address, have open. */
+    static final class Account {
+        private int connections;
+        private int openCalls;
+    }
+
     public AdmissionControl(
             Replies replies, NodeLoad load, Turn turn, Stats stats, ShardMemory memory, long limitBytes) {
         this.requestMeter = memory.meterTransient(() -> heldBytes);
@@ -91,7 +108,15 @@ public final class AdmissionControl {
     }
 
     public Caller caller(ClientLink link) {
-        return new Caller(replies.to(link), link.identity(), this);
+        Account account = accounts.computeIfAbsent(link.identity(), _ -> new Account());
+        account.connections++;
+        return new Caller(replies.to(link), link.identity(), account, this);
+    }
+
+    void closed(Caller caller) {
+        if (--caller.account.connections == 0) {
+            accounts.remove(caller.identity, caller.account);
+        }
     }
 
     public Call accept(Caller caller, Request.Routed request) {
@@ -104,6 +129,7 @@ public final class AdmissionControl {
                 };
         heldBytes += bytes;
         openCalls++;
+        caller.account.openCalls++;
         weigh(caller, request, 1);
         if (request.isRead()) {
             openReads++;
@@ -121,9 +147,9 @@ public final class AdmissionControl {
      *
      * @param idleCalls how many of the open calls are in nobody's way, and so count only by their memory
      */
-    public boolean admit(int idleCalls) {
+    public boolean admit(Call call, int idleCalls) {
         boolean room = heldBytes <= mostBytes()
-                && openCalls - idleCalls <= mostCalls()
+                && openCalls - idleCalls <= mostCallsFor(call)
                 && requestMeter.hasRoomFor(Claim.REQUESTS);
         latelyAdmitted += room ? 1 : 0;
         mostActiveCalls = Math.max(mostActiveCalls, openCalls - idleCalls);
@@ -131,8 +157,8 @@ public final class AdmissionControl {
     }
 
     /** Says whether the read that was just accepted leaves half of the room to other calls. It must be {@linkplain #admit admitted} too. */
-    public boolean admitRead() {
-        return openReads <= mostCalls() / 2
+    public boolean admitRead(Call call) {
+        return openReads <= mostCallsFor(call) / 2
                 && readBytes <= mostBytes() / 2
                 && (openReads <= MIN_OPEN_READS || requestMeter.hasRoomFor(Claim.READS));
     }
@@ -141,8 +167,9 @@ public final class AdmissionControl {
         return limitBytes + Limits.MAX_APPEND_BYTES + CALL_OVERHEAD_BYTES;
     }
 
-    private double mostCalls() {
-        return Math.max(MIN_OPEN_CALLS, latelyAdmitted * WAIT_MILLIS / MEMORY_MILLIS);
+    private double mostCallsFor(Call call) {
+        double most = Math.max(MIN_OPEN_CALLS, latelyAdmitted * WAIT_MILLIS / MEMORY_MILLIS);
+        return call.caller.account.openCalls <= most * MODEST_SHARE ? most * ROOM_FOR_THE_MODEST : most;
     }
 
     /** Notes that a request was turned away for want of room, which a smaller window would have prevented. */
@@ -236,5 +263,6 @@ public final class AdmissionControl {
         keepingUp.overdueCalls.ended(arrivedNanos);
         heldBytes -= bytes;
         openCalls--;
+        caller.account.openCalls--;
     }
 }

@@ -12,12 +12,14 @@ public final class Caller {
     private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
     final AdmissionControl intake;
     final Object identity;
+    final AdmissionControl.Account account;
     private boolean counted;
 
     /** The room in the window that its unanswered appends take. */
     int appendWeight;
 
-    Caller(Replies.Client client, Object identity, AdmissionControl intake) {
+    Caller(Replies.Client client, Object identity, AdmissionControl.Account account, AdmissionControl intake) {
+        this.account = account;
         this.client = client;
         this.identity = identity;
         this.intake = intake;
@@ -64,6 +66,7 @@ public final class Caller {
     }
 
     public void close() {
+        intake.closed(this);
         intake.countConnections(counted ? -1 : 0);
         counted = false;
         List.copyOf(subscriptions.values()).forEach(Subscription::cancel);

@@ -47,19 +47,6 @@ class ClientIssues {
                 .isTrue();
     }
 
-    @Test
-    void aCallersOnlyAppendIsNotRefusedForAnothersFlood() {
-        crowded.appendAndAwaitAck("first");
-        stream.appendAndAwaitAck("first");
-        List<Response> answers = new ArrayList<>();
-
-        owner.door().connectAs("greedy", _ -> {}, _ -> {}).accept(appendsTo(crowded, 10_000));
-        owner.door().connectAs("modest", answers::add, _ -> {}).accept(appendsTo(stream, 1));
-        cluster.runUntil(() -> !answers.isEmpty());
-
-        assertThat(answers.getFirst()).isInstanceOf(Response.Appended.class);
-    }
-
     /** Appends for ten seconds, and says whether each event reached the tail within one. */
     private boolean deliversPromptly(SimTail tail) {
         long first = tail.nextPosition();
@@ -70,17 +57,5 @@ class ClientIssues {
             prompt &= tail.nextPosition() > first + sent - 10;
         }
         return prompt;
-    }
-
-    private static List<Request> appendsTo(SimStream to, int count) {
-        return IntStream.rangeClosed(1, count)
-                .<Request>mapToObj(id -> new Request.Append(
-                        id,
-                        to.name(),
-                        0,
-                        false,
-                        Request.ANY_POSITION,
-                        EventBlock.of(to.prepare(Request.ANY_POSITION, "x").events())))
-                .toList();
     }
 }

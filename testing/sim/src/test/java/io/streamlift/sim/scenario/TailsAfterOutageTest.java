@@ -71,9 +71,7 @@ class TailsAfterOutageTest {
         }
 
         assertThat(streams).allMatch(stream -> stream.history().knownEnd() > 1);
-        // The limit of the promise check. A client may take two of these seconds to connect to a node that has
-        // returned.
-        assertThat(worstMillis).isLessThan(3_000);
+        assertThat(worstMillis).isLessThan(1_000);
     }
 
     private static long endOf(List<Response> heard) {
