@@ -1,7 +1,5 @@
 package io.streamlift.node.call;
 
-import java.util.Map;
-import java.util.HashMap;
 import io.streamlift.node.host.ClientLink;
 import io.streamlift.node.loop.Turn;
 import io.streamlift.node.memory.Claim;
@@ -16,7 +14,9 @@ import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.StreamRecord;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Bounds a shard's unanswered requests: by their memory, and by how long they would take. A request that waits until
