@@ -4,7 +4,10 @@ import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Secret;
 import io.streamlift.protocol.access.Token;
 import io.streamlift.protocol.access.TokenInfo;
+import io.streamlift.protocol.access.TokenLimits;
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.cluster.ClusterVersion;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.ClusterVersions;
@@ -18,7 +21,9 @@ import io.streamlift.protocol.registry.WaveEstimate;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.protocol.stream.StreamName;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +69,14 @@ public final class Admin {
     public CompletableFuture<ClusterVersions> versions() {
         return send(new AdminRequest.GetVersions(), RegistryReply.Versions.class)
                 .thenApply(RegistryReply.Versions::versions);
+    }
+
+    /** How many of the last seconds' appends to the wave's streams went to those that have reached its goal. None are sampled before cluster version 4. */
+    public CompletableFuture<RegistryReply.WaveAppends> waveAppends(long id) {
+        return versions()
+                .thenCompose(versions -> versions.cluster() < ClusterVersion.FOURTH
+                        ? wave(id).thenApply(exists -> RegistryReply.WaveAppends.NONE)
+                        : send(new AdminRequest.GetWaveAppends(id), RegistryReply.WaveAppends.class));
     }
 
     /** Append latency and the progress of waves over that time, at most a day, and each node's load. */
@@ -128,6 +141,23 @@ public final class Admin {
         return send(new AdminRequest.Undrain(node), RegistryReply.Done.class).thenAccept(done -> {});
     }
 
+    /** Has a node hand over its leads, and puts off the repair of its streams, for that long from now. Zero ends it. It needs cluster version 4. */
+    public CompletableFuture<String> setMaintenance(String node, Duration duration) {
+        return versions()
+                .thenCompose(versions -> versions.cluster() < ClusterVersion.FOURTH
+                        ? CompletableFuture.failedFuture(new StreamliftException(
+                                ErrorCode.INVALID, "a node can be put into maintenance only after 'cluster finalize'"))
+                        : send(new AdminRequest.SetMaintenance(node, duration.toMillis()), RegistryReply.Done.class))
+                .thenApply(RegistryReply.Done::message);
+    }
+
+    /** The nodes that are in maintenance or demoted, in a cluster that has these {@link #versions}. */
+    public CompletableFuture<RegistryReply.Maintenance> maintenance(ClusterVersions versions) {
+        return versions.cluster() < ClusterVersion.FOURTH
+                ? CompletableFuture.completedFuture(new RegistryReply.Maintenance(Map.of(), NodeList.EMPTY))
+                : send(new AdminRequest.ListMaintenance(), RegistryReply.Maintenance.class);
+    }
+
     /** Starts a wave that spreads the streams over all nodes. A cap of 0 is none. */
     public CompletableFuture<WaveStatus> rebalance(long capBytesPerSecond) {
         return sendForWave(new AdminRequest.Rebalance(UUID.randomUUID(), capBytesPerSecond));
@@ -165,6 +195,12 @@ public final class Admin {
                         new AdminRequest.CreateToken(name, List.copyOf(grants), secret.digest()),
                         RegistryReply.Tokens.class)
                 .thenApply(reply -> new Token(reply.tokens().get(0).id(), secret));
+    }
+
+    /** Changes what a token may use of each node, from about a second later. */
+    public CompletableFuture<TokenInfo> limitToken(long id, TokenLimits.Change change) {
+        return send(new AdminRequest.LimitToken(id, change), RegistryReply.Tokens.class)
+                .thenApply(reply -> reply.tokens().get(0));
     }
 
     /** Oldest first, with those revoked lately. */

@@ -57,7 +57,8 @@ class StandInsTest {
     }
 
     private void setDemoted(boolean demoted) {
-        home.push(new Response.Window(Response.Window.MOST, 1_024, false, demoted));
+        // A node narrows the window for a token that has a limit.
+        home.push(new Response.Window(Response.Window.MOST, 1_024, false, demoted).withRequests(100));
         cluster.run(10);
     }
 

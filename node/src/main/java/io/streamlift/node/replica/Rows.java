@@ -47,7 +47,7 @@ public final class Rows {
         return table.find(stream);
     }
 
-    /** The first row from that number on, or {@link RowTable#NONE}. */
+    /** The first row with that number or a higher one, or {@link RowTable#NONE}. */
     public int next(int from) {
         return table.next(from);
     }

@@ -203,6 +203,10 @@ public sealed interface Response {
             this(requests, subscriptions, slow, false);
         }
 
+        public Window withRequests(int other) {
+            return new Window(other, subscriptions, slow, demoted);
+        }
+
         /** The room that an append of these events takes. */
         public static int weightOf(EventBlock events) {
             return 1 + events.sizeBytes() / BYTES_PER_WEIGHT;

@@ -5,6 +5,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.sim.cluster.SimClient;
@@ -42,6 +44,10 @@ class DemotedNodeTest {
             p99Over(16);
             assertThat(p99Over(40)).isLessThan(1.5 * calm);
             assertThat(slow.stats()).containsEntry("demoted", 1L);
+            assertThat(cluster.registry().administer(new AdminRequest.ListMaintenance()))
+                    .isInstanceOfSatisfying(
+                            RegistryReply.Maintenance.class,
+                            status -> assertThat(status.demoted().stream()).containsExactly(slow.id()));
             slow.stopStuttering();
         }
 

@@ -78,7 +78,14 @@ final class Waves {
             List<Part> parts = Stream.of(new Part(from, cut, true), new Part(cut, end.get(), false))
                     .filter(part -> part.from < part.toExclusive)
                     .toList();
-            WaveRun run = new WaveRun("wave " + number, wave.factor(), end.get() - from, window);
+            WaveRun run = new WaveRun(
+                    "wave " + number,
+                    wave.factor(),
+                    end.get() - from,
+                    window,
+                    Stream.of(true, false)
+                            .map(hot -> new TrafficAtFactor(stage, desk, window, hot, wave.factor()))
+                            .toList());
             runs.add(run);
             desk.display()
                     .say("Taking " + Words.count(run.streams()) + " streams to factor " + wave.factor()

@@ -57,12 +57,21 @@ public final class Summary {
         return lines;
     }
 
+    private static String earlyShare(Recording.Wave wave) {
+        double all = wave.shareOfAppendsAtFactor(0.2, true);
+        double others = wave.shareOfAppendsAtFactor(0.2, false);
+        return Double.isNaN(others)
+                ? ""
+                : " After a fifth of that time, " + (int) (100 * all) + "% of their appends were at that factor, and "
+                        + (int) (100 * others) + "% without the hot streams.";
+    }
+
     static List<String> waves(Recording recording) {
         return recording.waves().stream()
                 .map(wave -> wave.span().name() + ": " + Words.count(wave.streams()) + " streams to factor "
                         + wave.factor() + (wave.finished() ? " in " : ", UNFINISHED after ")
                         + Words.seconds(wave.span().seconds()) + ", " + Words.count(wave.streamsPerSecond())
-                        + " a second, " + Words.bytes(wave.span().bytesCopied()) + " copied.")
+                        + " a second, " + Words.bytes(wave.span().bytesCopied()) + " copied." + earlyShare(wave))
                 .toList();
     }
 
