@@ -85,6 +85,30 @@ class DemotedNodeTest {
         cluster.healAndVerify();
     }
 
+    /** Some quorums then have two slow members, and their commits must wait for one of them. */
+    @Test
+    void twoSlowNodesInFiveCostLessOnceTheyAreDemoted() {
+        createAt(3);
+        a.stutter(STOP, STOPPED_SHARE);
+        b.stutter(STOP, STOPPED_SHARE);
+        double before = p99Over(4);
+        p99Over(16);
+        assertThat(p99Over(40)).isLessThan(before);
+        assertThat(count("demotions_total")).isEqualTo(2);
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void aCalmWaveTakesNothingOverAndDemotesNobody() {
+        createAt(1);
+        long wave = cluster.startWave(WaveSpec.of(Selection.ofPrefix("chat/"), 3));
+        while (!cluster.wave(wave).hasEnded()) {
+            p99Over(1);
+        }
+        p99Over(10);
+        assertThat(cluster.counters()).containsEntry("takeovers_total", 0L).containsEntry("demotions_total", 0L);
+    }
+
     @Test
     void anEvenlySlowClusterDemotesNobody() {
         createAt(3);
