@@ -12,6 +12,8 @@ import java.util.TreeMap;
  * @param factor3Faulted operations on streams at factor 3 or more that had one node under a fault, or back from one for
  *     less than a minute, and never two under a fault
  * @param refusals how long the appends that failed took to do so, whatever the reason
+ * @param keptUp all operations of those runners that did not lag in this time
+ * @param bareTrips TCP handshakes with the nodes' machines, if the cluster is not the runner's own
  * @param hot by the stream's name
  */
 public record Tally(
@@ -25,7 +27,12 @@ public record Tally(
         Operations factor3,
         Operations factor3Faulted,
         Latencies refusals,
+        Operations keptUp,
+        Latencies bareTrips,
         Map<String, Operations> hot) {
+
+    /** A runner whose lag has a higher p99 measures itself more than the store. */
+    public static final double MOST_LAG_P99_MILLIS = 5;
 
     static Tally none() {
         return new Tally(
@@ -39,11 +46,27 @@ public record Tally(
                 Operations.none(),
                 Operations.none(),
                 new Latencies(),
+                Operations.none(),
+                new Latencies(),
                 new TreeMap<>());
     }
 
     public long acknowledged() {
         return offered.of(Sample.APPEND) - all.appends().failed();
+    }
+
+    /** Completes one runner's tally, once all its operations are in. */
+    public Tally finish(Latencies trips) {
+        if (all.lag().millisAt(0.99) <= MOST_LAG_P99_MILLIS) {
+            keptUp.add(all);
+        }
+        bareTrips.add(trips);
+        return this;
+    }
+
+    /** The append p99 as a multiple of a bare round trip's, or 0 if none was timed. */
+    public double appendP99InBareTrips() {
+        return bareTrips.count() == 0 ? 0 : all.appends().millisAt(0.99) / bareTrips.millisAt(0.99);
     }
 
     public Tally add(Tally other) {
@@ -57,6 +80,8 @@ public record Tally(
         factor3.add(other.factor3);
         factor3Faulted.add(other.factor3Faulted);
         refusals.add(other.refusals);
+        keptUp.add(other.keptUp);
+        bareTrips.add(other.bareTrips);
         other.hot.forEach((name, more) -> hot.merge(name, more, Operations::add));
         return this;
     }

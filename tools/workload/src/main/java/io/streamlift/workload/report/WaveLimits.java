@@ -1,5 +1,7 @@
 package io.streamlift.workload.report;
 
+import static io.streamlift.workload.measure.Tally.MOST_LAG_P99_MILLIS;
+
 import io.streamlift.workload.measure.Latencies;
 import io.streamlift.workload.measure.Operations;
 import io.streamlift.workload.report.Recording.Span;
@@ -23,7 +25,6 @@ public record WaveLimits(List<Limit> limits, List<String> disturbances, List<Str
     private static final double SLOWEST_APPEND_MILLIS = 2_000;
     private static final double READER_P99_MILLIS = 50;
     private static final double MOST_STOLEN_SHARE = 0.05;
-    private static final double MOST_LAG_P99_MILLIS = 5;
 
     /** One figure of some streams in one span, and the most that it may be. */
     public record Limit(String span, String streams, String figure, double value, double most) {

@@ -7,6 +7,7 @@ import io.streamlift.local.Probe;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.workload.format.Share;
+import io.streamlift.workload.measure.Latencies;
 import io.streamlift.workload.report.MachineUse;
 import io.streamlift.workload.report.ProcessUse;
 import io.streamlift.workload.traffic.RunClock;
@@ -26,6 +27,12 @@ public final class Monitor implements AutoCloseable {
     /** The nodes of a larger cluster take turns, or reading their metrics would make the leading runner lag. */
     private static final int REMOTE_NODES_PER_SECOND = 20;
 
+    /** Of all runners together. That gives a phase of ten seconds 2,000, and each costs a node an accepted connection. */
+    private static final int BARE_TRIPS_PER_SECOND = 200;
+
+    /** How often the other runners look for new nodes. */
+    private static final int LISTING_SECONDS = 60;
+
     private final RunClock clock;
     private final Share share;
     private final @Nullable LocalCluster cluster;
@@ -37,6 +44,7 @@ public final class Monitor implements AutoCloseable {
     private final Thread thread = Thread.ofPlatform().name("monitor").daemon().unstarted(this::run);
     private volatile List<ClusterStatus.NodeStatus> remoteNodes = List.of();
     private volatile boolean closed;
+    private @Nullable BareTrips bareTrips;
 
     private Monitor(RunClock clock, Share share, @Nullable LocalCluster cluster, StreamliftClient client, Probe probe) {
         this.clock = clock;
@@ -51,8 +59,12 @@ public final class Monitor implements AutoCloseable {
     public static Monitor start(
             RunClock clock, Share share, @Nullable LocalCluster cluster, StreamliftClient client, Probe probe) {
         Monitor monitor = new Monitor(clock, share, cluster, client, probe);
-        if (cluster == null && share.leads()) {
+        if (cluster == null) {
             monitor.refreshNodes().join();
+            monitor.bareTrips = BareTrips.start(
+                    clock,
+                    () -> monitor.remoteNodes.stream().map(node -> node.info().http()).toList(),
+                    Math.ceilDiv(BARE_TRIPS_PER_SECOND, share.of()));
         }
         monitor.thread.start();
         return monitor;
@@ -70,10 +82,18 @@ public final class Monitor implements AutoCloseable {
         return machine.between(start, end).stream().toList();
     }
 
+    /** None on the runner's own cluster, which has no network. */
+    public Latencies bareTripsBetween(double start, double end) {
+        return bareTrips == null ? new Latencies() : bareTrips.between(start, end);
+    }
+
     /** Takes one last reading. */
     @Override
     public void close() {
         closed = true;
+        if (bareTrips != null) {
+            bareTrips.close();
+        }
         try {
             thread.join();
         } catch (InterruptedException e) {
@@ -94,6 +114,8 @@ public final class Monitor implements AutoCloseable {
                 }
             } else if (share.leads()) {
                 readRemoteNodes(second, second == 0 || last);
+            } else if ((second + share.index()) % LISTING_SECONDS == 0) {
+                var _ = refreshNodes();
             }
             read("runner-" + share.index(), ProcessUse.Role.RUNNER, second, Gauges::ofRunner);
             machine.readNow(second);
