@@ -63,12 +63,21 @@ final class Routes {
                     .withParameters(EventId.PARAMETER)
                     .withBody(),
             patch("/v1/tails/{id}", many(ManyStreamsRoutes::changeTails)).withBody(),
+            get("/v1/feed", listing(SCAN, FeedRoutes::new, FeedRoutes::status)),
+            post("/v1/feed/groups/{name}/workers", api(FeedRoutes::new, FeedRoutes::work))
+                    .withBody(),
+            post("/v1/feed/workers/{id}/ack", api(FeedRoutes::new, FeedRoutes::acknowledge))
+                    .withBody(),
             get("/v1/waves", listing(TABLE, ClusterRoutes::new, ClusterRoutes::listWaves)),
             post("/v1/waves", cluster((routes, _) -> routes.startWave())).withBody(),
             get("/v1/waves/{id}", wave(AdminRequest.GetWave::new)),
+            get("/v1/waves/{id}/appends", cluster(ClusterRoutes::waveAppends)),
             post("/v1/waves/{id}/pause", wave(AdminRequest.PauseWave::new)),
             post("/v1/waves/{id}/resume", wave(AdminRequest.ResumeWave::new)),
             post("/v1/waves/{id}/cancel", wave(AdminRequest.CancelWave::new)),
+            put("/v1/nodes/{name}/maintenance", cluster(ClusterRoutes::beginMaintenance))
+                    .withBody(),
+            delete("/v1/nodes/{name}/maintenance", cluster(ClusterRoutes::endMaintenance)),
             get("/v1/cluster", listing(TABLE, ClusterRoutes::new, ClusterRoutes::status)),
             get("/v1/cluster/activity", cluster((routes, _) -> routes.activity()))
                     .withParameters("seconds"));
