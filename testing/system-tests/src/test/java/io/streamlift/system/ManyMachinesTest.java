@@ -1,6 +1,7 @@
 package io.streamlift.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.streamlift.local.Ports;
 import java.io.IOException;
@@ -65,6 +66,13 @@ class ManyMachinesTest {
         assertThat(report.at("/actions/0/targets").values()).hasSize(3);
         assertThat(report.at("/waves/0/finished").asBoolean()).isTrue();
         assertThat(report.at("/wave_limits/limits").values()).hasSize(25);
+        JsonNode wave = report.at("/phases/wave");
+        assertThat(wave.at("/bare_round_trip_ms/count").asInt()).isPositive();
+        assertThat(wave.at("/append_p99_in_bare_round_trips").asDouble())
+                .isCloseTo(
+                        wave.at("/append_ms/p99").asDouble()
+                                / wave.at("/bare_round_trip_ms/p99").asDouble(),
+                        withinPercentage(1));
         assertThat(report.at("/phases/wave/machines").findValuesAsString("name"))
                 .containsExactlyInAnyOrder("runner-0", "runner-1", "registry-1", "machine-1", "machine-2");
         assertThat(dir.resolve("data/1")).isEmptyDirectory();

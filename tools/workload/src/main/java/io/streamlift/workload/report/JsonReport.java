@@ -174,6 +174,11 @@ public final class JsonReport {
             worstWindow(out, "append_ms", span, Operations::appends);
             worstWindow(out, "read_ms", span, Operations::pages);
             worstWindow(out, "delivery_ms", span, Operations::deliveries);
+            operations(out.putObject("runners_that_kept_up"), tally.keptUp());
+            if (tally.bareTrips().count() > 0) {
+                latencies(out.putObject("bare_round_trip_ms"), tally.bareTrips());
+                out.put("append_p99_in_bare_round_trips", number(tally.appendP99InBareTrips()));
+            }
             operations(out.putObject("inside_wave"), tally.insideWave());
             operations(out.putObject("outside_wave"), tally.outsideWave());
             ObjectNode hot = out.putObject("hot");

@@ -25,6 +25,7 @@ public final class Summary {
         return Stream.of(
                         List.of(align(spans(recording))),
                         List.of(align(worstWaits(recording))),
+                        besideTheNetwork(recording),
                         waves(recording),
                         failovers(recording),
                         slowest(recording),
@@ -73,6 +74,27 @@ public final class Summary {
                         + Words.seconds(wave.span().seconds()) + ", " + Words.count(wave.streamsPerSecond())
                         + " a second, " + Words.bytes(wave.span().bytesCopied()) + " copied." + earlyShare(wave))
                 .toList();
+    }
+
+    /** What lets runs on different days and machines be compared. A run on the runner's own cluster has none of it. */
+    private static List<String> besideTheNetwork(Recording recording) {
+        List<List<String>> rows = new ArrayList<>();
+        rows.add(List.of("", "bare round trip p99", "append p99 in those", "runners that kept up", "their append p99"));
+        for (Span span : timedSpans(recording)) {
+            Tally tally = span.tally();
+            if (tally.bareTrips().count() > 0) {
+                long keptUp = span.lagP99Millis().stream()
+                        .filter(lag -> lag <= Tally.MOST_LAG_P99_MILLIS)
+                        .count();
+                rows.add(List.of(
+                        span.name(),
+                        at(tally.bareTrips(), 0.99),
+                        Words.format("%.1f", tally.appendP99InBareTrips()),
+                        keptUp + " of " + span.lagP99Millis().size(),
+                        at(tally.keptUp().appends(), 0.99)));
+            }
+        }
+        return rows.size() == 1 ? List.of() : List.of(align(rows));
     }
 
     static List<String> limits(Recording recording) {

@@ -161,7 +161,7 @@ final class Performance {
                 timed,
                 start,
                 end,
-                window.tally(),
+                window.tally().finish(monitor.bareTripsBetween(start, end)),
                 monitor.between(start, end),
                 monitor.machineBetween(start, end),
                 List.of(window.tally().all().lag().millisAt(0.99)));

@@ -63,7 +63,9 @@ public final class Monitor implements AutoCloseable {
             monitor.refreshNodes().join();
             monitor.bareTrips = BareTrips.start(
                     clock,
-                    () -> monitor.remoteNodes.stream().map(node -> node.info().http()).toList(),
+                    () -> monitor.remoteNodes.stream()
+                            .map(node -> node.info().http())
+                            .toList(),
                     Math.ceilDiv(BARE_TRIPS_PER_SECOND, share.of()));
         }
         monitor.thread.start();
