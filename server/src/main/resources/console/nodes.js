@@ -160,5 +160,6 @@ function conditionOf(node) {
   if (node.readiness !== "ready") return { level: "warn", condition: node.readiness.replace("_", " ") };
   if (isNearlyFull(node)) return { level: "warn", condition: "nearly full" };
   if (inMaintenance) return { level: "busy", condition: "in maintenance" };
+  if (node.demoted) return { level: "warn", condition: "demoted" };
   return node.draining ? { level: "busy", condition: "draining" } : { level: "good", condition: "up" };
 }

@@ -70,6 +70,7 @@ public final class NodeCommand {
             String state,
             boolean draining,
             long maintenanceSecondsLeft,
+            boolean demoted,
             boolean proven,
             String readiness,
             String address,
@@ -90,6 +91,7 @@ public final class NodeCommand {
                     Output.word(info.state()),
                     node.draining(),
                     maintenance.secondsLeft(info.id()),
+                    maintenance.demoted().contains(info.id()),
                     node.proven(),
                     Output.word(node.readiness()),
                     info.address(),
@@ -107,6 +109,7 @@ public final class NodeCommand {
                     + (maintenanceSecondsLeft > 0
                             ? ", in maintenance for " + Output.duration(maintenanceSecondsLeft)
                             : "")
+                    + (demoted ? ", demoted" : "")
                     + (state.equals("up") && !readiness.equals("ready") ? ", " + readiness : "");
             return List.of(
                     id,

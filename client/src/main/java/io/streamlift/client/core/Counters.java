@@ -15,6 +15,8 @@ final class Counters {
         MISSED_DEADLINES,
         BROKEN_CONNECTIONS,
         SILENT_NODES,
+        /** Silences of about 200 ms, after which calls ask other members first. */
+        LATE_NODES,
         /** Connections that were made through a peer, because the node did not answer directly. */
         RELAYED_CONNECTIONS,
         /** Calls that were taken to another node because theirs was slow, and had no room for them. */

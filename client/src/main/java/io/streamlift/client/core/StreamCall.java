@@ -36,6 +36,12 @@ abstract class StreamCall extends Call {
     /** Whether it has asked the near members before a far leader, which may have yielded to them. It does so only once. */
     boolean avoidedFarNode;
 
+    /** Whether a member has said where to go since the call last left a silent node. It then asks no {@linkplain StandIns stand-in}. */
+    boolean toldOfLeader;
+
+    /** The demoted node that it has passed over, if any. */
+    int passedDemoted = NodeList.NOBODY;
+
     /** How many outsiders have been asked, so that each time it is another. */
     int detours;
 
@@ -57,7 +63,6 @@ abstract class StreamCall extends Call {
 
     /** Whether its stream has, or may by now have, a majority without the node that serves it. */
     boolean mayBeServedElsewhere() {
-        int factor = route.quorum().size();
-        return factor == 0 || factor >= 3 || !route.next().isEmpty();
+        return route.mayHaveOtherMajority();
     }
 }

@@ -1,7 +1,6 @@
 package io.streamlift.node.outbox;
 
 import io.streamlift.node.loop.Turn;
-import io.streamlift.node.pacing.NodeLoad;
 import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
@@ -10,11 +9,18 @@ import io.streamlift.node.stats.Stats;
  * Detects failure for each node, never for each stream. A peer is pinged only while the shard has dealings with it, and is
  * down from a broken connection or unanswered pings until the next pong. A pong proves both directions of the link.
  *
- * <p>A node that loses packets is seldom down for long. {@link PacketLossDetector} finds that out.
+ * <p>Long before that it is <em>silent</em>: it has sent no frame for about 200 ms, and has owed a pong for the last half of them.
+ * That takes no more pings, and permits only takeovers. {@link PeerHealth} judges the peers that are not down.
  */
 final class FailureDetector {
     static final long PING_MILLIS = 150;
     static final long DOWN_AFTER_MILLIS = 600;
+
+    /** The least {@link io.streamlift.protocol.Patience}. */
+    static final long SILENT_AFTER_MILLIS = 100;
+
+    /** A silent peer has sent nothing for this much longer than it has owed a pong, so one late pong among other frames is none. */
+    private static final long QUIET_BEFORE_PING_MILLIS = 100;
 
     /** A peer whose link has just come back is not trusted with streams, however fit it says that it is. */
     static final long STEADY_MILLIS = 2_000;
@@ -28,34 +34,23 @@ final class FailureDetector {
     /** What each pong keeps of the slowest answer before it. Half is forgotten in a second. */
     private static final double ANSWER_DECAY = 0.9;
 
-    /** How many other links are tried when one stalls, to learn which end is at fault. */
-    private static final int LINKS_TO_COMPARE = 3;
-
     private final PeerTable table;
     private final PeerOutbox outbox;
     private final Membership membership;
     private final Turn turn;
     private final Stats stats;
     private final int shard;
-    private final PacketLossDetector packetLoss;
     private long timeQuestion;
     private long returns;
+    private long stallEndedAt;
 
-    FailureDetector(
-            PeerTable table,
-            PeerOutbox outbox,
-            Membership membership,
-            Turn turn,
-            Stats stats,
-            int shard,
-            NodeLoad load) {
+    FailureDetector(PeerTable table, PeerOutbox outbox, Membership membership, Turn turn, Stats stats, int shard) {
         this.table = table;
         this.outbox = outbox;
         this.membership = membership;
         this.turn = turn;
         this.stats = stats;
         this.shard = shard;
-        packetLoss = new PacketLossDetector(load, shard);
     }
 
     long returns() {
@@ -83,12 +78,34 @@ final class FailureDetector {
                 lose(peer);
             } else if (peer.down || table.awakeMillis < peer.watchedUntil) {
                 ping(peer);
+                listen(peer, elapsedMillis);
             } else {
                 peer.unansweredSince = -1;
+                peer.silent = false;
                 peer.stalls.unwatched();
             }
         }
-        judgeLinks();
+    }
+
+    /** Any frame of the peer's has arrived. */
+    void heard(Peer peer) {
+        long waitedMillis = Math.min(owedMillis(peer), table.awakeMillis - peer.frameAt);
+        if (waitedMillis > 0 && peer.everAnswered && !peer.down) {
+            peer.patience.heardAfter(waitedMillis);
+            if (waitedMillis >= SILENT_AFTER_MILLIS) {
+                doubtSilences();
+            }
+        }
+        peer.frameAt = table.awakeMillis;
+        peer.silent = false;
+    }
+
+    /** One link has come back from a stall. If that was the network's, the others are about to, so their silence counts afresh. */
+    private void doubtSilences() {
+        for (Peer peer : table.all()) {
+            peer.silent = false;
+        }
+        stallEndedAt = table.awakeMillis;
     }
 
     void pong(int node, PeerMessage.Pong pong) {
@@ -127,17 +144,31 @@ final class FailureDetector {
     void lose(Peer peer) {
         if (!peer.down) {
             peer.down = true;
+            peer.silent = false;
             peer.changedAt = table.awakeMillis;
             stats.count(Stat.PEERS_LOST);
         }
     }
 
+    private void listen(Peer peer, long elapsedMillis) {
+        peer.patience.tick(elapsedMillis);
+        long silentMillis = Math.min(
+                owedMillis(peer), table.awakeMillis - Math.max(peer.frameAt + QUIET_BEFORE_PING_MILLIS, stallEndedAt));
+        peer.silent = silentMillis >= peer.patience.millis()
+                && peer.everAnswered
+                && !peer.down
+                && membership.hasFourthVersion();
+    }
+
+    private long owedMillis(Peer peer) {
+        return peer.unansweredSince < 0 ? 0 : table.awakeMillis - peer.unansweredSince;
+    }
+
     private void ping(Peer peer) {
-        if (peer.down
-                || (peer.unansweredSince >= 0 && table.awakeMillis - peer.unansweredSince >= Stalls.LEAST_MILLIS)) {
+        if (peer.down || owedMillis(peer) >= Stalls.LEAST_MILLIS) {
             peer.stalls.stalled(table.awakeMillis);
         }
-        if (!peer.down && peer.unansweredSince >= 0 && table.awakeMillis - peer.unansweredSince >= DOWN_AFTER_MILLIS) {
+        if (owedMillis(peer) >= DOWN_AFTER_MILLIS) {
             lose(peer);
         }
         if (table.awakeMillis - peer.pingedAt >= PING_MILLIS) {
@@ -153,13 +184,6 @@ final class FailureDetector {
             } else {
                 outbox.add(peer.pending, ping);
             }
-        }
-    }
-
-    private void judgeLinks() {
-        if (packetLoss.judge(table.all(), table.awakeMillis)) {
-            // Two followers of one leader have no dealings with each other.
-            table.others().filter(table::isListedUp).limit(LINKS_TO_COMPARE).forEach(peer -> table.watched(peer.id));
         }
     }
 }

@@ -186,8 +186,9 @@ public sealed interface Response {
      *
      * @param subscriptions how many it may be opening, besides
      * @param slow whether the node would rather have other members serve its replicated streams
+     * @param demoted whether it has left the lead of those to the next member, which should therefore be asked first
      */
-    record Window(int requests, int subscriptions, boolean slow) implements Response {
+    record Window(int requests, int subscriptions, boolean slow, boolean demoted) implements Response {
         /** What a new connection may assume. Less destroys batching, so a node grants less only to a crowd that it cannot even read. */
         public static final int LEAST = 32;
 
@@ -198,8 +199,12 @@ public sealed interface Response {
         /** About as many bytes cost a node as much as a request does. */
         private static final int BYTES_PER_WEIGHT = 8 << 10;
 
+        public Window(int requests, int subscriptions, boolean slow) {
+            this(requests, subscriptions, slow, false);
+        }
+
         public Window withRequests(int other) {
-            return new Window(other, subscriptions, slow);
+            return new Window(other, subscriptions, slow, demoted);
         }
 
         /** The room that an append of these events takes. */

@@ -44,6 +44,9 @@ final class ResponseCodec {
     private static final int VERSION = 64;
     private static final int COLLECTED = 70;
 
+    /** A window has flags in place of an id. Clients that know none read past them, whereas a new field would stop them. */
+    private static final int DEMOTED = 1;
+
     private static final ErrorCode[] CODES = ErrorCode.values();
 
     private ResponseCodec() {}
@@ -150,7 +153,8 @@ final class ResponseCodec {
             out.varint(times.recoveryEpoch());
             out.list(times.ranges(), TimeRange::write);
         } else if (response instanceof Response.Window window) {
-            writeHead(WINDOW, response, out);
+            out.u8(WINDOW);
+            out.varint(window.demoted() ? DEMOTED : 0);
             out.varint(window.requests());
             out.varint(window.subscriptions());
             out.bool(window.slow());
@@ -229,7 +233,7 @@ final class ResponseCodec {
                         in.list(AgeMark::read),
                         GoneIds.read(in));
             case TIMES -> new Response.Times(id, in.varlong(), in.varint(), in.list(TimeRange::read));
-            case WINDOW -> new Response.Window(in.varint(), in.varint(), in.bool());
+            case WINDOW -> new Response.Window(in.varint(), in.varint(), in.bool(), (id & DEMOTED) != 0);
             case DEFERRED -> new Response.Deferred(id, in.bool());
             case TOKENS_SYNCED ->
                 new Response.TokensSynced(id, in.varlong(), in.list(TokenInfo::read), LeaseVoters.read(in), in.bytes());
