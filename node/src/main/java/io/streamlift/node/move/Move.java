@@ -147,6 +147,9 @@ public final class Move {
             // The lag only decides when to try. Safety comes from the joint ballot.
             return !needsVerifying && isSteady(term);
         }
+        if (phase == Phase.JOINT && timing.hasKeptClientTooLong()) {
+            abortSlowJoint(term);
+        }
         if (phase == Phase.JOINT && isReadyToPromote(term) && !isOnProbation()) {
             term.holdCommits(false);
             decide(
@@ -199,14 +202,9 @@ public final class Move {
             // No answer may come to end the probation.
             shard.turn.defer(changed);
         }
+        timing.clientHasWaited(phase == Phase.JOINT ? clientWaitMillis : 0);
         if (timing.isTakingTooLong(jointMillis, clientWaitMillis)) {
-            if (phase == Phase.JOINT && timing.blamesTargets()) {
-                dismiss(
-                        node -> !plan.quorum().contains(node)
-                                && (term == null || !term.members().isCaughtUp(node)),
-                        " held up the joint ballot");
-            }
-            abort("the joint ballot took too long");
+            abortSlowJoint(term);
         }
         if (term != null) {
             boolean hold = mustHoldCommits(term, NodeList.NOBODY);
@@ -214,6 +212,16 @@ public final class Move {
             term.holdCommits(hold);
         }
         ask();
+    }
+
+    private void abortSlowJoint(@Nullable LeaderTerm term) {
+        if (phase == Phase.JOINT && timing.blamesTargets()) {
+            dismiss(
+                    node -> !plan.quorum().contains(node)
+                            && (term == null || !term.members().isCaughtUp(node)),
+                    " held up the joint ballot");
+        }
+        abort("the joint ballot took too long");
     }
 
     /**

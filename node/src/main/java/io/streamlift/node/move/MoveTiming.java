@@ -74,6 +74,7 @@ final class MoveTiming {
     private final Conditions conditions;
 
     private long jointSinceMillis;
+    private long clientSinceMillis = Long.MAX_VALUE;
     private long heldSinceMillis = Long.MAX_VALUE;
     private long firstSyncedMillis = Long.MAX_VALUE;
     private long allHadRoomMillis;
@@ -142,6 +143,20 @@ final class MoveTiming {
         long extendedMillis = mayCommitInTime ? Math.min(LONGEST_CLIENT_STALL_MILLIS, usualMillis + nextMillis) : 0;
         return jointMillis - quorumMillis > JOINT_STALL_MILLIS + nextMillis
                 || clientWaitMillis > Math.max(usualMillis, extendedMillis);
+    }
+
+    /** Takes note, at each tick, of how long the oldest request has been held up by the joint ballot. */
+    void clientHasWaited(long waitMillis) {
+        clientSinceMillis = waitMillis == 0 ? Long.MAX_VALUE : conditions.nowMillis() - waitMillis;
+    }
+
+    /**
+     * Whether the client that was waiting at the last tick has by now been kept for longer than any targets may keep it. Every later append would wait as
+     * long for those targets, so the outcome must not depend on whether their answer or the next tick comes first.
+     */
+    boolean hasKeptClientTooLong() {
+        long clientWaitMillis = conditions.nowMillis() - Math.min(conditions.nowMillis(), clientSinceMillis);
+        return clientWaitMillis > LONGEST_CLIENT_STALL_MILLIS && isTakingTooLong(jointMillis(), clientWaitMillis);
     }
 
     /** Whether a joint ballot that takes too long now is held against the sync nodes. */

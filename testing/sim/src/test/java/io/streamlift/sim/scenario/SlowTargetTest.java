@@ -87,6 +87,21 @@ class SlowTargetTest {
         assertThat(later.slowest()).isLessThan(ofMillis(500));
     }
 
+    /** The target's answer comes within a tick of the limit, before or after it. */
+    @Test
+    void norWhateverThePhaseOfItsFlushes() {
+        for (int seed = 2; seed <= 40; seed++) {
+            var other = SimulatedCluster.of(seed, "a", "b", "c", "d");
+            var writer = new Traffic(other, other.createStreamOn("a"), ofMillis(50));
+            slowFlushesOf(other.node("c"), 1_500);
+            other.startWave(WaveSpec.of(Selection.ofPrefix(""), 2).withOnto(List.of("a", "c")));
+            other.runFor(ofSeconds(60));
+
+            writer.finishWithNothingLost();
+            assertThat(writer.slowest()).as("seed %d", seed).isLessThan(ofSeconds(2));
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1_100, 1_300, 1_400, 1_500})
     void noAppendWaitsTwoSecondsThoughTheOtherDisksAreBusy(int flushMillis) {
