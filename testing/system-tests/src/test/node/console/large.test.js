@@ -99,7 +99,7 @@ function openOn(t, state, path, options) {
       "/v1/waves/7/appends": () => ({ sampled: 400, share_at_goal: 0.96 }),
       "/v1/cluster/activity": () => activity(state, Number(url.searchParams.get("seconds"))),
     }[url.pathname]();
-    assert.equal(complaintsAbout("GET", url.pathname, 200, json), null);
+    assert.equal(complaintsAbout("GET", url.pathname.replace("/7/", "/{id}/"), 200, json), null);
     return route.fulfill({ json });
   };
   return open(t, path, { timezoneId: "UTC", prepare: (page) => page.route("**/v1/**", answer), ...options });
