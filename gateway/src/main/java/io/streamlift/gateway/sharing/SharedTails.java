@@ -2,6 +2,7 @@ package io.streamlift.gateway.sharing;
 
 import io.streamlift.client.ClientHooks;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.gateway.access.Caller;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.HashMap;
@@ -44,6 +45,7 @@ public final class SharedTails {
                 terms,
                 maxBacklogBytes,
                 caller,
+                (caller instanceof Caller holder ? holder : Caller.UNLIMITED).quota(),
                 evict);
     }
 

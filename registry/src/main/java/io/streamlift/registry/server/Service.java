@@ -130,6 +130,7 @@ final class Service {
         return switch (request instanceof AdminRequest admin ? admin.unwrapped() : request) {
             case AdminRequest.SetMaintenance _ -> "a node can be put into maintenance";
             case AdminRequest.RestoreToken _ -> "tokens can be restored";
+            case AdminRequest.LimitToken _ -> "tokens can be limited";
             case AdminRequest.MarkSalvage _ -> "a salvage's restore can be marked";
             default -> null;
         };
