@@ -29,22 +29,25 @@ class HotHandoverTest {
             sent.add(store(Collections.nCopies(1_000, "x".repeat(200)).toArray(String[]::new)));
         }
         stream.moveTo("b", "c");
+        cluster.runUntil(stream::isMoving);
+        // The registry chooses which of the two leads.
+        SimNode chosen = cluster.machineOf(stream.record().next().get(0));
         long gatheredWhileMoving = 0;
         while (!stream.isSettledOn("b", "c")) {
             sent.add(store("y".repeat(5_000)));
-            gatheredWhileMoving = stream.isMoving() ? heir.stats().getOrDefault("id_bytes", 0L) : gatheredWhileMoving;
+            gatheredWhileMoving = stream.isMoving() ? chosen.stats().getOrDefault("id_bytes", 0L) : gatheredWhileMoving;
             cluster.runFor(ofMillis(10));
         }
         cluster.runFor(ofSeconds(1));
         sent.add(store("under the new leader"));
 
         assertThat(gatheredWhileMoving).as("bytes of ids").isGreaterThan(100_000);
-        assertThat(heir.stats()).containsEntry("ids_loaded_early_total", 1L);
-        assertThat(stream.inspectOn("b").leading()).isTrue();
-        assertThat(heir.stats().get("id_bytes")).as("none is held twice").isLessThan(gatheredWhileMoving * 3 / 2);
-        long end = stream.inspectOn("b").end();
+        assertThat(chosen.stats()).containsEntry("ids_loaded_early_total", 1L);
+        assertThat(stream.inspectOn(chosen.name()).leading()).isTrue();
+        assertThat(chosen.stats().get("id_bytes")).as("none is held twice").isLessThan(gatheredWhileMoving * 3 / 2);
+        long end = stream.inspectOn(chosen.name()).end();
         sent.forEach(append -> assertThat(cluster.await(stream.send(append))).isEqualTo(SimClient.Outcome.STORED));
-        assertThat(stream.inspectOn("b").end()).isEqualTo(end);
+        assertThat(stream.inspectOn(chosen.name()).end()).isEqualTo(end);
         cluster.healAndVerify();
     }
 
