@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 class HotHandoverTest {
     private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c");
     private final SimStream stream = cluster.createStreamOn("a");
-    private final SimNode heir = cluster.node("b");
 
     @Test
     void theNewLeaderGathersTheIdsBeforeItLeadsAndKnowsEveryRetry() {
@@ -31,23 +30,23 @@ class HotHandoverTest {
         stream.moveTo("b", "c");
         cluster.runUntil(stream::isMoving);
         // The registry chooses which of the two leads.
-        SimNode chosen = cluster.machineOf(stream.record().next().get(0));
+        SimNode heir = cluster.machineOf(stream.record().next().get(0));
         long gatheredWhileMoving = 0;
         while (!stream.isSettledOn("b", "c")) {
             sent.add(store("y".repeat(5_000)));
-            gatheredWhileMoving = stream.isMoving() ? chosen.stats().getOrDefault("id_bytes", 0L) : gatheredWhileMoving;
+            gatheredWhileMoving = stream.isMoving() ? heir.stats().getOrDefault("id_bytes", 0L) : gatheredWhileMoving;
             cluster.runFor(ofMillis(10));
         }
         cluster.runFor(ofSeconds(1));
         sent.add(store("under the new leader"));
 
         assertThat(gatheredWhileMoving).as("bytes of ids").isGreaterThan(100_000);
-        assertThat(chosen.stats()).containsEntry("ids_loaded_early_total", 1L);
-        assertThat(stream.inspectOn(chosen.name()).leading()).isTrue();
-        assertThat(chosen.stats().get("id_bytes")).as("none is held twice").isLessThan(gatheredWhileMoving * 3 / 2);
-        long end = stream.inspectOn(chosen.name()).end();
+        assertThat(heir.stats()).containsEntry("ids_loaded_early_total", 1L);
+        assertThat(stream.inspectOn(heir.name()).leading()).isTrue();
+        assertThat(heir.stats().get("id_bytes")).as("none is held twice").isLessThan(gatheredWhileMoving * 3 / 2);
+        long end = stream.inspectOn(heir.name()).end();
         sent.forEach(append -> assertThat(cluster.await(stream.send(append))).isEqualTo(SimClient.Outcome.STORED));
-        assertThat(stream.inspectOn(chosen.name()).end()).isEqualTo(end);
+        assertThat(stream.inspectOn(heir.name()).end()).isEqualTo(end);
         cluster.healAndVerify();
     }
 
