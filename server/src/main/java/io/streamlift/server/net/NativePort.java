@@ -16,7 +16,9 @@ import io.streamlift.server.loop.Loop;
 import io.streamlift.server.loop.Sockets;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The one port that clients and peers connect to. It turns everyone away until it is given a node to serve. */
@@ -36,6 +38,7 @@ public final class NativePort {
     private final Optional<SslContext> tls;
     private final Budget connections;
     private final Channel listener;
+    private final Map<Loop, PeerLinks> linksByLoop = new ConcurrentHashMap<>();
     private volatile @Nullable Endpoint node;
     private volatile @Nullable Relays relays;
     private volatile @Nullable Lane historyLane;
@@ -95,6 +98,11 @@ public final class NativePort {
         historyLane = laneOn(loop);
     }
 
+    /** Lets the links of that loop share sockets with the peers that it reads. */
+    public void shareSockets(Loop loop, PeerLinks links) {
+        linksByLoop.put(loop, links);
+    }
+
     public InetSocketAddress address() {
         return (InetSocketAddress) listener.localAddress();
     }
@@ -132,6 +140,11 @@ public final class NativePort {
                 : lanes.get(callingLoop % lanes.size());
     }
 
+    @Nullable
+    PeerLinks linksOf(Lane lane) {
+        return linksByLoop.get(lane.loop());
+    }
+
     private Lane laneOn(Loop loop) {
         return new Lane(
                 loop,
@@ -144,10 +157,14 @@ public final class NativePort {
         return lanes.get(nextClientLane);
     }
 
-    private void accept(Channel channel) {
+    static void limitReads(Channel channel) {
         channel.config()
                 .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4 << 10, 4 << 10, READ_BYTES)
                         .maxMessagesPerRead(READS_PER_TURN));
+    }
+
+    private void accept(Channel channel) {
+        limitReads(channel);
         tls.ifPresent(context -> channel.pipeline().addLast(new TlsOpening(context)));
         channel.pipeline().addLast(new Handshake(this, channel, connections));
     }

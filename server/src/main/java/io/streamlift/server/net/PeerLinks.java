@@ -1,5 +1,6 @@
 package io.streamlift.server.net;
 
+import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.server.loop.Loop;
@@ -63,6 +64,13 @@ public final class PeerLinks {
     public long backlogBytes(int peer) {
         PeerLink link = links.get(peer);
         return link == null ? 0 : link.backlogBytes();
+    }
+
+    void signalled(int peer, LinkSignal signal, Channel from, Intake intake) {
+        PeerLink link = links.get(peer);
+        if (link != null) {
+            link.signalled(signal, from, intake);
+        }
     }
 
     /** Closes links that have not been used since the last call, until only so many are left. */

@@ -187,7 +187,7 @@ class TransportTest {
         Queue<Runnable> busyLoop = new ArrayDeque<>();
         Intake intake = new Intake(busyLoop::add, List.of(busyLoop::add), () -> 0, 1 << 20, 1 << 20);
         receiver.expandedBytes = 1 << 20;
-        PeerConnection connection = new PeerConnection(channel, receiver, 1, intake);
+        PeerConnection connection = new PeerConnection(channel, receiver, 1, intake, null);
         channel.pipeline().addLast(connection);
         IntStream.range(10, 20).forEach(size -> connection.onFrame(noise(size)));
         connection.afterRead();
