@@ -69,6 +69,7 @@ public final class Pacer {
     /**
      * A copy of {@code totalBytes} in all, of which about {@code leftBytes} remain.
      *
+     * @param begun rises with the time at which it began
      * @param busy whether its stream is being appended to
      * @param urgent whether it restores a replica
      * @param due whether it has a deadline
@@ -79,6 +80,7 @@ public final class Pacer {
             int node,
             long totalBytes,
             long leftBytes,
+            long begun,
             boolean busy,
             boolean urgent,
             boolean due,
@@ -137,10 +139,17 @@ public final class Pacer {
         caps = budgets.caps;
     }
 
-    /** Grants the copy some bytes when there is budget, and charges them. Each copy asks again when it has used them, and goes to the back. */
+    /**
+     * Grants the copy some bytes when there is budget, and charges them. Each copy asks again when it has used them, and goes to the back.
+     * But of the long copies to one node, those of busy streams go first, and then the oldest. That node then spills much of a few
+     * streams, in tables that its merges need not write again. See journal/long-copies.md.
+     */
     public void admitCopy(Supplier<Copy> latest, IntConsumer granted) {
         Copy copy = latest.get();
-        shareOf(copy).begun.add(copy.demand(), ++sequence, new Grant(copy, latest, granted));
+        Share share = shareOf(copy);
+        boolean isLong = share.equals(longWork) || share.equals(longRepairs);
+        long rank = !isLong ? Long.MAX_VALUE : copy.busy() ? 0 : copy.begun();
+        share.begun.add(copy.demand(), ++sequence, rank, new Grant(copy, latest, granted));
         schedule();
     }
 

@@ -11,13 +11,29 @@ import org.jspecify.annotations.Nullable;
 
 /** Steps that wait for budget. Those with the same demand wait in one line, so a line that has no room holds up no other. */
 final class WorkQueue<S> {
-    private record Entry<S>(long order, S step) {}
+    private record Entry<S>(long order, long rank, S step) {}
 
     private final Map<Demand, ArrayDeque<Entry<S>>> lines = new LinkedHashMap<>();
     private int size;
 
     void add(Demand demand, long order, S step) {
-        lines.computeIfAbsent(demand, _ -> new ArrayDeque<>(4)).add(new Entry<>(order, step));
+        add(demand, order, Long.MAX_VALUE, step);
+    }
+
+    /** The step goes ahead of those in its line that have a higher rank. */
+    void add(Demand demand, long order, long rank, S step) {
+        ArrayDeque<Entry<S>> line = lines.computeIfAbsent(demand, _ -> new ArrayDeque<>(4));
+        Entry<S> entry = new Entry<>(order, rank, step);
+        if (line.isEmpty() || line.getLast().rank() <= rank) {
+            line.add(entry);
+        } else {
+            List<Entry<S>> ahead = new ArrayList<>();
+            while (line.getFirst().rank() <= rank) {
+                ahead.add(line.removeFirst());
+            }
+            line.addFirst(entry);
+            ahead.reversed().forEach(line::addFirst);
+        }
         size++;
     }
 

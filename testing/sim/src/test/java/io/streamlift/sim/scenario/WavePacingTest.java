@@ -11,6 +11,9 @@ import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.List;
+import java.util.ArrayList;
+import java.util.Set;
+import io.streamlift.node.peer.StreamMessage;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +31,27 @@ class WavePacingTest {
 
         assertThat(others.stream().filter(stream -> stream.record().epoch() > 1).count())
                 .isLessThan(100);
+    }
+
+    @Test
+    void longStreamsAreCopiedToANodeOneAfterAnother() {
+        for (int i = 0; i < 8; i++) {
+            giant("long/" + i + "/", 4);
+        }
+        cluster.runFor(ofSeconds(30));
+        List<StreamName> pieces = new ArrayList<>();
+        cluster.onSentTo((_, message) -> {
+            if (message.body() instanceof StreamMessage.History history
+                    && !history.piece().slice().runs().isEmpty()) {
+                pieces.add(message.stream());
+            }
+        });
+
+        long wave = cluster.startWave(onto("long/", "b").withCap(4 << 20));
+        cluster.runUntil(() -> cluster.wave(wave).hasEnded());
+
+        assertThat(cluster.wave(wave).upgraded()).isEqualTo(8);
+        assertThat(Set.copyOf(pieces.subList(0, pieces.size() / 4))).hasSizeBetween(2, 4);
     }
 
     @Test
