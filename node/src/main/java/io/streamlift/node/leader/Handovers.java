@@ -1,6 +1,5 @@
 package io.streamlift.node.leader;
 
-import io.streamlift.node.dedup.EarlyIds;
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replication.LeaderTerm;
@@ -18,17 +17,6 @@ import java.util.Map;
 public final class Handovers {
     private static final int SLOW_HANDOVERS_PER_TICK = 100;
 
-    /** A hot stream leaves a node with this much jitter, for a member that has a third as much. It returns at half of either. */
-    private static final int JITTERY_PER_MILLE = 50;
-
-    private static final int JITTER_RATIO = 3;
-
-    /** The ids of about 30 appends a second. */
-    private static final long HOT_ID_BYTES = 256 << 10;
-
-    /** Time for the next in line to gather the ids. It also bounds how often a stream can change hands for jitter. */
-    private static final long LEAST_TERM_MILLIS = 20_000;
-
     /** An heir that has not stood for election by then has missed the handover, or declined it. */
     private static final long HEIR_MILLIS = 300;
 
@@ -39,7 +27,6 @@ public final class Handovers {
     private final LeaderContext shard;
     private final Map<StreamName, Heir> heirs = new HashMap<>();
     private int slowHandoversLeft;
-    private long longStreamWonMillis = Long.MIN_VALUE / 2;
 
     Handovers(LeaderContext shard) {
         this.shard = shard;
@@ -52,7 +39,7 @@ public final class Handovers {
         heirs.values().removeIf(heir -> heir.untilMillis() <= shard.nowMillis());
     }
 
-    /** A slow or lossy node gives each stream that is asked for to a fit member, as fast as those can be expected to take them. */
+    /** A slow, lossy or demoted node gives each stream that is asked for to a fit member, as fast as those can be expected to take them. */
     public void ifSlow(Leader leader) {
         if (isShedding()) {
             asSlow(leader, Successors.fitter(shard, leader.record(), leader::mayHandOverTo));
@@ -63,7 +50,7 @@ public final class Handovers {
         boolean handedOver = slowHandoversLeft > 0 && toAny(leader, successor);
         if (handedOver) {
             slowHandoversLeft--;
-            shard.stats.count(Stat.HANDOVERS_WHEN_SLOW);
+            shard.stats.count(shard.load.isStruggling() ? Stat.HANDOVERS_WHEN_SLOW : Stat.HANDOVERS_FOR_JITTER);
         }
         return handedOver;
     }
@@ -71,44 +58,6 @@ public final class Handovers {
     /** Whether {@link #ifSlow} might find a member to give such a stream to. */
     boolean wouldAsSlow(StreamRecord record) {
         return isShedding() && Successors.fitter(shard, record, member -> member != shard.self()) != NodeList.NOBODY;
-    }
-
-    /**
-     * Only hot streams leave a node for its {@link io.streamlift.node.pacing.Jitter jitter}. Each costs an election and a
-     * redirect of every client, which others would not earn back. See journal/jittery-leaders.md.
-     */
-    public void ifJittery(Leader leader) {
-        int own = shard.jitter.perMille();
-        if (!isHotBesideJitter(leader.record(), leader.idBytes())
-                || !leader.isOfLongStream()
-                || shard.nowMillis() - longStreamWonMillis < LEAST_TERM_MILLIS) {
-            return;
-        }
-        int next = EarlyIds.nextInLine(leader.record(), shard.self());
-        if (leader.mayHandOverTo(next)
-                && Successors.isReadyToLead(shard, next)
-                && own >= JITTER_RATIO * shard.peers.health.jitterPerMille(next)) {
-            shard.stats.count(Stat.HANDOVERS_FOR_JITTER);
-            leader.handOver(next);
-        }
-    }
-
-    /** Whether {@link #ifJittery} might give such a stream away, which a row cannot do. */
-    boolean isHotBesideJitter(StreamRecord record, long idBytes) {
-        return idBytes >= HOT_ID_BYTES && record.factor() > 1 && shard.jitter.perMille() >= JITTERY_PER_MILLE;
-    }
-
-    /** Whether the preferred leader would soon pass the stream on again, if it were given it back. */
-    boolean isPreferredTooJittery(Leader leader) {
-        int theirs = shard.peers.health.jitterPerMille(leader.record().quorum().get(0));
-        return leader.isOfLongStream()
-                && 2 * theirs >= Math.max(JITTERY_PER_MILLE, JITTER_RATIO * shard.jitter.perMille());
-    }
-
-    void won(Leader leader) {
-        if (leader.isOfLongStream()) {
-            longStreamWonMillis = shard.nowMillis();
-        }
     }
 
     void handedOverLongStream(Replica replica, int successor) {
@@ -166,6 +115,6 @@ public final class Handovers {
     }
 
     private boolean isShedding() {
-        return shard.load.isStruggling() && slowHandoversLeft > 0;
+        return (shard.load.isStruggling() || shard.peers.health.isDemoted(shard.self())) && slowHandoversLeft > 0;
     }
 }

@@ -10,7 +10,6 @@ import io.streamlift.node.outbox.JournalWriter;
 import io.streamlift.node.outbox.Peers;
 import io.streamlift.node.outbox.RegistryClient;
 import io.streamlift.node.outbox.WitnessClient;
-import io.streamlift.node.pacing.Jitter;
 import io.streamlift.node.pacing.NodeLoad;
 import io.streamlift.node.pacing.Pacer;
 import io.streamlift.node.peer.StreamMessage;
@@ -58,7 +57,6 @@ public final class LeaderContext extends LoopContext {
     final TimeSearch.Starter timeSearch;
     final LogReader history;
     final SlotMeter meter;
-    final Jitter jitter;
 
     // For the packages that this one calls.
     final DedupContext dedup;
@@ -93,7 +91,6 @@ public final class LeaderContext extends LoopContext {
         timeSearch = whole.timeSearch;
         history = whole.history;
         meter = whole.meter;
-        jitter = whole.jitter;
         dedup = new DedupContext(whole);
         move = new MoveContext(whole);
         replication = new ReplicationContext(whole);

@@ -60,6 +60,7 @@ class RollbackDetectorTest {
                 0,
                 1,
                 Fitness.FIT,
+                false,
                 0,
                 false,
                 true,

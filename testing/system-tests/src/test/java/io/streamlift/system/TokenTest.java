@@ -22,6 +22,7 @@ import io.streamlift.local.Probe;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Secret;
 import io.streamlift.protocol.access.Token;
+import io.streamlift.protocol.access.TokenLimits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.AdminRequest;
@@ -157,6 +158,7 @@ class TokenTest {
                     new AdminRequest.CreateToken(
                             "more", List.of(Grant.EVERYTHING), Secret.random().digest()),
                     new AdminRequest.ListTokens(0),
+                    new AdminRequest.LimitToken(token.id(), new TokenLimits.Change(0, 0, 9)),
                     new AdminRequest.RevokeToken(1))) {
                 assertDenied(() -> BlockingClient.await(client.admin().send(request, RegistryReply.class)));
             }

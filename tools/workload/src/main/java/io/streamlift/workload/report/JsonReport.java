@@ -12,6 +12,7 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -137,7 +138,21 @@ public final class JsonReport {
                 .put("finished", wave.finished())
                 .put("lost_streams", wave.lost())
                 .put("streams_per_second", number(wave.streamsPerSecond()));
+        shares(out.putObject("share_of_appends_at_factor"), wave, true);
+        shares(out.putObject("share_of_appends_at_factor_without_hot"), wave, false);
         span(out, wave.span());
+    }
+
+    private static void shares(ObjectNode out, Recording.Wave wave, boolean withHot) {
+        out.put("after_a_fifth", share(wave.shareOfAppendsAtFactor(0.2, withHot)));
+        ArrayNode tenths = out.putArray("by_tenth");
+        for (int tenth = 1; tenth <= 10; tenth++) {
+            tenths.add(share(wave.shareOfAppendsAtFactor(tenth / 10.0, withHot)));
+        }
+    }
+
+    private static @Nullable BigDecimal share(double value) {
+        return Double.isNaN(value) ? null : number(value);
     }
 
     private void span(ObjectNode out, Span span) {
@@ -159,6 +174,11 @@ public final class JsonReport {
             worstWindow(out, "append_ms", span, Operations::appends);
             worstWindow(out, "read_ms", span, Operations::pages);
             worstWindow(out, "delivery_ms", span, Operations::deliveries);
+            operations(out.putObject("runners_that_kept_up"), tally.keptUp());
+            if (tally.bareTrips().count() > 0) {
+                latencies(out.putObject("bare_round_trip_ms"), tally.bareTrips());
+                out.put("append_p99_in_bare_round_trips", number(tally.appendP99InBareTrips()));
+            }
             operations(out.putObject("inside_wave"), tally.insideWave());
             operations(out.putObject("outside_wave"), tally.outsideWave());
             ObjectNode hot = out.putObject("hot");
