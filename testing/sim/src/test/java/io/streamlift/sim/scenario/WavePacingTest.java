@@ -4,16 +4,16 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
-import io.streamlift.node.peer.StreamMessage;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
