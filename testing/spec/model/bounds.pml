@@ -77,6 +77,13 @@
 #define CLOSING 0
 #endif
 
+#ifndef REBUILD           /* the registry may be lost and rebuilt from the disks, once */
+#define REBUILD 0
+#endif
+#ifndef MISSING           /* with REBUILD, the nodes whose disks it must do without */
+#define MISSING 0
+#endif
+
 #ifndef PAST_EPOCHS       /* a node that knows of a later epoch may still follow a joint ballot, which the code never does */
 #define PAST_EPOCHS 1
 #endif

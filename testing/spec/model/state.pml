@@ -79,6 +79,13 @@ inline forgetSurvey() { survey.answered = 0; survey.sound = 0; survey.best = 0; 
 #define forgetSurvey() skip
 #endif
 
+#if REBUILD
+bool rebuilt;
+byte stopped;                     /* the nodes that the rebuild left out, or all if it called the stream lost */
+#else
+#define stopped 0
+#endif
+
 #define NOT_TAKEN 0
 #define TAKEN 1
 #define RESTORED 2

@@ -17,6 +17,9 @@
 #if ABSENT
 #include "exclusion.pml"
 #endif
+#if REBUILD
+#include "rebuild.pml"
+#endif
 #include "promises.pml"
 
 #define me _pid
@@ -41,7 +44,7 @@
   :: d_step { mayPromote(b) && ballot[b].owner == me -> promote(b) } \
   :: d_step { inDoubt(me) && ballot[b].live && ballot[b].mark && boot[me].prover != b -> beginProof(b, me) }
 
-active [N] proctype node() {
+active [N] proctype node() provided (!has(stopped, me)) {
   ready;
 end:
   do
@@ -93,7 +96,7 @@ end:
 }
 
 /* The registry, the operator, and fate. */
-active proctype world() {
+active proctype world() provided (stopped != ALL) {
   d_step { begin(); ready = true };
 end:
   do
@@ -105,6 +108,9 @@ end:
 #if ALSO_OLD
   :: d_step { secondBackup == NOT_TAKEN -> takeSecondBackup() }
   :: d_step { secondBackup == TAKEN -> restoreSecondBackup() }
+#endif
+#if REBUILD
+  :: atomic { !rebuilt -> select (pickedEpoch : 0 .. epoch); d_step { rebuild(pickedEpoch); pickedEpoch = 0 } }
 #endif
   :: d_step { mayVouch -> vouch() }
 #if ABSENT

@@ -24,10 +24,10 @@ import java.util.concurrent.CompletableFuture;
  * Reads what a backup saves besides streams. One of a prefix has only the defaults under it, since the rest is the whole cluster's. What a
  * run cannot read is carried forward from the generation before.
  */
-final class SettingsBackup {
+public final class SettingsBackup {
     private SettingsBackup() {}
 
-    static SavedSettings read(Admin admin, String prefix, SavedSettings earlier, Progress progress) {
+    public static SavedSettings read(Admin admin, String prefix, SavedSettings earlier, Progress progress) {
         try {
             List<RetentionDefault> defaults = defaultsOf(admin, prefix, earlier.defaults());
             if (!prefix.isEmpty()) {

@@ -1,5 +1,7 @@
 package io.streamlift.cli.cluster;
 
+import io.streamlift.cli.rebuild.RebuildCommand;
+import io.streamlift.cli.rebuild.RegistryExportCommand;
 import io.streamlift.cli.serve.RunRegistryCommand;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
@@ -15,10 +17,10 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "registry",
-        header = "Run a member of the registry, or look after its membership.",
+        header = "Run a member of the registry, look after its membership, or rebuild it.",
         description = "The registry is three or five processes that record where each stream lives. While it has no"
                 + " majority, appends and reads go on; only new streams, moves and the starting of nodes wait.",
-        subcommands = RunRegistryCommand.class)
+        subcommands = {RunRegistryCommand.class, RegistryExportCommand.class, RebuildCommand.class})
 public final class RegistryCommand {
     private static final long POLL_MILLIS = 500;
 

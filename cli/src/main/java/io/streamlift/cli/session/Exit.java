@@ -8,5 +8,8 @@ public final class Exit {
     /** The change may have been made, wholly or in part, or may yet be. */
     public static final int UNKNOWN = 4;
 
+    /** It has been done, as was accepted, but events may be missing. */
+    public static final int INCOMPLETE = 5;
+
     private Exit() {}
 }

@@ -13,7 +13,7 @@ public record RegistrySession(RegistryLink link, Duration deadline, Changes chan
 
     /** Some attempt may have taken effect. */
     public static final class Unknown extends RuntimeException {
-        Unknown(String message) {
+        public Unknown(String message) {
             super(message);
         }
     }

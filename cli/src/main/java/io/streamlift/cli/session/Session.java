@@ -1,5 +1,9 @@
 package io.streamlift.cli.session;
 
+import io.streamlift.protocol.cluster.ClusterVersion;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.UUID;
 import io.streamlift.client.BlockingClient;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.registry.AdminRequest;
@@ -36,6 +40,15 @@ public record Session(StreamliftClient client, Changes changes) implements AutoC
 
     public ClusterStatus status() {
         return BlockingClient.await(client.admin().status());
+    }
+
+    /** The cluster's id, and those that it had before its registry was rebuilt. */
+    public Set<UUID> clusterIds() {
+        Set<UUID> ids = new HashSet<>(Set.of(BlockingClient.await(client.view()).cluster()));
+        if (BlockingClient.await(client.admin().versions()).cluster() >= ClusterVersion.FOURTH) {
+            ids.addAll(ask(new AdminRequest.GetLineage(), RegistryReply.Lineage.class).formerClusters());
+        }
+        return ids;
     }
 
     @Override

@@ -45,6 +45,11 @@ public final class Target {
         return changes.haveBeenMade();
     }
 
+    /** Whether {@code --dir} names the cluster. */
+    public boolean isLocal() {
+        return dir != null;
+    }
+
     public Duration timeout() {
         return Duration.ofMillis(Math.round(timeoutSeconds * 1000));
     }

@@ -1,5 +1,6 @@
 package io.streamlift.cli.stream;
 
+import java.util.Set;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.recovery.RecoveryPlan;
 import io.streamlift.node.recovery.Salvage;
@@ -29,6 +30,11 @@ public final class OldDirectory implements AutoCloseable {
     private @Nullable Identity identity;
 
     public OldDirectory(Path path, UUID cluster, Consumer<String> warnings) {
+        this(path, Set.of(cluster), warnings);
+    }
+
+    /** The directory may have any of those ids. */
+    OldDirectory(Path path, Set<UUID> clusters, Consumer<String> warnings) {
         if (!SetAsideDirectory.holdsStore(path)) {
             throw new IllegalArgumentException(
                     path
@@ -39,7 +45,7 @@ public final class OldDirectory implements AutoCloseable {
         salvage = new Salvage(
                 files.states()::load, files.states()::loadOlder, files::readHistory, files::nextChunkBoundary);
         try {
-            requireCluster(cluster, warnings);
+            requireCluster(clusters, warnings);
             salvage.identify(files::identity);
             journalEnd = files.replay(salvage::replay, damage -> {
                 salvage.journalIsBroken();
@@ -109,7 +115,7 @@ public final class OldDirectory implements AutoCloseable {
         files.close();
     }
 
-    private void requireCluster(UUID cluster, Consumer<String> warnings) {
+    private void requireCluster(Set<UUID> clusters, Consumer<String> warnings) {
         UUID own;
         try {
             identity = files.identity();
@@ -119,7 +125,7 @@ public final class OldDirectory implements AutoCloseable {
         }
         if (own == null) {
             warnings.accept("Nothing in " + path + " says which cluster it is from.");
-        } else if (!own.equals(cluster)) {
+        } else if (!clusters.contains(own)) {
             throw new IllegalArgumentException(path + " is from another cluster, " + own);
         }
     }

@@ -136,7 +136,7 @@ final class RecoverCommand implements Callable<Integer> {
         try (Session session = target.connect()) {
             ClusterStatus status = session.status();
             for (Path path : paths) {
-                directories.add(new OldDirectory(path, status.cluster(), output::warn));
+                directories.add(new OldDirectory(path, session.clusterIds(), output::warn));
             }
             if (name == null) {
                 recoverAll(session, status);

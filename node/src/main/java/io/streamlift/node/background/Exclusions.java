@@ -132,6 +132,7 @@ public final class Exclusions {
         boolean sound = shard.membership.mayExclude()
                 || shard.membership.requiredPeers(replica.state()).count(absent::contains) == 0;
         if (request.binding()) {
+            shard.membership.noteExcluded(absent);
             shard.replicas.promise(replica, Ballot.finalOf(record.epoch()));
             // A majority of those that stay could lack an event that only one of them shares with the absent.
             if (staying.size() > 2) {

@@ -28,6 +28,7 @@ public final class Membership {
     private DiskStanding disk;
     private int clusterVersion;
     private volatile FeedSetting feed;
+    private volatile NodeList excluded = NodeList.EMPTY;
 
     public Membership(RegistryReply.Booted booted) {
         this.self = booted.node();
@@ -117,6 +118,16 @@ public final class Membership {
     /** Whether the operator's vouch lets this node's streams exclude the members that they wait for. */
     public boolean mayExclude() {
         return disk.isVouchedFor() && hasFourthVersion();
+    }
+
+    /** Notes that a stream may go on without those peers because of the vouch. */
+    public void noteExcluded(NodeList peers) {
+        excluded = mayExclude() ? excluded.union(peers) : excluded;
+    }
+
+    /** All that have been noted in this boot. Any thread. */
+    public NodeList excluded() {
+        return excluded;
     }
 
     /** Servers of the third release cannot exclude a member, so until the cluster is finalized a vouch ends every doubt. */

@@ -351,6 +351,12 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Answered {@code Certificates}. */
     record ListCertificates() implements AdminRequest {}
 
+    /** One step of the rebuild of a lost registry. {@code id} names the rebuild's inputs. Answered {@code Done}. */
+    record Rebuild(UUID id, RebuildStep step) implements AdminRequest {}
+
+    /** Answered {@code Lineage}. Needs the fourth cluster version. */
+    record GetLineage() implements AdminRequest {}
+
     /** Whether its answer is a whole table, which can be a hundred thousand times as large as the request. */
     default boolean listsTable() {
         return this instanceof Status

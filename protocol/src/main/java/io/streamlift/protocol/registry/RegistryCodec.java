@@ -12,6 +12,7 @@ public final class RegistryCodec {
     static {
         NodeRequestCodec.addTo(REQUESTS);
         RecoveryCodec.addTo(REQUESTS);
+        RebuildCodec.addTo(REQUESTS);
         AdminRequestCodec.addTo(REQUESTS);
     }
 

@@ -134,6 +134,9 @@ final class Service {
             return CompletableFuture.completedFuture(
                     new RegistryReply.Rejected("tokens can be restored only after 'cluster finalize'"));
         }
+        if (request instanceof AdminRequest.Rebuild && run.registry().clusterVersion() < ClusterVersion.FOURTH) {
+            return CompletableFuture.completedFuture(new RegistryReply.Rejected("this registry is in use"));
+        }
         if (request instanceof AdminRequest admin && admin.unwrapped() instanceof AdminRequest.RemoveMember remove) {
             if (!run.registry().history().holds(seen)) {
                 return run.registry().serve(new NodeRequest.Saw(seen));

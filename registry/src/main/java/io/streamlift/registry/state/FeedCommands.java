@@ -85,13 +85,13 @@ final class FeedCommands {
                         .filter(node -> setting.isOn()
                                 && !node.isRetired()
                                 && !node.farewell
-                                && node.reportedPosition <= setting.id())
+                                && node.reportedPosition + tables.rebuild.feedOffset() <= setting.id())
                         .map(NodeEntry::name)
                         .toList());
     }
 
     /** One command may hold several changes. */
     private long nextId() {
-        return Math.max(tables.globals.position, tables.feed.setting().id() + 1);
+        return Math.max(tables.globals.position + tables.rebuild.feedOffset(), tables.feed.setting().id() + 1);
     }
 }

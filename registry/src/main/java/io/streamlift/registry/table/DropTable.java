@@ -113,13 +113,18 @@ public final class DropTable {
         for (int i = 0; i < listed.size(); i++) {
             int node = listed.get(i);
             if (!record.lists(node) && !nodes.get(node).isRetired()) {
-                put(new Copy(node, stream), new Note(record.epoch(), nowMillis, false, exclusions.get(node)));
-                nodes.edit(node).toDrop++;
-                tally(node, record, exclusions.get(node) != null, 1);
+                add(node, stream, record, new Note(record.epoch(), nowMillis, false, exclusions.get(node)));
                 leftOn = leftOn.union(NodeList.of(node));
             }
         }
         return leftOn;
+    }
+
+    /** Adds the note of a copy that has none. The stream's row must have the node in {@link Row#leftOn}. */
+    public void add(int node, StreamName stream, StreamRecord record, Note note) {
+        put(new Copy(node, stream), note);
+        nodes.edit(node).toDrop++;
+        tally(node, record, note.exclusion() != null, 1);
     }
 
     /** Notes that the node knows of this epoch, and so need not be told again until its copy may be freed. */

@@ -41,7 +41,8 @@ public final class Meta {
         DIGEST,
         TOKENS_CHANGE,
         RESTORED_PREFIXES,
-        FEED
+        FEED,
+        REBUILD
     }
 
     private final KeyValueStore store;

@@ -17,6 +17,10 @@ public final class RestoredPrefixes {
         meta.load(Meta.Kind.RESTORED_PREFIXES, in -> prefixes.addAll(in.list(WireReader::string)));
     }
 
+    public List<String> all() {
+        return List.copyOf(prefixes);
+    }
+
     public boolean covers(StreamName stream) {
         return !prefixes.isEmpty() && covers(stream.toString());
     }

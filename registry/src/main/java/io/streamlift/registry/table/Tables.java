@@ -22,6 +22,7 @@ public final class Tables {
     public final RetentionDefaultTable retentionDefaults;
     public final RestoredPrefixes restoredPrefixes;
     public final FeedTable feed;
+    public final RebuildTable rebuild;
 
     /** How many records there are of each shape. */
     public final RecordCounts census;
@@ -45,6 +46,7 @@ public final class Tables {
         retentionDefaults = new RetentionDefaultTable(meta);
         restoredPrefixes = new RestoredPrefixes(meta);
         feed = new FeedTable(meta);
+        rebuild = new RebuildTable(meta);
     }
 
     /** Ends a command: writes everything it changed. */

@@ -1,5 +1,7 @@
 package io.streamlift.storage.disk;
 
+import io.streamlift.storage.journal.Recovery;
+import io.streamlift.storage.journal.Segments;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.Chunk;
@@ -133,6 +135,18 @@ public final class SetAsideDirectory implements AutoCloseable {
         };
         return new JournalSalvage(folder, geometry, progress.salt(), ofShards, damage)
                 .replay(progress.replayFrom(), progress.journalEnd());
+    }
+
+    /** Whether a node could start on the journal. Unlike {@link #replay}, this takes a torn last frame for the work of a power cut. */
+    public boolean hasSoundJournal() {
+        Progress progress = store.progress();
+        Recovery recovery = Recovery.scan(folder, geometry, progress.salt(), progress.replayFrom());
+        return recovery.damage() == null && recovery.end() >= progress.journalEnd();
+    }
+
+    /** Flushes what a process that was killed has left in the page cache, so that no power cut takes back what has been read. */
+    public void flushJournal() {
+        Segments.flushAll(folder);
     }
 
     @Override

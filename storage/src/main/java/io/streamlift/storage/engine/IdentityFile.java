@@ -1,5 +1,7 @@
 package io.streamlift.storage.engine;
 
+import io.streamlift.protocol.cluster.ClusterVersion;
+import io.streamlift.protocol.rebuild.NodeFacts;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.protocol.wire.MalformedException;
@@ -79,6 +81,10 @@ public final class IdentityFile {
         out.varint(identity.node());
         identity.vacated().write(out);
         out.varint(identity.clusterVersion());
+        NodeFacts facts = identity.facts();
+        if (facts != null && identity.clusterVersion() >= ClusterVersion.FOURTH) {
+            facts.write(out);
+        }
         out.fixed32(Checksums.of(out.array(), 0, out.size()));
         return out.toByteArray();
     }
@@ -94,7 +100,7 @@ public final class IdentityFile {
             throw new UnsupportedFormatException("the data directory has format " + format);
         }
         try {
-            // The first release wrote none of the last four fields.
+            // The first release wrote none of the last five fields, and the next two did not write the last.
             return new Identity(
                     in.uuid(),
                     in.bool() ? in.uuid() : null,
@@ -104,7 +110,8 @@ public final class IdentityFile {
                     in.hasMore() ? in.varlong() : 0,
                     in.hasMore() ? in.varint() : NodeList.NOBODY,
                     in.hasMore() ? NodeList.read(in) : NodeList.EMPTY,
-                    in.hasMore() ? in.varint() : 0);
+                    in.hasMore() ? in.varint() : 0,
+in.hasMore() ? NodeFacts.read(in) : null);
         } catch (MalformedException e) {
             throw new DamagedException("the identity file is malformed", e);
         }

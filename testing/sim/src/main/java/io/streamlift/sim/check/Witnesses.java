@@ -18,6 +18,15 @@ public final class Witnesses {
         highestPositions.merge(disk.node(), disk.position(), Math::max);
     }
 
+    public long highestOf(int node) {
+        return highestPositions.getOrDefault(node, 0L);
+    }
+
+    /** A rebuilt registry gives out again the boots that no disk has stored. */
+    public void forgetBoots() {
+        boots.clear();
+    }
+
     /** The registry has let a disk start whose journal ends there. Returns false if it only repeated an answer. */
     public boolean admitted(int node, int boot, long position) {
         if (boots.getOrDefault(node, 0) >= boot) {

@@ -1,5 +1,8 @@
 package io.streamlift.sim.cluster;
 
+import io.streamlift.protocol.registry.DiskWatermark;
+import io.streamlift.storage.Heard;
+import java.util.stream.Stream;
 import io.streamlift.node.log.JournalReplay;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.log.ReplicaState;
@@ -39,6 +42,11 @@ final class Autopsy {
         if (!blank) {
             JournalReplay.run(storage, MEMORY_BYTES);
         }
+    }
+
+    /** All that it has heard or witnessed of other nodes' journals. */
+    Stream<DiskWatermark> seen() {
+        return blank ? Stream.empty() : Stream.concat(Heard.watermarksOf(storage.heard()).stream(), storage.witnessed().stream());
     }
 
     /** Where the log ends, uncommitted events included. */

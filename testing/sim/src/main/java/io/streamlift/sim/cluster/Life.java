@@ -36,6 +36,7 @@ final class Life implements Node.Listener {
     private final Set<Connection> connections = new LinkedHashSet<>();
     private final Set<SimNode> callers = new LinkedHashSet<>();
     private UUID clusterId = Hello.ANY_CLUSTER;
+    private final int rebuilds;
     private int id;
     private boolean stopping;
     private long runningSinceNanos;
@@ -43,6 +44,7 @@ final class Life implements Node.Listener {
     Life(SimNode machine) {
         this.machine = machine;
         this.world = machine.cluster.world();
+        this.rebuilds = machine.cluster.registry().rebuilds();
         this.process = new SimProcess(world, machine.dice.fork(), this::escaped);
         this.input = process.newLoop();
         this.registryPath = new RegistryPath(machine);
@@ -85,6 +87,11 @@ final class Life implements Node.Listener {
 
     boolean isServing() {
         return id != 0 && process.isAlive();
+    }
+
+    /** A real connection is for one cluster id, so nothing that was sent before a rebuild arrives after it. */
+    boolean isOfThisRegistry() {
+        return rebuilds == machine.cluster.registry().rebuilds();
     }
 
     boolean isStopping() {

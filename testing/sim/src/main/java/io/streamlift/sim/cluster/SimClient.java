@@ -1,5 +1,6 @@
 package io.streamlift.sim.cluster;
 
+import io.netty.channel.Channel;
 import io.streamlift.client.Checkpoint;
 import io.streamlift.client.core.ClientCore;
 import io.streamlift.client.core.RetentionChange;
@@ -53,7 +54,7 @@ public final class SimClient {
     private final Clock clock;
     private final SimProcess process;
     private final SimProcess.Loop loop;
-    private final ClientCore core;
+    private ClientCore core;
     private final int timeoutMillis;
     private final List<SimTail> tails = new ArrayList<>();
     private long pollDueMillis = Long.MAX_VALUE;
@@ -74,6 +75,16 @@ public final class SimClient {
         this.timeoutMillis = patient ? TIMEOUTS_MILLIS.getLast() : dice.pick(TIMEOUTS_MILLIS);
         List<String> seeds = cluster.nodes().stream().map(SimNode::name).toList();
         this.core = new ClientCore(new Sockets(), seeds, patient || dice.chance(0.7) ? 1_000 : 2, dice.anyLong());
+    }
+
+    /** As an application must after a rebuild, which gives the cluster a new id. Open calls fail, and tails go on from where they were. */
+    void restart() {
+        execute(() -> {
+            core.close();
+            var _ = core.poll();
+            List<String> seeds = cluster.nodes().stream().map(SimNode::name).toList();
+            core = new ClientCore(new Sockets(), seeds, 1_000, dice.anyLong());
+        });
     }
 
     /** Has it ignore every window that nodes grant from now on. On a new connection that leaves it the least. */

@@ -111,6 +111,17 @@ public final class SimFeed {
         return workers.getLast();
     }
 
+    /** Kills every collector and worker, and starts as many new ones. */
+    void restartProcesses() {
+        int collecting = collectors.size();
+        int working = workers.size();
+        Stream.concat(collectors.stream(), workers.stream()).forEach(FeedProcess::kill);
+        collectors.clear();
+        workers.clear();
+        IntStream.range(0, collecting).forEach(_ -> addCollector());
+        IntStream.range(0, working).forEach(_ -> addWorker());
+    }
+
     public void onHandled(Consumer<FeedItem> newListener) {
         listener = newListener;
     }

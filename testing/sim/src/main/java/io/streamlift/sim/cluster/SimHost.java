@@ -70,7 +70,7 @@ final class SimHost implements Host {
         Narrator.peerFrame(world, machine, "-> ", target, frame);
         machine.endpoint().to(target.endpoint()).carry(frame.length, () -> {
             Life receiver = target.life();
-            if (receiver != null && receiver.isServing() && receiver.id() == peer.id()) {
+            if (receiver != null && receiver.isServing() && receiver.id() == peer.id() && life.isOfThisRegistry()) {
                 receiver.receive(machine, frame);
             } else if (target.isPowered()) {
                 life.refusedBy(target, peer.id());
@@ -110,8 +110,12 @@ final class SimHost implements Host {
         loop.schedule(REGISTRY_PATIENCE_MILLIS, () -> question.answer(new RegistryReply.Unavailable("timed out")));
         life.registryPath.carry(
                 loop,
-                back -> cluster.registry()
-                        .receive(request, answer -> back.execute(() -> loop.execute(() -> question.answer(answer)))));
+                back -> {
+                    if (life.isOfThisRegistry()) {
+                        cluster.registry()
+                                .receive(request, answer -> back.execute(() -> loop.execute(() -> question.answer(answer))));
+                    }
+                });
     }
 
     @Override

@@ -534,6 +534,11 @@ public final class SimNode implements CopyHolder {
         return powered;
     }
 
+    /** No disk had heard of its id when the registry was lost, so the new one gives that out again. */
+    void forgetId() {
+        id = 0;
+    }
+
     void wasGivenId(int given) {
         id = Math.max(id, given);
     }

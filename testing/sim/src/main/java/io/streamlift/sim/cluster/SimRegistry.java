@@ -1,5 +1,10 @@
 package io.streamlift.sim.cluster;
 
+import static java.util.Objects.requireNonNull;
+import io.streamlift.registry.rebuild.RebuildPlan;
+import io.streamlift.protocol.registry.RebuildStep;
+import java.util.stream.Stream;
+import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.node.recovery.RecoveryCheck;
 import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.ClusterView;
@@ -68,6 +73,7 @@ public final class SimRegistry {
     private final List<Consumer<RecordChange>> eavesdroppers = new ArrayList<>();
     private final ArrayDeque<Runnable> uncommitted = new ArrayDeque<>();
     private final Map<Integer, Long> retiredNanos = new HashMap<>();
+    private final Map<Integer, String> formerAddresses = new HashMap<>();
     private final Witnesses witnesses = new Witnesses();
 
     /** Each start is another leader's, and so has another {@link Command#author}. */
@@ -79,6 +85,7 @@ public final class SimRegistry {
     private Runnable onLookup = () -> {};
     private VersionRange leaderVersions = ClusterVersion.SERVED;
     private boolean running = true;
+    private int rebuilds;
     private long lagNanos;
     private long slownessNanos;
     private final Map<Integer, Duration> heartbeatDelays = new HashMap<>();
@@ -126,6 +133,112 @@ public final class SimRegistry {
                 uncommitted.remove().run();
             }
         }
+    }
+
+    /** How often it has been lost and rebuilt. */
+    int rebuilds() {
+        return rebuilds;
+    }
+
+    /** A rebuilt registry does not know where a node was that left no directory. */
+    String addressOf(int node) {
+        String address = requireNonNull(view().node(node)).address();
+        return address.isEmpty() ? requireNonNull(formerAddresses.get(node)) : address;
+    }
+
+    /** The highest position that it has committed of that id's journal, by the simulator's own books. */
+    long witnessedPositionOf(int node) {
+        return witnesses.highestOf(node);
+    }
+
+    /** Loses all that it had, and takes the plan's steps as a new registry. Some are repeated, and it restarts between some. */
+    void rebuild(RebuildPlan plan) {
+        world.note(endpoint, "is lost, and rebuilt");
+        rebuilds++;
+        view().nodes().forEach(node -> formerAddresses.put(node.id(), addressOf(node.id())));
+        store = new MemoryStore();
+        clusterId = dice.uuid();
+        uncommitted.clear();
+        awaitingAnswers.clear();
+        witnesses.forgetBoots();
+        restart();
+        UUID id = dice.uuid();
+        List<AdminRequest> sent = new ArrayList<>();
+        plan.run(new RebuildPlan.Sender() {
+            @Override
+            public void send(RebuildStep step) {
+                sent.add(new AdminRequest.Rebuild(id, step));
+                requireDone(sent.getLast());
+                requireDone(dice.pick(sent));
+            }
+
+            @Override
+            public void await() {
+                if (dice.chance(0.3)) {
+                    restart();
+                }
+            }
+        });
+        requireNoWrongfulRetirement();
+        retiredNanos.clear();
+        view().nodes().stream()
+                .filter(node -> node.state() == NodeInfo.State.RETIRED)
+                .forEach(node -> retiredNanos.put(node.id(), world.nowNanos()));
+        Stream.concat(cluster.allStreams().stream().map(SimStream::name), listAll().stream().map(StreamEntry::stream))
+                .distinct()
+                .forEach(this::observeRebuilt);
+    }
+
+    List<StreamEntry> listAll() {
+        List<StreamEntry> all = new ArrayList<>();
+        StreamName after = null;
+        do {
+            var page = (RegistryReply.Streams) state.query(new AdminRequest.ListByPrefix("", after, AdminRequest.ListByPrefix.MAX_LIMIT, true));
+            all.addAll(page.streams());
+            after = page.resumeAfter();
+        } while (after != null);
+        return all;
+    }
+
+    private void requireDone(AdminRequest step) {
+        RegistryReply reply = apply(List.of(overTheWire(step, RegistryCodec::writeRequest, RegistryCodec::readRequest))).getFirst();
+        if (!(reply instanceof RegistryReply.Done)) {
+            throw new Violation("progress", "a step of the rebuild was answered " + reply);
+        }
+    }
+
+    private void restart() {
+        running = false;
+        start();
+    }
+
+    private void observeRebuilt(StreamName name) {
+        StreamRecord record = ((RegistryReply.Records) state.query(new AdminRequest.Describe(name))).records().getFirst();
+        SimStream stream = cluster.stream(name);
+        List<Version> earlier = versions.computeIfAbsent(name, _ -> new ArrayList<>());
+        if (record.exists()
+                && !FeedSetting.owns(name)
+                && !view().isLost(record)
+                && earlier.stream().noneMatch(version -> version.record.equals(record))) {
+            throw new Violation("P1", name + ": the rebuild has made up " + Narrator.describe(record));
+        }
+        // No lookup is answered from the past of the lost registry.
+        earlier.removeIf(version -> version.record.epoch() >= record.epoch());
+        earlier.add(new Version(Long.MIN_VALUE, record));
+        if (!record.equals(stream.record())) {
+            world.note(endpoint, stream, "record is rebuilt as " + Narrator.describe(record));
+            cluster.count("records_rebuilt_otherwise");
+            stream.recordRebuilt(record);
+        }
+    }
+
+    private Runnable unlessLost(Runnable task) {
+        int before = rebuilds;
+        return () -> {
+            if (rebuilds == before) {
+                task.run();
+            }
+        };
     }
 
     /** Makes the leader's time of day jump to this far from the truth. */
@@ -291,7 +404,7 @@ public final class SimRegistry {
         cluster.count("late_answers");
         Duration lateness = dice.spread(MAX_LATENESS.dividedBy(dice.chance(0.5) ? 4 : 200), MAX_LATENESS);
         if (dice.chance(0.5)) {
-            world.after(lateness, () -> take(sent, respond));
+            world.after(lateness, unlessLost(() -> take(sent, respond)));
         } else {
             take(sent, reply -> world.after(lateness, () -> respond.accept(reply)));
         }
@@ -312,7 +425,7 @@ public final class SimRegistry {
                         world.after(Duration.ofMillis(100), () -> awaitingAnswers.remove(node));
                     }));
         } else if (heartbeatDelays.containsKey(node)) {
-            world.after(heartbeatDelays.get(node), () -> take(beat, respond));
+            world.after(heartbeatDelays.get(node), unlessLost(() -> take(beat, respond)));
         } else {
             take(beat, respond);
         }
@@ -338,7 +451,7 @@ public final class SimRegistry {
                     dice.spread(MIN_COMMIT_NANOS, MAX_COMMIT_NANOS) + (late ? dice.spread(lagNanos / 10, lagNanos) : 0);
             world.afterNanos(
                     delay + (request instanceof NodeRequest.Change ? slownessNanos : 0),
-                    () -> commit(request, respond));
+                    unlessLost(() -> commit(request, respond)));
         }
     }
 

@@ -398,6 +398,20 @@ public final class SimStream {
         }
     }
 
+    /** A rebuild has taken back the changes that no disk had heard of. */
+    void recordRebuilt(StreamRecord rebuilt) {
+        if (!rebuilt.exists() && history.knownEnd() > 0) {
+            throw new Violation("P1", name + ": it has events, and the rebuilt registry does not know of it");
+        }
+        settledAtNanos = cluster.world().nowNanos();
+        record = rebuilt;
+        if (FeedSetting.owns(name)) {
+            history.keeping().restoredWith(rebuilt.retention());
+        } else {
+            history.keeping().wentBackTo(rebuilt.retention());
+        }
+    }
+
     boolean wasMovingSince(long sinceNanos) {
         return record.isMoving() || settledAtNanos >= sinceNanos;
     }

@@ -160,7 +160,7 @@ public final class SimulatedCluster {
 
     /** The machine that has, or once had, this id. */
     public SimNode machineOf(int id) {
-        return node(requireNonNull(registry.view().node(id)).address());
+        return node(registry.addressOf(id));
     }
 
     /** Adds a client with a temper of its own: some give up early, and some remember few routes. */

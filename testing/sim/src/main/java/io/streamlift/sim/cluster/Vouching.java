@@ -58,7 +58,10 @@ public final class Vouching {
         }
         AdminRequest.VouchForNodes vouch = new AdminRequest.VouchForNodes();
         var ticketed = (RegistryReply.Ticketed) cluster.registry().ask(new AdminRequest.Ordered(Ticket.NONE, vouch));
-        return () -> cluster.registry().administer(new AdminRequest.Ordered(ticketed.ticket(), vouch));
+        int rebuilds = cluster.registry().rebuilds();
+        return () -> cluster.registry().rebuilds() == rebuilds
+                ? cluster.registry().administer(new AdminRequest.Ordered(ticketed.ticket(), vouch))
+                : new RegistryReply.Unavailable("that registry is lost");
     }
 
     /** Vouches only for a node that cannot do without a witness whose disk has really been harmed. Any other must come back by itself. */

@@ -1,5 +1,8 @@
 package io.streamlift.sim.swarm;
 
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.sim.world.Violation;
 import io.streamlift.sim.cluster.FeedProcess;
 import io.streamlift.sim.cluster.SimFeed;
 import io.streamlift.sim.cluster.SimulatedCluster;
@@ -63,6 +66,20 @@ final class Indexer {
         if (feed != null) {
             feed.collectors().forEach(FeedProcess::resume);
             feed.workers().forEach(FeedProcess::resume);
+        }
+    }
+
+    /** A feed that no node had heard of is gone, and one whose end they had not heard of is back. */
+    void afterRebuild() {
+        var present = (RegistryReply.Feed) cluster.registry().administer(new AdminRequest.GetFeed());
+        if (feed == null) {
+            cluster.registry().administer(new AdminRequest.DisableFeed());
+        } else if (!present.setting().equals(feed.setting())) {
+            if (!feed.workers().isEmpty()) {
+                throw new Violation("P10", "the rebuild has replaced an active feed with " + present.setting());
+            }
+            feed.disable();
+            feed = null;
         }
     }
 

@@ -84,6 +84,7 @@ public final class Simulation {
         Indexer indexer = new Indexer(cluster, mix, seed);
         Maintenance maintenance = new Maintenance(cluster, mix, load, operator.spare());
         Vouches vouches = new Vouches(cluster, mix, load, seed);
+        RegistryLoss registryLoss = new RegistryLoss(cluster, mix, load, indexer, seed);
         load.preload();
         Runnable rageAndHeal = () -> {
             cluster.registry().answerLate(hardships.lateShare());
@@ -94,6 +95,7 @@ public final class Simulation {
             indexer.beginStorm();
             nemesis.beginStorm();
             vouches.beginStorm();
+            registryLoss.beginStorm();
             cluster.runFor(mix.storm());
             cluster.nodes().forEach(node -> node.disk().unfill());
             nemesis.endStorm();

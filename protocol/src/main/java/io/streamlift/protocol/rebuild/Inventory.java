@@ -1,0 +1,85 @@
+package io.streamlift.protocol.rebuild;
+
+import io.streamlift.protocol.registry.DiskWatermark;
+import java.util.List;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.cluster.StreamRecord;
+import java.util.UUID;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+/**
+ * The head of a stopped node's inventory. An {@link Entry} for each of its replicas follows, in name order.
+ *
+ * @param disk the node's id, its last boot, and where its journal ends
+ * @param clockMillis a reading of its age clock in that boot
+ * @param vacated the nodes that it knows to have been retired with no stream lost
+ * @param heard how far it has heard its peers come
+ * @param stated how far others have come by their statements to it as a witness
+ * @param holdsEventsOf the nodes that have yet to take back events from it
+ * @param journalIsBroken whether damage may hide changes of any replica
+ */
+public record Inventory(
+        UUID token,
+        UUID cluster,
+        DiskWatermark disk,
+        long clockMillis,
+        NodeFacts facts,
+        NodeList vacated,
+        List<DiskWatermark> heard,
+        List<DiskWatermark> stated,
+        NodeList holdsEventsOf,
+        boolean journalIsBroken) {
+    /**
+     * One replica, or the tombstone of one.
+     *
+     * @param holdsCopy whether the node must be told if the stream has left it
+     * @param promisedJoint whether it has promised a joint ballot in its record's epoch, as a promotion needs
+     * @param damaged whether damage may hide a later record
+     */
+    public record Entry(
+            StreamName stream, StreamRecord record, boolean holdsCopy, boolean promisedJoint, boolean damaged) {
+        public static Entry read(WireReader in) {
+            return new Entry(StreamName.read(in), StreamRecord.read(in), in.bool(), in.bool(), in.bool());
+        }
+
+        public void write(WireWriter out) {
+            stream.write(out);
+            record.write(out);
+            out.bool(holdsCopy);
+            out.bool(promisedJoint);
+            out.bool(damaged);
+        }
+    }
+
+    public int node() {
+        return disk.node();
+    }
+
+    public static Inventory read(WireReader in) {
+        return new Inventory(
+                in.uuid(),
+                in.uuid(),
+                DiskWatermark.read(in),
+                in.varlong(),
+                NodeFacts.read(in),
+                NodeList.read(in),
+                in.list(DiskWatermark::read),
+                in.list(DiskWatermark::read),
+                NodeList.read(in),
+                in.bool());
+    }
+
+    public void write(WireWriter out) {
+        out.uuid(token);
+        out.uuid(cluster);
+        disk.write(out);
+        out.varint(clockMillis);
+        facts.write(out);
+        vacated.write(out);
+        out.list(heard, DiskWatermark::write);
+        out.list(stated, DiskWatermark::write);
+        holdsEventsOf.write(out);
+        out.bool(journalIsBroken);
+    }
+}

@@ -1,0 +1,175 @@
+package io.streamlift.registry.rebuild;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import io.streamlift.protocol.rebuild.Inventory;
+import java.util.Iterator;
+import java.util.List;
+import io.streamlift.protocol.cluster.NodeList;
+import org.jspecify.annotations.Nullable;
+import java.util.PriorityQueue;
+import io.streamlift.protocol.cluster.Quorums;
+import io.streamlift.protocol.registry.RebuildStep;
+import io.streamlift.protocol.rebuild.RegistryExport;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.stream.StreamMetadata;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.cluster.StreamRecord;
+import static java.util.Objects.requireNonNull;
+
+/**
+ * Gives each stream the highest record that any inventory or the export has, even one in mid-move. No ballot exists in an epoch that no
+ * disk has stored, so the result is that of a run in which the registry's later commands never arrived. It reads each listing once, and
+ * keeps one entry of each in memory. Modelled in testing/spec/model/rebuild.pml.
+ */
+final class RecordMerge {
+    /** Far more changes than a stream can have had since any node last heard of it. */
+    private static final int EPOCHS_SKIPPED = 1 << 20;
+
+    private record Held(int node, Inventory.Entry entry) {}
+
+    /** The next entry of one listing. */
+    private static final class Cursor<E> {
+        final String label;
+        final int node;
+        private final Iterator<E> entries;
+        private final Function<E, StreamName> nameOf;
+        private @Nullable E next;
+
+        Cursor(Listing<?, E> listing, int node, Function<E, StreamName> nameOf) {
+            this.label = listing.label();
+            this.node = node;
+            this.nameOf = nameOf;
+            entries = listing.entries().iterator();
+            next = entries.hasNext() ? entries.next() : null;
+        }
+
+        boolean hasNext() {
+            return next != null;
+        }
+
+        StreamName name() {
+            return nameOf.apply(requireNonNull(next));
+        }
+
+        E take() {
+            E taken = requireNonNull(next);
+            next = entries.hasNext() ? entries.next() : null;
+            if (hasNext() && name().compareTo(nameOf.apply(taken)) <= 0) {
+                throw new IllegalArgumentException(label + " is not in name order");
+            }
+            return taken;
+        }
+    }
+
+    private final Roster roster;
+    private final PriorityQueue<Cursor<Inventory.Entry>> inventories = new PriorityQueue<>(
+            Comparator.<Cursor<Inventory.Entry>, StreamName>comparing(Cursor::name).thenComparingInt(cursor -> cursor.node));
+    private final @Nullable Cursor<RegistryExport.Entry> export;
+
+    RecordMerge(Roster roster, @Nullable Listing<RegistryExport, RegistryExport.Entry> export) {
+        this.roster = roster;
+        this.export = export == null ? null : new Cursor<>(export, NodeList.NOBODY, RegistryExport.Entry::stream);
+        roster.sources().stream()
+                .map(each -> new Cursor<>(each, each.head().node(), Inventory.Entry::stream))
+                .filter(Cursor::hasNext)
+                .forEach(inventories::add);
+    }
+
+    void forEach(Consumer<RebuildStep.Stream> action) {
+        List<Held> copies = new ArrayList<>();
+        for (StreamName stream = lowestName(); stream != null; stream = lowestName()) {
+            copies.clear();
+            while (!inventories.isEmpty() && inventories.element().name().equals(stream)) {
+                Cursor<Inventory.Entry> cursor = inventories.remove();
+                copies.add(new Held(cursor.node, cursor.take()));
+                if (cursor.hasNext()) {
+                    inventories.add(cursor);
+                }
+            }
+            RegistryExport.Entry exported = export != null && export.hasNext() && export.name().equals(stream) ? export.take() : null;
+            StreamRecord highest = highestOf(stream, copies, exported);
+            if (highest.exists()) {
+                action.accept(rebuilt(stream, pastMissingEpochs(unlessOvertaken(highest, copies)), copies, exported));
+            }
+        }
+    }
+
+    private @Nullable StreamName lowestName() {
+        StreamName held = inventories.isEmpty() ? null : inventories.element().name();
+        return export != null && export.hasNext() && (held == null || export.name().compareTo(held) < 0) ? export.name() : held;
+    }
+
+    private StreamRecord highestOf(StreamName stream, List<Held> copies, RegistryExport.@Nullable Entry exported) {
+        StreamRecord highest = exported == null ? StreamRecord.NONE : exported.record();
+        for (Held copy : copies) {
+            StreamRecord record = copy.entry.record();
+            if (copy.entry.damaged()) {
+                roster.noteDamage(copy.node);
+            }
+            if (record.epoch() > highest.epoch()) {
+                highest = record;
+            } else if (record.epoch() == highest.epoch() && !record.equals(highest)) {
+                throw new IllegalArgumentException("stream '" + stream + "' has two different records of epoch " + record.epoch()
+                        + ", so these files are not all of one registry");
+            }
+        }
+        return highest;
+    }
+
+    /**
+     * Nodes that do not go on may have been promoted unheard, and may then have acknowledged events. The stream then gets the promoted
+     * record, and so is lost. It cannot have happened unless a majority of the quorum had promised a joint ballot.
+     */
+    private StreamRecord unlessOvertaken(StreamRecord record, List<Held> copies) {
+        IntPredicate gone = id -> !roster.goesOn(id);
+        boolean overtaken = record.next().majority(gone)
+                && !Quorums.isLost(record.quorum(), gone)
+                && copies.stream().anyMatch(copy -> copy.entry.promisedJoint() && copy.entry.record().epoch() == record.epoch());
+        return overtaken ? record.movedTo(record.next(), NodeList.EMPTY) : record;
+    }
+
+    /** A lost stream may be recovered from a directory that turns up later, and must then begin above every ballot in that. */
+    private StreamRecord pastMissingEpochs(StreamRecord record) {
+        return Quorums.isLost(record.quorum(), id -> !roster.goesOn(id))
+                ? new StreamRecord(
+                        record.epoch() + EPOCHS_SKIPPED, record.quorum(), record.next(), record.retention(), record.recovery())
+                : record;
+    }
+
+    private RebuildStep.Stream rebuilt(
+            StreamName stream, StreamRecord record, List<Held> copies, RegistryExport.@Nullable Entry exported) {
+        int owedFactor = exported != null && exported.record().quorum().equals(record.quorum()) ? exported.factor() : 0;
+        NodeList leftOn = NodeList.EMPTY;
+        for (Held copy : copies) {
+            StreamRecord own = copy.entry.record();
+            if (roster.goesOn(copy.node) && copy.entry.holdsCopy() && !record.quorum().contains(copy.node)) {
+                leftOn = leftOn.union(NodeList.of(copy.node));
+            }
+            if (roster.wasExcluded(copy.node) && !own.isMoving() && own.lists(copy.node) && record.quorum().all(own::lists)) {
+                owedFactor = Math.max(owedFactor, own.factor());
+            }
+        }
+        return new RebuildStep.Stream(
+                stream,
+                record,
+                owedFactor > record.factor() ? owedFactor : 0,
+                leftOn,
+                leftOn.filter(roster::wasExcluded),
+                exported == null ? null : metadataOf(exported, record.retention()));
+    }
+
+    /** Limits that have changed since the export make a new revision, as they did then. */
+    private static @Nullable StreamMetadata metadataOf(RegistryExport.Entry exported, Retention retention) {
+        StreamMetadata metadata = exported.metadata();
+        if (metadata == null || retention.deleted()) {
+            return null;
+        }
+        return retention.hasLimitsOf(exported.record().retention())
+                ? metadata
+                : metadata.afterNewLimits(new StreamMetadata.NewLimits(retention.maxAgeMillis(), retention.maxCount()));
+    }
+}
