@@ -42,6 +42,7 @@ public final class Meta {
         TOKENS_CHANGE,
         RESTORED_PREFIXES,
         FEED,
+        SALVAGED_PREFIXES,
         REBUILD
     }
 
