@@ -66,6 +66,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 ## The registry
 
 - [What the registry stores, and how fast](registry-state.md)
+- [Rebuilding a lost registry from the nodes](rebuilding-the-registry.md)
 - [A digest of the registry's state](registry-digest.md)
 - [A registry for 5,000 nodes](registry-scale.md)
 - [100,000 moves a second](registry-moves.md)

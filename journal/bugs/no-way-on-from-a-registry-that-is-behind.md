@@ -21,5 +21,5 @@ in a new registry as lost, with the retention of its latest record and the epoch
 id and time, and a deletion held. It was taken out because it is a new feature, with a new admin request, and not a fix. It also copied every event through one process, and could not tell that a directory had been left out.
 It is commit `fb4021f4`.
 
-**The way on now** is [`backup salvage`](../../docs/operations/backup.md#after-the-loss-of-the-registry). It ranks the copies in the same way, but writes an ordinary backup, so it needs no request of its own, and streams come back at their factors.
+**The way on now** is [`backup salvage`](../../docs/operations/backup.md#salvaging-into-a-new-cluster). It ranks the copies in the same way, but writes an ordinary backup, so it needs no request of its own, and streams come back at their factors.
 A directory does not store its node's id, but any replica that it was the last to lead shows it. A node that some witness file names, and no directory is, is reported as missing. Going on in place stays open.

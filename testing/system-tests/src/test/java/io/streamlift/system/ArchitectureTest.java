@@ -35,6 +35,7 @@ class ArchitectureTest {
         "io.streamlift.registry.command..",
         "io.streamlift.registry.nodes..",
         "io.streamlift.registry.replay..",
+        "io.streamlift.registry.rebuild..",
         "io.streamlift.registry.table..",
         "io.streamlift.registry.work..",
         "io.streamlift.registry.placement.."

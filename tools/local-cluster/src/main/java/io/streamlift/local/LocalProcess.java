@@ -117,6 +117,11 @@ public final class LocalProcess {
         launch(Launcher.Start.KEEPING_OLD_DISK);
     }
 
+    /** As {@link #launch}, for a registry member with {@code --create}. */
+    public void launchCreating() {
+        launch(Launcher.Start.FIRST);
+    }
+
     /** As {@link #launch}, for a registry member with {@code --trust-this-directory}. */
     public void launchTrustingItsDirectory() {
         launch(Launcher.Start.TRUSTING_ITS_DIRECTORY);

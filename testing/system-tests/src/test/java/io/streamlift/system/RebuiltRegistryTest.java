@@ -1,0 +1,200 @@
+package io.streamlift.system;
+
+import io.streamlift.client.AppendResult;
+import java.util.Arrays;
+import io.streamlift.client.Checkpoint;
+import io.streamlift.client.ClientOptions;
+import io.streamlift.protocol.registry.ClusterStatus;
+import java.util.stream.Collectors;
+import io.streamlift.client.EventCursor;
+import io.streamlift.client.Events;
+import io.streamlift.cli.session.Exit;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import io.streamlift.local.LocalCluster;
+import io.streamlift.local.LocalProcess;
+import java.util.Map;
+import java.nio.file.Path;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.client.StreamliftClient;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static io.streamlift.system.StreamContents.fill;
+import static io.streamlift.system.StreamContents.under;
+import static io.streamlift.system.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+/** Follows docs/operations/lost-registry.md. A client from before a rebuild is of no use after it, so each test makes a second. */
+class RebuiltRegistryTest {
+    private static final List<String> PREFIXES = List.of("many/", "three/", "moved/");
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void aSecuredClusterComesBackWithItsEventsDeletionsTokensAndFeed() throws Exception {
+        try (TestCluster old = new TestCluster("rebuilt-registry", 3, true)) {
+            LocalCluster local = old.local;
+            old.cli("feed enable --partitions 2").succeeded();
+            old.client.admin().retentionDefaults().set("limited/", 0, 7).join();
+            old.appendToEach(TestCluster.names("many/", 4_000));
+            for (String stream : List.of("three/grown", "three/truncated", "three/gone", "moved/long")) {
+                fill(old, stream, 30, 50_000);
+            }
+            old.client.metadata("three/grown").set(Request.ANY_POSITION, Events.json("$metadata", "{\"owner\":1}"), 0, 0, 0).join();
+            old.cli("settings --default-factor 2").succeeded();
+            String operator = " --tls " + local.dir().resolve("certs/operator");
+            runbook(local, "registry export", operator);
+
+            // All that follows is on the nodes alone, and node 1 misses some of it.
+            old.wave("many/", 3);
+            old.wave("three/", 3);
+            old.wave("moved/", 1, "node-2");
+            old.appendToEach(List.of("many/after the export"));
+            old.wave("many/after", 3);
+            assertThat(old.json("feed follow --group all --from start --prefix three/truncated --limit 1").get("position").asLong()).isZero();
+            Checkpoint checkpoint = Checkpoint.after(old.readAll("three/grown").getLast());
+            local.nodes().getFirst().kill();
+            fill(old, "three/grown", 5, 50);
+            old.client.retention("three/truncated").truncateAndLimit(1, 3_600_000, 100).join();
+            old.client.retention("three/gone").deleteForGood().join();
+            old.cli("wave start --prefix moved/ --factor 2 --onto node-2,node-3 --cap 0.01").succeeded();
+            eventually("a move has begun", () -> !old.blocking.describe("moved/long").next().isEmpty());
+            List<Map<String, List<String>>> before = contents(old);
+
+            loseRegistry(local);
+            inventory(local.nodes().getLast()).failedSaying("still runs");
+            local.stop();
+            runbook(local, "node inventory", "");
+            foundRegistry(local);
+            runbook(local, "registry rebuild", " --tls " + local.nodeCertificate());
+            local.start(local.nodes());
+
+            try (TestCluster rebuilt = new TestCluster("rebuilt-registry", local);
+                    StreamliftClient byToken = StreamliftClient.connect(ClientOptions.of(local.addresses())
+                            .withDeadline(TestCluster.PATIENCE)
+                            .withCredentials(local.admin()))) {
+                assertThat(withoutFactors(contents(rebuilt))).isEqualTo(withoutFactors(before));
+                assertThat(rebuilt.blocking.describe("many/1").nodes()).hasSize(3);
+                assertThat(rebuilt.blocking.append("three/gone", TestCluster.oneEvent())).isInstanceOf(AppendResult.Deleted.class);
+                try (EventCursor cursor = rebuilt.blocking.resume("three/grown", checkpoint)) {
+                    assertThat(cursor.poll(TestCluster.PATIENCE).getFirst().position()).isEqualTo(30);
+                }
+                assertThat(rebuilt.json("feed follow --group all --prefix three/truncated --limit 1").toString()).contains("three/truncated");
+                assertThat(byToken.blocking().append("limited/1", TestCluster.oneEvent())).isInstanceOf(AppendResult.Appended.class);
+                assertThat(rebuilt.blocking.describe("limited/1").nodes()).hasSize(2);
+                assertThat(rebuilt.client.retention("limited/1").get().join().retention().maxCount()).isEqualTo(7);
+                eventually("every node is healthy", () -> rebuilt.status().nodes().stream().allMatch(ClusterStatus.NodeStatus::isHealthy));
+                rebuilt.wave("moved/", 3);
+
+                // A repeat changes nothing, and no other rebuild can touch a registry that is in use.
+                runbook(local, "registry rebuild", " --tls " + local.nodeCertificate());
+                rebuild(local, local.nodes(), "").failedSaying("other inventories or options");
+                assertThat(rebuilt.blocking.describe("moved/long").nodes()).hasSize(3);
+            }
+        }
+    }
+
+    @Test
+    void aMissingOrOldDirectoryIsRefusedByNameAndItsStreamsCanBeRecovered() throws Exception {
+        try (TestCluster old = new TestCluster("rebuilt-without", 3)) {
+            LocalCluster local = old.local;
+            LocalProcess third = local.nodes().getLast();
+            old.appendToEach(List.of("alone", "three"));
+            old.wave("three", 3);
+            old.wave("alone", 1, third.name());
+            int id = old.status().nodes().stream()
+                    .map(ClusterStatus.NodeStatus::info)
+                    .filter(node -> node.name().equals(third.name()))
+                    .findAny()
+                    .orElseThrow()
+                    .id();
+            third.stop();
+            third.copyDataTo(dir.resolve("copy"));
+            third.start();
+            old.appendToEach(List.of("alone", "three"));
+            local.stop();
+            third.copyDataTo(dir.resolve("latest"));
+            local.nodes().forEach(node -> inventory(node).succeeded());
+            local.start(local.registry());
+            rebuild(local, local.nodes(), "").failedSaying("this registry is in use");
+            loseRegistry(local);
+            foundRegistry(local);
+
+            Cli missing = rebuild(local, local.nodes().subList(0, 2), "");
+            missing.failedSaying("There is no inventory of node 'node-3'");
+            assertThat(missing.exitCode()).isOne();
+            Path file = inventoryOf(third);
+            byte[] bytes = Files.readAllBytes(file);
+            Files.write(file, Arrays.copyOf(bytes, bytes.length - 1));
+            rebuild(local, local.nodes(), "").failedSaying(file + " is cut short");
+            third.restoreDataFrom(dir.resolve("copy"));
+            inventory(third).succeeded();
+            rebuild(local, local.nodes(), "").failedSaying("node 'node-3' (id " + id + ") in " + file + " is old");
+            rebuild(local, local.nodes(), " --without " + id).failedSaying("1 streams are lost, and wait for `streamlift stream recover`: alone");
+            assertThat(rebuild(local, local.nodes(), " --without " + id + " --accept-data-loss").exitCode()).isEqualTo(Exit.INCOMPLETE);
+            third.wipe();
+            local.start(local.nodes());
+
+            try (TestCluster rebuilt = new TestCluster("rebuilt-without", local)) {
+                assertThat(rebuilt.readAll("three")).hasSize(2);
+                assertThatThrownBy(() -> rebuilt.readAll("alone")).hasMessageContaining("lost");
+                rebuilt.cli("stream recover alone --accept-data-loss --from-dir " + dir.resolve("latest/node")).succeeded();
+                rebuilt.appendToEach(List.of("alone", "new"));
+                assertThat(rebuilt.readAll("alone")).hasSize(3);
+                assertThat(rebuilt.blocking.describe("new").record().recovery().awaitsReset()).isTrue();
+            }
+        }
+    }
+
+    private static List<Map<String, List<String>>> contents(TestCluster cluster) {
+        return PREFIXES.stream().map(prefix -> under(cluster, prefix)).toList();
+    }
+
+    /** The move that was under way may end either way. */
+    private static String withoutFactors(List<Map<String, List<String>>> contents) {
+        return contents.toString().replaceAll("factor [12],", "factor,");
+    }
+
+    private static void loseRegistry(LocalCluster local) {
+        local.kill(local.registry());
+        local.registry().forEach(LocalProcess::wipe);
+    }
+
+    private static void foundRegistry(LocalCluster local) {
+        local.registry().forEach(LocalProcess::launchCreating);
+        local.registry().forEach(LocalProcess::awaitServing);
+    }
+
+    private void runbook(LocalCluster local, String command, String options) throws IOException {
+        String members = local.registry().stream().map(LocalProcess::address).collect(Collectors.joining(","));
+        String rest = options + " --timeout " + TestCluster.PATIENCE.toSeconds();
+        Runbook.run(
+                "lost-registry.md",
+                line -> line.contains(command),
+                Map.of(
+                        "/backups",
+                        dir.toString(),
+                        "/mnt",
+                        local.dir().toString(),
+                        "$NODE",
+                        local.addresses().getFirst() + rest,
+                        "$MEMBERS",
+                        members + rest));
+    }
+
+    private Path inventoryOf(LocalProcess node) {
+        return dir.resolve(node.name() + ".inventory");
+    }
+
+    private Cli inventory(LocalProcess node) {
+        return Cli.run("node inventory " + inventoryOf(node) + " --data-dir " + node.dataDir());
+    }
+
+    private Cli rebuild(LocalCluster local, List<LocalProcess> nodes, String options) {
+        String files = nodes.stream().map(node -> inventoryOf(node).toString()).collect(Collectors.joining(" "));
+        return Cli.run("registry rebuild " + files + options + " --dir " + local.dir() + " --timeout " + TestCluster.PATIENCE.toSeconds());
+    }
+}
