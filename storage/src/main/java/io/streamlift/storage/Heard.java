@@ -35,6 +35,16 @@ public record Heard(int boot, long beat, long position, long formerPosition, lon
                 Math.max(round, news.round));
     }
 
+    /** A node's entry for itself keeps its age clock for a rebuild of the registry, in place of a heartbeat's number. */
+    public static Heard ofOwnClock(int boot, long clockMillis) {
+        return new Heard(boot, clockMillis, 0, 0, 0);
+    }
+
+    /** The reading in such an entry, or 0 if it is of another boot. */
+    public long clockIn(int thatBoot) {
+        return thatBoot == boot ? beat : 0;
+    }
+
     public boolean isPast(long thatRound) {
         return thatRound != 0 && thatRound < round;
     }

@@ -1,7 +1,7 @@
 package io.streamlift.storage;
 
-import io.streamlift.protocol.rebuild.NodeFacts;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.rebuild.NodeFacts;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -38,11 +38,13 @@ public record Identity(
     /** The same once a boot has been granted. A position of a registry that has since been rebuilt means nothing to the new one. */
     public Identity admitted(UUID newCluster, @Nullable NodeFacts newFacts) {
         long position = newCluster.equals(cluster) ? registryPosition : 0;
-        return new Identity(token, newCluster, boot, position, nothingToTrim, clockMillis, node, vacated, clusterVersion, newFacts);
+        return new Identity(
+                token, newCluster, boot, position, nothingToTrim, clockMillis, node, vacated, clusterVersion, newFacts);
     }
 
     /** What the directory holds from the start of a boot, until the node first saves it. */
     public Identity booted(UUID cluster, int node, int boot, long clockMillis, int clusterVersion) {
-        return new Identity(token, cluster, boot, registryPosition, false, clockMillis, node, vacated, clusterVersion, facts);
+        return new Identity(
+                token, cluster, boot, registryPosition, false, clockMillis, node, vacated, clusterVersion, facts);
     }
 }

@@ -22,18 +22,22 @@ final class HeardSaver {
         savedMillis = home.nowMillis() - SAVE_MILLIS;
     }
 
-    void tick() {
+    /** If events are ageing, the node's own age clock is saved too. Only the registry would have it otherwise, and that may be lost. */
+    void tick(boolean eventsAge) {
         if (home.nowMillis() - savedMillis >= SAVE_MILLIS) {
-            save();
+            save(eventsAge && home.membership.hasFourthVersion());
         }
     }
 
     /** A peer that has written nothing has nothing to forget, so an idle cluster saves nothing. */
-    void save() {
+    void save(boolean withClock) {
         Map<Integer, Heard> heard = home.rollbackDetector.heardOfAll();
         // A salvage asks for every node up to the highest id that any directory knows.
         heard.putIfAbsent(home.membership.view().nodes().getLast().id(), Heard.NOTHING);
-        boolean hasNews = !Heard.watermarksOf(heard).equals(Heard.watermarksOf(saved));
+        if (withClock) {
+            heard.put(home.self(), Heard.ofOwnClock(home.membership.boot(), home.clock.confirmed()));
+        }
+        boolean hasNews = withClock || !Heard.watermarksOf(heard).equals(Heard.watermarksOf(saved));
         if (hasNews && !home.journal.isStalled()) {
             storage.saveHeard(heard);
             saved = heard;

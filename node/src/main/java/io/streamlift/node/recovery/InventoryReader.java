@@ -1,5 +1,7 @@
 package io.streamlift.node.recovery;
 
+import io.streamlift.storage.Heard;
+import java.util.OptionalLong;
 import java.util.ArrayDeque;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -34,14 +36,15 @@ public final class InventoryReader {
                     + " version 4. Use `streamlift backup salvage` instead");
         }
         salvage = new Salvage(files.states()::load, files.states()::loadOlder, files::readHistory, files::nextChunkBoundary);
-        files.flushJournal();
+        OptionalLong durableEnd = files.durableEnd();
         long journalEnd = files.replay(salvage::replay, _ -> {});
         List<WitnessStatement> statements = files.witnessed();
         head = new Inventory(
                 identity.token(),
                 identity.cluster(),
                 new DiskWatermark(identity.node(), identity.boot(), journalEnd),
-                identity.clockMillis(),
+                durableEnd.orElse(0),
+                Math.max(identity.clockMillis(), files.heardInFull().getOrDefault(identity.node(), Heard.NOTHING).clockIn(identity.boot())),
                 identity.facts(),
                 identity.vacated(),
                 files.heard(),
@@ -51,7 +54,7 @@ public final class InventoryReader {
                         .mapToInt(statement -> statement.disk().node())
                         .distinct()
                         .toArray()),
-                !files.hasSoundJournal());
+                durableEnd.isEmpty());
     }
 
     public Inventory head() {

@@ -1,17 +1,19 @@
 package io.streamlift.protocol.rebuild;
 
-import io.streamlift.protocol.registry.DiskWatermark;
-import java.util.List;
 import io.streamlift.protocol.cluster.NodeList;
-import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.cluster.StreamRecord;
-import java.util.UUID;
+import io.streamlift.protocol.registry.DiskWatermark;
+import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
+import java.util.List;
+import java.util.UUID;
+
 /**
  * The head of a stopped node's inventory. An {@link Entry} for each of its replicas follows, in name order.
  *
  * @param disk the node's id, its last boot, and where its journal ends
+ * @param durablePosition a power cut may yet take the journal back to here
  * @param clockMillis a reading of its age clock in that boot
  * @param vacated the nodes that it knows to have been retired with no stream lost
  * @param heard how far it has heard its peers come
@@ -23,6 +25,7 @@ public record Inventory(
         UUID token,
         UUID cluster,
         DiskWatermark disk,
+        long durablePosition,
         long clockMillis,
         NodeFacts facts,
         NodeList vacated,
@@ -62,6 +65,7 @@ public record Inventory(
                 in.uuid(),
                 DiskWatermark.read(in),
                 in.varlong(),
+                in.varlong(),
                 NodeFacts.read(in),
                 NodeList.read(in),
                 in.list(DiskWatermark::read),
@@ -74,6 +78,7 @@ public record Inventory(
         out.uuid(token);
         out.uuid(cluster);
         disk.write(out);
+        out.varint(durablePosition);
         out.varint(clockMillis);
         facts.write(out);
         vacated.write(out);

@@ -1,20 +1,21 @@
 package io.streamlift.protocol.rebuild;
 
-import java.util.ArrayList;
-import io.streamlift.protocol.registry.ClockReport;
 import io.streamlift.protocol.cluster.ClusterView;
-import io.streamlift.protocol.registry.DiskStanding;
-import io.streamlift.protocol.registry.DiskWatermark;
-import io.streamlift.protocol.feed.FeedSetting;
-import java.util.List;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import io.streamlift.protocol.feed.FeedSetting;
+import io.streamlift.protocol.registry.ClockReport;
+import io.streamlift.protocol.registry.DiskStanding;
+import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.RegistryReply;
-import java.util.UUID;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a node keeps in its identity only so that a lost registry can be rebuilt. The node itself acts on none of it.
  *

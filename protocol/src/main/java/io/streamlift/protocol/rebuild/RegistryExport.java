@@ -1,16 +1,17 @@
 package io.streamlift.protocol.rebuild;
 
+import io.streamlift.protocol.access.TokenInfo;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.feed.FeedSetting;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.streamlift.protocol.registry.RetentionDefault;
 import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.protocol.cluster.StreamRecord;
-import io.streamlift.protocol.access.TokenInfo;
-import java.util.UUID;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The head of an export of the registry. An {@link Entry} for each stream follows, in name order. They are read after the head, so
  * they include every stream of a node that is retired here.
@@ -41,10 +42,17 @@ public record RegistryExport(
     }
 
     /** {@code factor} is the stream's own, or the one that repair owes it. */
-    public record Entry(StreamName stream, StreamRecord record, int factor, @Nullable StreamMetadata metadata) {
+    public record Entry(
+            StreamName stream,
+            StreamRecord record,
+            int factor,
+            @Nullable StreamMetadata metadata) {
         public static Entry read(WireReader in) {
             return new Entry(
-                    StreamName.read(in), StreamRecord.read(in), in.varint(), in.bool() ? StreamMetadata.read(in) : null);
+                    StreamName.read(in),
+                    StreamRecord.read(in),
+                    in.varint(),
+                    in.bool() ? StreamMetadata.read(in) : null);
         }
 
         public void write(WireWriter out) {

@@ -1,14 +1,15 @@
 package io.streamlift.protocol.registry;
 
-import io.streamlift.protocol.feed.FeedSetting;
+import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.protocol.cluster.StreamRecord;
-import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
+
 /** The requests around the rebuild of a registry, from 112. */
 final class RebuildCodec {
     private static final Union<RebuildStep> STEPS = steps();
@@ -58,10 +59,14 @@ final class RebuildCodec {
                 RebuildStep.Streams.class,
                 in -> new RebuildStep.Streams(in.list(RebuildCodec::readStream)),
                 (step, out) -> out.list(step.streams(), RebuildCodec::writeStream));
-        codec.add(4, RebuildStep.Settings.class, in -> new RebuildStep.Settings(in.varint(), in.varlong()), (step, out) -> {
-            out.varint(step.defaultFactor());
-            out.varint(step.graceMillis());
-        });
+        codec.add(
+                4,
+                RebuildStep.Settings.class,
+                in -> new RebuildStep.Settings(in.varint(), in.varlong()),
+                (step, out) -> {
+                    out.varint(step.defaultFactor());
+                    out.varint(step.graceMillis());
+                });
         codec.add(
                 5,
                 RebuildStep.Default.class,
@@ -95,6 +100,7 @@ final class RebuildCodec {
                 in.uuid(),
                 in.varint(),
                 in.varlong(),
+                in.varlong(),
                 ClockReport.read(in),
                 in.bool() ? DiskWatermark.read(in) : null,
                 NodeList.read(in));
@@ -105,6 +111,7 @@ final class RebuildCodec {
         out.uuid(node.token());
         out.varint(node.boot());
         out.varint(node.position());
+        out.varint(node.durablePosition());
         node.clock().write(out);
         Optionals.write(node.unverified(), out, DiskWatermark::write);
         node.holders().write(out);

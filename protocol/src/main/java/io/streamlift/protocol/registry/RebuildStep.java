@@ -1,15 +1,16 @@
 package io.streamlift.protocol.registry;
 
-import io.streamlift.protocol.feed.FeedSetting;
-import java.util.List;
+import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
-import org.jspecify.annotations.Nullable;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.protocol.cluster.StreamRecord;
-import io.streamlift.protocol.access.TokenInfo;
+import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One step of filling a new registry from what the nodes of a lost one hold. {@link Begin} comes first, the {@link Nodes} next and in
  * order, and {@link Open} last. Any step may be repeated at any later time.
@@ -43,6 +44,7 @@ public sealed interface RebuildStep {
      * A node that is down or retired.
      *
      * @param position where its journal ended in that boot
+     * @param durablePosition a disk that ends before this is old
      * @param unverified where it ended when the node began to await testimony, if it still did
      * @param holders the witnesses that hold events of it
      */
@@ -51,6 +53,7 @@ public sealed interface RebuildStep {
             UUID token,
             int boot,
             long position,
+            long durablePosition,
             ClockReport clock,
             @Nullable DiskWatermark unverified,
             NodeList holders) {}

@@ -1,22 +1,23 @@
 package io.streamlift.registry.rebuild;
 
-import java.util.ArrayList;
-import io.streamlift.protocol.feed.FeedSetting;
-import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
-import io.streamlift.protocol.rebuild.Inventory;
-import java.util.List;
+import static io.streamlift.protocol.Invariants.check;
+
 import io.streamlift.protocol.cluster.NodeInfo;
-import org.jspecify.annotations.Nullable;
 import io.streamlift.protocol.cluster.Quorums;
-import io.streamlift.protocol.registry.RebuildStep;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.feed.FeedSetting;
+import io.streamlift.protocol.rebuild.Inventory;
 import io.streamlift.protocol.rebuild.RegistryExport;
-import java.util.Set;
-import java.util.SortedMap;
+import io.streamlift.protocol.registry.RebuildStep;
 import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.protocol.cluster.StreamRecord;
-import static io.streamlift.protocol.Invariants.check;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a rebuild would make of some inventories and an export. Making it reads them all once and changes nothing, so whatever is wrong is
@@ -124,7 +125,8 @@ public final class RebuildPlan {
             sendSettings(export.head(), sender);
         }
         if (!givenUp().isEmpty()) {
-            // A stream that only such a node knew would begin again at 0, and no subscriber may take it for the old one.
+            // A stream that only such a node knew would begin again at 0, and no subscriber may take it for the old
+            // one.
             sender.send(new RebuildStep.RestoredPrefix(""));
         }
         sendStreams(sender);
@@ -138,12 +140,16 @@ public final class RebuildPlan {
         streams++;
         roster.noteListed(record.nodes().stream().max().orElseThrow());
         awaitingReset += record.recovery().awaitsReset() ? 1 : 0;
-        if (Quorums.isLost(record.quorum(), id -> !roster.goesOn(id)) && !record.retention().deleted() && ++lost <= MAX_NAMED) {
+        if (Quorums.isLost(record.quorum(), id -> !roster.goesOn(id))
+                && !record.retention().deleted()
+                && ++lost <= MAX_NAMED) {
             firstLost.add(stream.name());
         }
         slots.add(stream.name().slot(), record.quorum());
         if (FeedSetting.owns(stream.name())
-                && IntStream.range(0, feed.partitions()).mapToObj(feed::partition).anyMatch(stream.name()::equals)) {
+                && IntStream.range(0, feed.partitions())
+                        .mapToObj(feed::partition)
+                        .anyMatch(stream.name()::equals)) {
             feedKeepMillis = record.retention().maxAgeMillis();
         }
     }
@@ -168,7 +174,9 @@ public final class RebuildPlan {
             bytes[0] += BYTES_BESIDE_NAME
                     + stream.name().utf8().length
                     + (stream.record().recovery().epoch() == 0 ? 0 : BYTES_OF_RECOVERY)
-                    + (stream.metadata() == null ? 0 : StreamMetadata.sizeOf(stream.metadata().event()));
+                    + (stream.metadata() == null
+                            ? 0
+                            : StreamMetadata.sizeOf(stream.metadata().event()));
             if (bytes[0] >= STEP_BYTES) {
                 flush.run();
             }

@@ -1,24 +1,25 @@
 package io.streamlift.registry.rebuild;
 
+import static java.util.Objects.requireNonNull;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Quorums;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.rebuild.Inventory;
+import io.streamlift.protocol.rebuild.RegistryExport;
+import io.streamlift.protocol.registry.RebuildStep;
+import io.streamlift.protocol.stream.StreamMetadata;
+import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import io.streamlift.protocol.rebuild.Inventory;
-import java.util.Iterator;
-import java.util.List;
-import io.streamlift.protocol.cluster.NodeList;
 import org.jspecify.annotations.Nullable;
-import java.util.PriorityQueue;
-import io.streamlift.protocol.cluster.Quorums;
-import io.streamlift.protocol.registry.RebuildStep;
-import io.streamlift.protocol.rebuild.RegistryExport;
-import io.streamlift.protocol.cluster.Retention;
-import io.streamlift.protocol.stream.StreamMetadata;
-import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.protocol.cluster.StreamRecord;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Gives each stream the highest record that any inventory or the export has, even one in mid-move. No ballot exists in an epoch that no
@@ -66,8 +67,9 @@ final class RecordMerge {
     }
 
     private final Roster roster;
-    private final PriorityQueue<Cursor<Inventory.Entry>> inventories = new PriorityQueue<>(
-            Comparator.<Cursor<Inventory.Entry>, StreamName>comparing(Cursor::name).thenComparingInt(cursor -> cursor.node));
+    private final PriorityQueue<Cursor<Inventory.Entry>> inventories =
+            new PriorityQueue<>(Comparator.<Cursor<Inventory.Entry>, StreamName>comparing(Cursor::name)
+                    .thenComparingInt(cursor -> cursor.node));
     private final @Nullable Cursor<RegistryExport.Entry> export;
 
     RecordMerge(Roster roster, @Nullable Listing<RegistryExport, RegistryExport.Entry> export) {
@@ -90,7 +92,8 @@ final class RecordMerge {
                     inventories.add(cursor);
                 }
             }
-            RegistryExport.Entry exported = export != null && export.hasNext() && export.name().equals(stream) ? export.take() : null;
+            RegistryExport.Entry exported =
+                    export != null && export.hasNext() && export.name().equals(stream) ? export.take() : null;
             StreamRecord highest = highestOf(stream, copies, exported);
             if (highest.exists()) {
                 action.accept(rebuilt(stream, pastMissingEpochs(unlessOvertaken(highest, copies)), copies, exported));
@@ -100,7 +103,11 @@ final class RecordMerge {
 
     private @Nullable StreamName lowestName() {
         StreamName held = inventories.isEmpty() ? null : inventories.element().name();
-        return export != null && export.hasNext() && (held == null || export.name().compareTo(held) < 0) ? export.name() : held;
+        return export != null
+                        && export.hasNext()
+                        && (held == null || export.name().compareTo(held) < 0)
+                ? export.name()
+                : held;
     }
 
     private StreamRecord highestOf(StreamName stream, List<Held> copies, RegistryExport.@Nullable Entry exported) {
@@ -113,8 +120,8 @@ final class RecordMerge {
             if (record.epoch() > highest.epoch()) {
                 highest = record;
             } else if (record.epoch() == highest.epoch() && !record.equals(highest)) {
-                throw new IllegalArgumentException("stream '" + stream + "' has two different records of epoch " + record.epoch()
-                        + ", so these files are not all of one registry");
+                throw new IllegalArgumentException("stream '" + stream + "' has two different records of epoch "
+                        + record.epoch() + ", so these files are not all of one registry");
             }
         }
         return highest;
@@ -122,13 +129,14 @@ final class RecordMerge {
 
     /**
      * Nodes that do not go on may have been promoted unheard, and may then have acknowledged events. The stream then gets the promoted
-     * record, and so is lost. It cannot have happened unless a majority of the quorum had promised a joint ballot.
+     * record, and so is lost. That took a joint promise from a majority of the quorum, and without one such a stream is safe or lost anyway.
      */
     private StreamRecord unlessOvertaken(StreamRecord record, List<Held> copies) {
         IntPredicate gone = id -> !roster.goesOn(id);
         boolean overtaken = record.next().majority(gone)
-                && !Quorums.isLost(record.quorum(), gone)
-                && copies.stream().anyMatch(copy -> copy.entry.promisedJoint() && copy.entry.record().epoch() == record.epoch());
+                && copies.stream()
+                        .anyMatch(copy -> copy.entry.promisedJoint()
+                                && copy.entry.record().epoch() == record.epoch());
         return overtaken ? record.movedTo(record.next(), NodeList.EMPTY) : record;
     }
 
@@ -136,7 +144,11 @@ final class RecordMerge {
     private StreamRecord pastMissingEpochs(StreamRecord record) {
         return Quorums.isLost(record.quorum(), id -> !roster.goesOn(id))
                 ? new StreamRecord(
-                        record.epoch() + EPOCHS_SKIPPED, record.quorum(), record.next(), record.retention(), record.recovery())
+                        record.epoch() + EPOCHS_SKIPPED,
+                        record.quorum(),
+                        record.next(),
+                        record.retention(),
+                        record.recovery())
                 : record;
     }
 
@@ -146,10 +158,15 @@ final class RecordMerge {
         NodeList leftOn = NodeList.EMPTY;
         for (Held copy : copies) {
             StreamRecord own = copy.entry.record();
-            if (roster.goesOn(copy.node) && copy.entry.holdsCopy() && !record.quorum().contains(copy.node)) {
+            if (roster.goesOn(copy.node)
+                    && copy.entry.holdsCopy()
+                    && !record.quorum().contains(copy.node)) {
                 leftOn = leftOn.union(NodeList.of(copy.node));
             }
-            if (roster.wasExcluded(copy.node) && !own.isMoving() && own.lists(copy.node) && record.quorum().all(own::lists)) {
+            if (roster.wasExcluded(copy.node)
+                    && !own.isMoving()
+                    && own.lists(copy.node)
+                    && record.quorum().all(own::lists)) {
                 owedFactor = Math.max(owedFactor, own.factor());
             }
         }

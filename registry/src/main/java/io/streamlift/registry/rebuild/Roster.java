@@ -1,31 +1,32 @@
 package io.streamlift.registry.rebuild;
 
-import java.util.BitSet;
-import io.streamlift.protocol.registry.ClockReport;
-import java.util.Comparator;
-import io.streamlift.protocol.registry.DiskWatermark;
-import io.streamlift.protocol.feed.FeedSetting;
-import java.util.function.Function;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import io.streamlift.protocol.rebuild.Inventory;
-import java.util.List;
-import java.util.Map;
-import io.streamlift.protocol.rebuild.NodeFacts;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
-import org.jspecify.annotations.Nullable;
+import io.streamlift.protocol.feed.FeedSetting;
+import io.streamlift.protocol.rebuild.Inventory;
+import io.streamlift.protocol.rebuild.NodeFacts;
+import io.streamlift.protocol.rebuild.RegistryExport;
+import io.streamlift.protocol.registry.ClockReport;
+import io.streamlift.protocol.registry.DiskWatermark;
+import io.streamlift.protocol.registry.RebuildStep;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import io.streamlift.protocol.registry.RebuildStep;
-import io.streamlift.protocol.rebuild.RegistryExport;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
-import java.util.stream.Stream;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Decides which nodes go on. Ids are given out in order from 1, so each up to the highest that anyone knows was a node's. It needs an
  * inventory that nothing shows to be old, unless it was retired with nothing unaccounted for, or the operator leaves it out.
@@ -45,10 +46,17 @@ final class Roster {
     private final BitSet goingOn = new BitSet();
     private final BitSet excluded = new BitSet();
     private final Map<Integer, String> unfit = new TreeMap<>();
+
+    /** How far each node is known to have flushed its journal in its last boot. */
+    private final Map<Integer, Long> furthestSeen = new HashMap<>();
+
     private int highest;
 
     /** Throws {@link IllegalArgumentException} if they are not all of one cluster, or two are of one node. */
-    Roster(List<Listing<Inventory, Inventory.Entry>> inventories, @Nullable RegistryExport export, Set<Integer> without) {
+    Roster(
+            List<Listing<Inventory, Inventory.Entry>> inventories,
+            @Nullable RegistryExport export,
+            Set<Integer> without) {
         this.export = export;
         this.without = without;
         cluster = latestClusterOf(inventories);
@@ -66,7 +74,9 @@ final class Roster {
         // A node that takes another's name retires it.
         Map<String, Integer> latest = new HashMap<>();
         names.forEach((id, name) -> Optional.ofNullable(latest.put(name, id)).ifPresent(retired::set));
-        given.keySet().stream().filter(id -> !retired.get(id) && !without.contains(id)).forEach(goingOn::set);
+        given.keySet().stream()
+                .filter(id -> !retired.get(id) && !without.contains(id))
+                .forEach(goingOn::set);
         findOld();
     }
 
@@ -82,7 +92,8 @@ final class Roster {
     /** Leaves out a directory that an earlier rebuild did without, since its epochs may have been used again. */
     List<Listing<Inventory, Inventory.Entry>> sources() {
         return given.values().stream()
-                .filter(each -> each.head().cluster().equals(cluster) || goesOn(each.head().node()))
+                .filter(each -> each.head().cluster().equals(cluster)
+                        || goesOn(each.head().node()))
                 .toList();
     }
 
@@ -112,7 +123,8 @@ final class Roster {
         SortedMap<Integer, String> obstacles = new TreeMap<>();
         for (int id = 1; id <= highest; id++) {
             if (goesOn(id) && unfit.containsKey(id)) {
-                obstacles.put(id, "The directory of " + describe(id) + " in " + labelOf(id) + " " + unfit.get(id) + ".");
+                obstacles.put(
+                        id, "The directory of " + describe(id) + " in " + labelOf(id) + " " + unfit.get(id) + ".");
             } else if (!goesOn(id) && !without.contains(id) && !accountedFor.get(id)) {
                 obstacles.put(
                         id,
@@ -132,7 +144,11 @@ final class Roster {
 
     /** The nodes that are left out, and may have held streams that nobody else knows of. */
     List<String> givenUp() {
-        return without.stream().sorted().filter(id -> !accountedFor.get(id)).map(this::describe).toList();
+        return without.stream()
+                .sorted()
+                .filter(id -> !accountedFor.get(id))
+                .map(this::describe)
+                .toList();
     }
 
     List<RebuildStep.Node> nodes() {
@@ -142,8 +158,10 @@ final class Roster {
     private RebuildStep.Node node(int id) {
         Listing<Inventory, Inventory.Entry> listing = given.get(id);
         if (listing == null) {
-            NodeInfo unknown = new NodeInfo(id, names.getOrDefault(id, "unknown-" + id), "", "", "", NodeInfo.State.RETIRED);
-            return new RebuildStep.Node(unknown, new UUID(0, id), 0, 0, ClockReport.startingAt(0), null, NodeList.EMPTY);
+            NodeInfo unknown =
+                    new NodeInfo(id, names.getOrDefault(id, "unknown-" + id), "", "", "", NodeInfo.State.RETIRED);
+            return new RebuildStep.Node(
+                    unknown, new UUID(0, id), 0, 0, 0, ClockReport.startingAt(0), null, NodeList.EMPTY);
         }
         Inventory own = listing.head();
         NodeInfo self = own.facts().self();
@@ -154,11 +172,18 @@ final class Roster {
                 own.token(),
                 own.disk().boot(),
                 own.disk().position(),
+                Math.max(own.durablePosition(), furthestSeen.getOrDefault(id, 0L)),
                 new ClockReport(
-                        own.disk().boot(), clock.originMillis(), own.clockMillis(), clock.wallMillis(), false, clock.downtimes()),
+                        own.disk().boot(),
+                        clock.originMillis(),
+                        own.clockMillis(),
+                        clock.wallMillis(),
+                        false,
+                        clock.downtimes()),
                 own.facts().unverified(),
                 NodeList.of(goingOn.stream()
-                        .filter(witness -> goesOn(id) && headOf(witness).holdsEventsOf().contains(id))
+                        .filter(witness ->
+                                goesOn(id) && headOf(witness).holdsEventsOf().contains(id))
                         .toArray()));
     }
 
@@ -178,7 +203,8 @@ final class Roster {
                 .forEach(each -> clusters.addAll(each.head().facts().formerClusters()));
         for (Listing<Inventory, Inventory.Entry> each : inventories) {
             if (!clusters.contains(each.head().cluster())) {
-                throw new IllegalArgumentException(latest.label() + " and " + each.label() + " are of different clusters");
+                throw new IllegalArgumentException(
+                        latest.label() + " and " + each.label() + " are of different clusters");
             }
         }
         return id;
@@ -205,7 +231,8 @@ final class Roster {
                     + (clusters.contains(head.cluster()) ? ", from before an earlier rebuild" : "")
                     + ", but the inventories are of " + cluster);
         }
-        IntStream.range(0, head.nodes().size()).forEach(index -> learn(index + 1, head.nodes().get(index).member(), true));
+        IntStream.range(0, head.nodes().size())
+                .forEach(index -> learn(index + 1, head.nodes().get(index).member(), true));
     }
 
     private void learn(int id, NodeFacts.Member member, boolean withItsStreams) {
@@ -222,14 +249,23 @@ final class Roster {
             String witness = describe(other.head().node());
             other.head().heard().forEach(heard -> holdAgainst(heard, witness, Inventory::disk));
             // A disk that awaits testimony has grown since it was started, and has made no statement.
-            other.head().stated().forEach(stated -> holdAgainst(stated, witness, own -> Objects.requireNonNullElse(own.facts().unverified(), own.disk())));
+            other.head()
+                    .stated()
+                    .forEach(stated -> holdAgainst(
+                            stated,
+                            witness,
+                            own -> Objects.requireNonNullElse(own.facts().unverified(), own.disk())));
         }
         goingOn.stream().forEach(id -> {
             DiskWatermark disk = headOf(id).disk();
             if (disk.boot() == 0) {
                 unfit.put(id, "is old: its machine was put back to an earlier state");
             } else if (export != null && id <= export.nodes().size()) {
-                holdAgainst(new DiskWatermark(id, disk.boot(), export.nodes().get(id - 1).position()), "the export", Inventory::disk);
+                holdAgainst(
+                        new DiskWatermark(
+                                id, disk.boot(), export.nodes().get(id - 1).position()),
+                        "the export",
+                        Inventory::disk);
             }
         });
     }
@@ -241,6 +277,8 @@ final class Roster {
         DiskWatermark end = endOf.apply(headOf(seen.node()));
         if (seen.boot() > end.boot() || (seen.boot() == end.boot() && seen.position() > end.position())) {
             unfit.putIfAbsent(seen.node(), "is old: " + witness + " shows that it had come further");
+        } else if (seen.boot() == end.boot()) {
+            furthestSeen.merge(seen.node(), seen.position(), Math::max);
         }
     }
 

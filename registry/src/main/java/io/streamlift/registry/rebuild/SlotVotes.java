@@ -1,9 +1,10 @@
 package io.streamlift.registry.rebuild;
 
-import java.util.Arrays;
-import java.util.List;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.StreamName;
+import java.util.Arrays;
+import java.util.List;
+
 /** Finds for each slot the node that leads most of its streams, if one does, by Boyer and Moore's majority vote. */
 final class SlotVotes {
     private final NodeList[] quorums = new NodeList[StreamName.SLOTS];

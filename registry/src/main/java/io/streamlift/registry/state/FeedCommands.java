@@ -92,6 +92,8 @@ final class FeedCommands {
 
     /** One command may hold several changes. */
     private long nextId() {
-        return Math.max(tables.globals.position + tables.rebuild.feedOffset(), tables.feed.setting().id() + 1);
+        return Math.max(
+                tables.globals.position + tables.rebuild.feedOffset(),
+                tables.feed.setting().id() + 1);
     }
 }

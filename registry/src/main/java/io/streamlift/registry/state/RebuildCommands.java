@@ -1,37 +1,38 @@
 package io.streamlift.registry.state;
 
-import io.streamlift.protocol.registry.AdminRequest;
-import io.streamlift.protocol.cluster.ClusterVersion;
-import io.streamlift.protocol.registry.DiskWatermark;
-import io.streamlift.registry.table.DropTable;
-import io.streamlift.protocol.registry.Exclusion;
-import io.streamlift.protocol.feed.FeedSetting;
-import java.util.stream.IntStream;
+import static io.streamlift.registry.command.Rejection.require;
+
 import io.streamlift.protocol.Limits;
-import java.util.List;
-import io.streamlift.protocol.registry.AdminRequest.SetRetentionDefault;
-import io.streamlift.protocol.registry.RegistryReply.Done;
-import io.streamlift.protocol.registry.NewStream;
-import io.streamlift.registry.table.NodeEntry;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.NodeInfo;
-import io.streamlift.registry.nodes.NodeLifecycle;
 import io.streamlift.protocol.cluster.NodeList;
-import io.streamlift.registry.table.NodeTable;
-import io.streamlift.registry.placement.Placement;
 import io.streamlift.protocol.cluster.Rank;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.feed.FeedSetting;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.AdminRequest.SetRetentionDefault;
+import io.streamlift.protocol.registry.DiskWatermark;
+import io.streamlift.protocol.registry.Exclusion;
+import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.registry.RebuildStep;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryReply.Done;
+import io.streamlift.protocol.registry.WitnessSet;
+import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.command.Rejection;
-import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.registry.nodes.NodeLifecycle;
+import io.streamlift.registry.placement.Placement;
+import io.streamlift.registry.placement.SlotTables;
+import io.streamlift.registry.table.DropTable;
+import io.streamlift.registry.table.NodeEntry;
+import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Row;
 import io.streamlift.registry.table.Shape;
-import io.streamlift.registry.placement.SlotTables;
-import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.registry.table.Tables;
 import io.streamlift.registry.table.UnverifiedDisk;
-import io.streamlift.protocol.registry.WitnessSet;
-import static io.streamlift.registry.command.Rejection.require;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Fills an unused registry with what {@code RebuildPlan} has made of the inventories, and then opens it. Every node is left as after a
@@ -60,7 +61,8 @@ final class RebuildCommands {
             require(
                     tables.globals.hasFourthVersion() && nodes.all().isEmpty(),
                     "this registry is in use. A rebuild needs new members, started with --create on empty directories");
-            tables.rebuild.begin(request.id(), begin.formerClusters(), begin.feed().id());
+            tables.rebuild.begin(
+                    request.id(), begin.formerClusters(), begin.feed().id());
             tables.feed.set(begin.feed());
         }
         require(tables.rebuild.id() != null, "the registry has no record of this rebuild; run it again");
@@ -90,7 +92,10 @@ final class RebuildCommands {
             }
             case RebuildStep.Default(var limits) -> {
                 var _ = new RetentionDefaultCommands(tables.retentionDefaults)
-                        .set(new SetRetentionDefault(limits, SetRetentionDefault.Action.SET, SetRetentionDefault.ANY_VERSION), false);
+                        .set(
+                                new SetRetentionDefault(
+                                        limits, SetRetentionDefault.Action.SET, SetRetentionDefault.ANY_VERSION),
+                                false);
             }
             case RebuildStep.Token(var token) -> {
                 var _ = new TokenCommands(tables).restore(token);
@@ -108,11 +113,13 @@ final class RebuildCommands {
         }
         require(info.id() == nodes.all().size() + 1, "nodes must come in the order of their ids");
         NodeEntry node = nodes.add(saved.token(), info.name());
-        nodes.setInfo(new NodeInfo(info.id(), info.name(), info.zone(), info.address(), info.http(), NodeInfo.State.DOWN));
+        nodes.setInfo(
+                new NodeInfo(info.id(), info.name(), info.zone(), info.address(), info.http(), NodeInfo.State.DOWN));
         node.versions = ClusterVersion.SERVED;
         node.boot = saved.boot();
         node.witnessedBoot = saved.boot();
-        node.witnessedPosition = saved.position();
+        node.witnessedPosition = saved.durablePosition();
+        tables.rebuild.putInventory(new DiskWatermark(info.id(), saved.boot(), saved.position()));
         node.vouchedSinceBoot = saved.boot() + 1;
         node.clockReport = saved.clock();
         node.clockReportedMillis = tables.globals.nowMillis;
@@ -140,7 +147,10 @@ final class RebuildCommands {
                         && isQuorum(record.quorum())
                         && (!record.isMoving() || isQuorum(record.next()))
                         && saved.owedFactor() <= Limits.MAX_FACTOR
-                        && saved.leftOn().all(id -> nodes.exists(id) && !nodes.get(id).isRetired() && !record.quorum().contains(id))
+                        && saved.leftOn()
+                                .all(id -> nodes.exists(id)
+                                        && !nodes.get(id).isRetired()
+                                        && !record.quorum().contains(id))
                         && isDistinct(saved.leftOn()),
                 "no registry would have that record of stream '" + stream + "'");
         Row row = new Row(record, 0, 0, 0, List.of(), 0, 0, saved.leftOn(), 0, 0).withOwedFactor(saved.owedFactor());
@@ -149,8 +159,13 @@ final class RebuildCommands {
         for (int i = 0; i < saved.leftOn().size(); i++) {
             int node = saved.leftOn().get(i);
             // Where the stream went on is not known any more, so all of such a copy is saved.
-            Exclusion exclusion = saved.excluded().contains(node) ? new Exclusion(record.epoch(), NOTHING, NOTHING) : null;
-            tables.drops.add(node, stream, record, new DropTable.Note(record.epoch(), tables.globals.nowMillis, false, exclusion));
+            Exclusion exclusion =
+                    saved.excluded().contains(node) ? new Exclusion(record.epoch(), NOTHING, NOTHING) : null;
+            tables.drops.add(
+                    node,
+                    stream,
+                    record,
+                    new DropTable.Note(record.epoch(), tables.globals.nowMillis, false, exclusion));
         }
         if (saved.metadata() != null) {
             tables.metadata.put(stream, saved.metadata(), record.epoch());
@@ -160,7 +175,10 @@ final class RebuildCommands {
     }
 
     private boolean isQuorum(NodeList members) {
-        return !members.isEmpty() && members.size() <= Limits.MAX_FACTOR && members.all(nodes::exists) && isDistinct(members);
+        return !members.isEmpty()
+                && members.size() <= Limits.MAX_FACTOR
+                && members.all(nodes::exists)
+                && isDistinct(members);
     }
 
     private static boolean isDistinct(NodeList members) {
@@ -170,10 +188,12 @@ final class RebuildCommands {
     private void open(RebuildStep.Open open) {
         require(
                 tables.census.total() == open.streams(),
-                "the registry has " + tables.census.total() + " of " + open.streams() + " streams; run the rebuild again");
+                "the registry has " + tables.census.total() + " of " + open.streams()
+                        + " streams; run the rebuild again");
         require(
                 nodes.countLasting() > 0
-                        && nodes.all().stream().allMatch(node -> node.panel.members().all(nodes::exists))
+                        && nodes.all().stream()
+                                .allMatch(node -> node.panel.members().all(nodes::exists))
                         && open.slots().size() == StreamName.SLOTS
                         && open.slots().stream().allMatch(row -> row.isEmpty() || isQuorum(row)),
                 "the rebuild names nodes that the registry lacks; run it again");
@@ -193,7 +213,9 @@ final class RebuildCommands {
     /** A slot that has streams goes to where they are, and the others even out the shares. */
     private void dealSlots(List<NodeList> usual) {
         Placement all = nodes.placement(_ -> true);
-        List<NodeList> kept = usual.stream().map(row -> row.filter(id -> !nodes.get(id).isRetired())).toList();
+        List<NodeList> kept = usual.stream()
+                .map(row -> row.filter(id -> !nodes.get(id).isRetired()))
+                .toList();
         List<NodeList> even = SlotTables.spread(kept, all);
         List<NodeList> dealt = IntStream.range(0, kept.size())
                 .mapToObj(slot -> kept.get(slot).isEmpty() ? even.get(slot) : kept.get(slot))

@@ -1,11 +1,13 @@
 package io.streamlift.registry.table;
 
+import io.streamlift.protocol.registry.DiskWatermark;
+import io.streamlift.protocol.wire.WireReader;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.UUID;
-import io.streamlift.protocol.wire.WireReader;
-/** What a registry keeps of having been rebuilt from the nodes of a lost one. Any other has no row. */
+import org.jspecify.annotations.Nullable;
+
+/** What a registry keeps of having been rebuilt from the nodes of a lost one. That is row 0, and a row for each node. Any other has none. */
 public final class RebuildTable {
     private final Meta meta;
     private @Nullable UUID id;
@@ -15,7 +17,7 @@ public final class RebuildTable {
 
     RebuildTable(Meta meta) {
         this.meta = meta;
-        meta.load(Meta.Kind.REBUILD, in -> {
+        meta.load(Meta.key(Meta.Kind.REBUILD, 0), (_, in) -> {
             id = in.uuid();
             underWay = in.bool();
             formerClusters = List.copyOf(in.list(WireReader::uuid));
@@ -47,6 +49,19 @@ public final class RebuildTable {
         formerClusters = List.copyOf(clusters);
         feedOffset = lastFeedId;
         save();
+    }
+
+    /** Notes where a node's inventory ended. */
+    public void putInventory(DiskWatermark end) {
+        meta.put(Meta.key(Meta.Kind.REBUILD, end.node()), end::write);
+    }
+
+    /** Whether the disk has come further than its inventory, or its node has none. */
+    public boolean isBeyondInventory(DiskWatermark disk) {
+        DiskWatermark end = meta.get(Meta.key(Meta.Kind.REBUILD, disk.node()), DiskWatermark::read);
+        return end == null
+                || disk.boot() > end.boot()
+                || (disk.boot() == end.boot() && disk.position() > end.position());
     }
 
     public void end() {

@@ -1,39 +1,39 @@
 package io.streamlift.registry.state;
 
-import io.streamlift.protocol.registry.AdminRequest;
-import java.util.ArrayList;
-import io.streamlift.protocol.registry.ClockReport;
-import io.streamlift.protocol.registry.DiskWatermark;
-import io.streamlift.protocol.feed.FeedSetting;
-import io.streamlift.protocol.access.Grant;
-import io.streamlift.protocol.rebuild.Inventory;
-import java.util.List;
-import io.streamlift.protocol.wire.MalformedException;
-import io.streamlift.protocol.rebuild.NodeFacts;
-import io.streamlift.protocol.cluster.NodeInfo;
-import io.streamlift.protocol.cluster.NodeList;
-import io.streamlift.protocol.registry.NodeRequest;
-import java.util.Random;
-import io.streamlift.registry.rebuild.RebuildPlan;
-import io.streamlift.protocol.registry.RebuildStep;
-import io.streamlift.protocol.registry.RegistryCodec;
-import io.streamlift.protocol.rebuild.RegistryExport;
-import io.streamlift.protocol.registry.RegistryReply;
-import io.streamlift.protocol.cluster.Retention;
-import io.streamlift.protocol.registry.RetentionDefault;
-import java.util.Set;
-import io.streamlift.protocol.stream.StreamMetadata;
-import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.protocol.cluster.StreamRecord;
-import org.junit.jupiter.api.Test;
-import io.streamlift.protocol.access.TokenInfo;
-import java.util.UUID;
-import io.streamlift.protocol.wire.WireReader;
-import io.streamlift.protocol.wire.WireWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.streamlift.protocol.access.Grant;
+import io.streamlift.protocol.access.TokenInfo;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.feed.FeedSetting;
+import io.streamlift.protocol.rebuild.Inventory;
+import io.streamlift.protocol.rebuild.NodeFacts;
+import io.streamlift.protocol.rebuild.RegistryExport;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.ClockReport;
+import io.streamlift.protocol.registry.DiskWatermark;
+import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.registry.RebuildStep;
+import io.streamlift.protocol.registry.RegistryCodec;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RetentionDefault;
+import io.streamlift.protocol.stream.StreamMetadata;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.MalformedException;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.rebuild.Listing;
+import io.streamlift.registry.rebuild.RebuildPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
 
 class RebuildCommandsTest {
     private static final UUID OLD = new UUID(9, 9);
@@ -55,14 +55,15 @@ class RebuildCommandsTest {
         make(steps.getLast());
 
         assertThat(scene.ask(boot(2, 71)).toString()).contains("further than the inventory");
-        assertThat(scene.ask(boot(2, 69))).isInstanceOf(RegistryReply.Retired.class);
-        var booted = (RegistryReply.Booted) scene.ask(boot(2, 70));
+        assertThat(scene.ask(boot(2, 59))).isInstanceOf(RegistryReply.Retired.class);
+        var booted = (RegistryReply.Booted) scene.ask(boot(2, 60));
         assertThat(booted.boot()).isEqualTo(4);
         assertThat(booted.toCompare()).isEqualTo(NodeList.of(1));
         assertThat(booted.clock().report().countMillis()).isEqualTo(5_000);
         assertThat(booted.clock().report().downtimes()).containsExactly(DOWNTIME);
         assertThat(booted.view().slotOf(STREAM).get(0)).isEqualTo(2);
-        assertThat(booted.view().slots().stream().filter(row -> row.get(0) == 1)).hasSizeBetween(8_190, 8_194);
+        assertThat(booted.view().slots().stream().filter(row -> row.get(0) == 1))
+                .hasSizeBetween(8_190, 8_194);
     }
 
     @Test
@@ -78,9 +79,12 @@ class RebuildCommandsTest {
     @Test
     void itDoesNotOpenWithStreamsMissing() {
         List<RebuildStep> steps = steps();
-        steps.stream().filter(step -> !(step instanceof RebuildStep.Streams || step instanceof RebuildStep.Open)).forEach(this::make);
+        steps.stream()
+                .filter(step -> !(step instanceof RebuildStep.Streams || step instanceof RebuildStep.Open))
+                .forEach(this::make);
 
-        assertThat(scene.ask(new AdminRequest.Rebuild(ID, steps.getLast())).toString()).contains("0 of 1 streams");
+        assertThat(scene.ask(new AdminRequest.Rebuild(ID, steps.getLast())).toString())
+                .contains("0 of 1 streams");
     }
 
     @Test
@@ -90,7 +94,10 @@ class RebuildCommandsTest {
 
         steps().forEach(this::make);
 
-        assertThat(((RegistryReply.Cluster) scene.ask(new AdminRequest.Status())).status().graceMillis()).isOne();
+        assertThat(((RegistryReply.Cluster) scene.ask(new AdminRequest.Status()))
+                        .status()
+                        .graceMillis())
+                .isOne();
     }
 
     @Test
@@ -98,10 +105,15 @@ class RebuildCommandsTest {
         var first = inventory(1, OLD, OLDER);
         assertThatThrownBy(() -> new RebuildPlan(List.of(first, inventory(2, ID, OLDER)), null, Set.of()))
                 .hasMessageContaining("different clusters");
-        assertThatThrownBy(() -> new RebuildPlan(List.of(first, first), null, Set.of())).hasMessageContaining("both of node 'n1'");
-        assertThatThrownBy(() -> new RebuildPlan(List.of(first, inventory(2, OLD, new StreamRecord(1, NodeList.of(2), NodeList.EMPTY))), null, Set.of()))
+        assertThatThrownBy(() -> new RebuildPlan(List.of(first, first), null, Set.of()))
+                .hasMessageContaining("both of node 'n1'");
+        assertThatThrownBy(() -> new RebuildPlan(
+                        List.of(first, inventory(2, OLD, new StreamRecord(1, NodeList.of(2), NodeList.EMPTY))),
+                        null,
+                        Set.of()))
                 .hasMessageContaining("two different records");
-        assertThatThrownBy(() -> new RebuildPlan(List.of(first), null, Set.of(2, 9))).hasMessageContaining("the id 9");
+        assertThatThrownBy(() -> new RebuildPlan(List.of(first), null, Set.of(2, 9)))
+                .hasMessageContaining("the id 9");
     }
 
     /** A request that made the state machine throw would stop every member, at every replay. */
@@ -149,7 +161,9 @@ class RebuildCommandsTest {
                 List.of("restored/"));
         var exported = new RegistryExport.Entry(STREAM, OLDER, 1, new StreamMetadata(6, 1, StreamMetadata.BLANK));
         RebuildPlan plan = new RebuildPlan(
-                List.of(inventory(1, OLD, OLDER), inventory(2, OLD, MOVING)), new Listing<>("export", head, List.of(exported)), Set.of());
+                List.of(inventory(1, OLD, OLDER), inventory(2, OLD, MOVING)),
+                new Listing<>("export", head, List.of(exported)),
+                Set.of());
         List<RebuildStep> steps = new ArrayList<>();
         plan.run(new RebuildPlan.Sender() {
             @Override
@@ -173,12 +187,36 @@ class RebuildCommandsTest {
                 null,
                 NodeList.EMPTY);
         var head = new Inventory(
-                new UUID(1, node), cluster, new DiskWatermark(node, 3, 70), 5_000, facts, NodeList.EMPTY, List.of(), List.of(), NodeList.EMPTY, false);
+                new UUID(1, node),
+                cluster,
+                new DiskWatermark(node, 3, 70),
+                60,
+                5_000,
+                facts,
+                NodeList.EMPTY,
+                List.of(),
+                List.of(),
+                NodeList.EMPTY,
+                false);
         return new Listing<>("n" + node, head, List.of(new Inventory.Entry(STREAM, record, true, false, false)));
     }
 
     private static NodeRequest.Boot boot(int node, long position) {
         return new NodeRequest.Boot(
-                new UUID(1, node), new UUID(2, position), OLD, "n" + node, "z", "n" + node, "", 3, position, false, 1_000_000, false, false, List.of(), NodeList.EMPTY);
+                new UUID(1, node),
+                new UUID(2, position),
+                OLD,
+                "n" + node,
+                "z",
+                "n" + node,
+                "",
+                3,
+                position,
+                false,
+                1_000_000,
+                false,
+                false,
+                List.of(),
+                NodeList.EMPTY);
     }
 }

@@ -1,7 +1,5 @@
 package io.streamlift.storage.disk;
 
-import io.streamlift.storage.journal.Recovery;
-import io.streamlift.storage.journal.Segments;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.Chunk;
@@ -16,6 +14,7 @@ import io.streamlift.storage.engine.WitnessStore;
 import io.streamlift.storage.file.Folder;
 import io.streamlift.storage.journal.Geometry;
 import io.streamlift.storage.journal.JournalSalvage;
+import io.streamlift.storage.journal.Recovery;
 import io.streamlift.storage.sealed.History;
 import io.streamlift.storage.sealed.Progress;
 import io.streamlift.storage.sealed.SealedStore;
@@ -27,6 +26,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -137,16 +138,21 @@ public final class SetAsideDirectory implements AutoCloseable {
                 .replay(progress.replayFrom(), progress.journalEnd());
     }
 
-    /** Whether a node could start on the journal. Unlike {@link #replay}, this takes a torn last frame for the work of a power cut. */
-    public boolean hasSoundJournal() {
+    /**
+     * How far the journal is certainly durable, which its last frame may not be. It is empty if no node could start on the journal. Unlike
+     * {@link #replay}, this takes a torn last frame for the work of a power cut.
+     */
+    public OptionalLong durableEnd() {
         Progress progress = store.progress();
         Recovery recovery = Recovery.scan(folder, geometry, progress.salt(), progress.replayFrom());
-        return recovery.damage() == null && recovery.end() >= progress.journalEnd();
+        return recovery.damage() == null && recovery.end() >= progress.journalEnd()
+                ? OptionalLong.of(Math.max(recovery.lastFrame(), progress.journalEnd()))
+                : OptionalLong.empty();
     }
 
-    /** Flushes what a process that was killed has left in the page cache, so that no power cut takes back what has been read. */
-    public void flushJournal() {
-        Segments.flushAll(folder);
+    /** What {@code NodeStorage.heard} would give. */
+    public Map<Integer, Heard> heardInFull() {
+        return HeardFile.read(folder);
     }
 
     @Override

@@ -1,8 +1,8 @@
 package io.streamlift.storage.engine;
 
 import io.streamlift.protocol.cluster.ClusterVersion;
-import io.streamlift.protocol.rebuild.NodeFacts;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.rebuild.NodeFacts;
 import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.UnsupportedFormatException;
@@ -111,7 +111,7 @@ public final class IdentityFile {
                     in.hasMore() ? in.varint() : NodeList.NOBODY,
                     in.hasMore() ? NodeList.read(in) : NodeList.EMPTY,
                     in.hasMore() ? in.varint() : 0,
-in.hasMore() ? NodeFacts.read(in) : null);
+                    in.hasMore() ? NodeFacts.read(in) : null);
         } catch (MalformedException e) {
             throw new DamagedException("the identity file is malformed", e);
         }

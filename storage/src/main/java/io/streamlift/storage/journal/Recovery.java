@@ -49,6 +49,11 @@ public final class Recovery {
         return end;
     }
 
+    /** Where that frame begins. */
+    public long lastFrame() {
+        return lastFrame;
+    }
+
     /** Why the journal stops at {@link #end}, or null if that is where its writer stopped. */
     public @Nullable String damage() {
         return damage;

@@ -1,6 +1,5 @@
 package io.streamlift.storage.journal;
 
-import java.io.UncheckedIOException;
 import io.streamlift.storage.file.Folder;
 import io.streamlift.storage.file.OpenFile;
 import io.streamlift.storage.task.WritePacer;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The journal's end always lies inside a segment that exists: the last block of one is not written until the next is
  * there. So a journal that stops at a missing file has lost that file.
  */
-public final class Segments {
+final class Segments {
     private static final String PREFIX = "journal-";
     private static final String DRAFT = "segment.draft";
     private static final int ZERO_FILL_BYTES = 128 << 10;
@@ -236,16 +235,5 @@ public final class Segments {
     private synchronized void choreDone() {
         busy = false;
         wake();
-    }
-
-    /** Some read-only file systems refuse, which is passed over: a journal that does lose its end is found old when its node starts. */
-    public static void flushAll(Folder folder) {
-        for (long segment : list(folder)) {
-            try (OpenFile file = folder.open(name(segment))) {
-                file.flush();
-            } catch (UncheckedIOException _) {
-                return;
-            }
-        }
     }
 }

@@ -26,7 +26,7 @@ import static io.streamlift.system.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-/** Follows docs/operations/lost-registry.md. A client from before a rebuild is of no use after it, so each test makes a second. */
+/** Follows docs/operations/lost-registry.md. */
 class RebuiltRegistryTest {
     private static final List<String> PREFIXES = List.of("many/", "three/", "moved/");
 
@@ -35,34 +35,37 @@ class RebuiltRegistryTest {
 
     @Test
     void aSecuredClusterComesBackWithItsEventsDeletionsTokensAndFeed() throws Exception {
-        try (TestCluster old = new TestCluster("rebuilt-registry", 3, true)) {
-            LocalCluster local = old.local;
-            old.cli("feed enable --partitions 2").succeeded();
-            old.client.admin().retentionDefaults().set("limited/", 0, 7).join();
-            old.appendToEach(TestCluster.names("many/", 4_000));
+        try (TestCluster cluster = new TestCluster("rebuilt-registry", 3, true)) {
+            LocalCluster local = cluster.local;
+            cluster.cli("feed enable --partitions 2").succeeded();
+            cluster.client.admin().retentionDefaults().set("limited/", 0, 7).join();
+            cluster.appendToEach(TestCluster.names("many/", 4_000));
             for (String stream : List.of("three/grown", "three/truncated", "three/gone", "moved/long")) {
-                fill(old, stream, 30, 50_000);
+                fill(cluster, stream, 30, 50_000);
             }
-            old.client.metadata("three/grown").set(Request.ANY_POSITION, Events.json("$metadata", "{\"owner\":1}"), 0, 0, 0).join();
-            old.cli("settings --default-factor 2").succeeded();
+            cluster.client.metadata("three/grown").set(Request.ANY_POSITION, Events.json("$metadata", "{\"owner\":1}"), 0, 0, 0).join();
+            cluster.cli("settings --default-factor 2").succeeded();
             String operator = " --tls " + local.dir().resolve("certs/operator");
             runbook(local, "registry export", operator);
 
             // All that follows is on the nodes alone, and node 1 misses some of it.
-            old.wave("many/", 3);
-            old.wave("three/", 3);
-            old.wave("moved/", 1, "node-2");
-            old.appendToEach(List.of("many/after the export"));
-            old.wave("many/after", 3);
-            assertThat(old.json("feed follow --group all --from start --prefix three/truncated --limit 1").get("position").asLong()).isZero();
-            Checkpoint checkpoint = Checkpoint.after(old.readAll("three/grown").getLast());
+            cluster.wave("many/", 3);
+            cluster.wave("three/", 3);
+            cluster.wave("moved/", 1, "node-2");
+            cluster.appendToEach(List.of("many/after the export"));
+            cluster.wave("many/after", 3);
+            cluster.appendToEach(List.of("fed"));
+            assertThat(cluster.json("feed follow --group all --from start --prefix fed --limit 1").get("position").asLong()).isZero();
+            cluster.wave("fed", 3);
+            Checkpoint checkpoint = Checkpoint.after(cluster.readAll("three/grown").getLast());
             local.nodes().getFirst().kill();
-            fill(old, "three/grown", 5, 50);
-            old.client.retention("three/truncated").truncateAndLimit(1, 3_600_000, 100).join();
-            old.client.retention("three/gone").deleteForGood().join();
-            old.cli("wave start --prefix moved/ --factor 2 --onto node-2,node-3 --cap 0.01").succeeded();
-            eventually("a move has begun", () -> !old.blocking.describe("moved/long").next().isEmpty());
-            List<Map<String, List<String>>> before = contents(old);
+            fill(cluster, "three/grown", 5, 50);
+            cluster.appendToEach(List.of("fed"));
+            cluster.client.retention("three/truncated").truncateAndLimit(1, 3_600_000, 100).join();
+            cluster.client.retention("three/gone").deleteForGood().join();
+            cluster.cli("wave start --prefix moved/ --factor 2 --onto node-2,node-3 --cap 0.01").succeeded();
+            eventually("a move has begun", () -> !cluster.blocking.describe("moved/long").next().isEmpty());
+            List<Map<String, List<String>>> before = contents(cluster);
 
             loseRegistry(local);
             inventory(local.nodes().getLast()).failedSaying("still runs");
@@ -72,40 +75,40 @@ class RebuiltRegistryTest {
             runbook(local, "registry rebuild", " --tls " + local.nodeCertificate());
             local.start(local.nodes());
 
-            try (TestCluster rebuilt = new TestCluster("rebuilt-registry", local);
-                    StreamliftClient byToken = StreamliftClient.connect(ClientOptions.of(local.addresses())
+            cluster.reconnect();
+try (StreamliftClient byToken = StreamliftClient.connect(ClientOptions.of(local.addresses())
                             .withDeadline(TestCluster.PATIENCE)
                             .withCredentials(local.admin()))) {
-                assertThat(withoutFactors(contents(rebuilt))).isEqualTo(withoutFactors(before));
-                assertThat(rebuilt.blocking.describe("many/1").nodes()).hasSize(3);
-                assertThat(rebuilt.blocking.append("three/gone", TestCluster.oneEvent())).isInstanceOf(AppendResult.Deleted.class);
-                try (EventCursor cursor = rebuilt.blocking.resume("three/grown", checkpoint)) {
+                assertThat(withoutFactors(contents(cluster))).isEqualTo(withoutFactors(before));
+                assertThat(cluster.blocking.describe("many/1").nodes()).hasSize(3);
+                assertThat(cluster.blocking.append("three/gone", TestCluster.oneEvent())).isInstanceOf(AppendResult.Deleted.class);
+                try (EventCursor cursor = cluster.blocking.resume("three/grown", checkpoint)) {
                     assertThat(cursor.poll(TestCluster.PATIENCE).getFirst().position()).isEqualTo(30);
                 }
-                assertThat(rebuilt.json("feed follow --group all --prefix three/truncated --limit 1").toString()).contains("three/truncated");
+                assertThat(cluster.json("feed follow --group all --prefix fed --limit 1").get("position").asLong()).isOne();
                 assertThat(byToken.blocking().append("limited/1", TestCluster.oneEvent())).isInstanceOf(AppendResult.Appended.class);
-                assertThat(rebuilt.blocking.describe("limited/1").nodes()).hasSize(2);
-                assertThat(rebuilt.client.retention("limited/1").get().join().retention().maxCount()).isEqualTo(7);
-                eventually("every node is healthy", () -> rebuilt.status().nodes().stream().allMatch(ClusterStatus.NodeStatus::isHealthy));
-                rebuilt.wave("moved/", 3);
+                assertThat(cluster.blocking.describe("limited/1").nodes()).hasSize(2);
+                assertThat(cluster.client.retention("limited/1").get().join().retention().maxCount()).isEqualTo(7);
+                eventually("every node is healthy", () -> cluster.status().nodes().stream().allMatch(ClusterStatus.NodeStatus::isHealthy));
+                cluster.wave("moved/", 3);
 
                 // A repeat changes nothing, and no other rebuild can touch a registry that is in use.
                 runbook(local, "registry rebuild", " --tls " + local.nodeCertificate());
                 rebuild(local, local.nodes(), "").failedSaying("other inventories or options");
-                assertThat(rebuilt.blocking.describe("moved/long").nodes()).hasSize(3);
+                assertThat(cluster.blocking.describe("moved/long").nodes()).hasSize(3);
             }
         }
     }
 
     @Test
     void aMissingOrOldDirectoryIsRefusedByNameAndItsStreamsCanBeRecovered() throws Exception {
-        try (TestCluster old = new TestCluster("rebuilt-without", 3)) {
-            LocalCluster local = old.local;
+        try (TestCluster cluster = new TestCluster("rebuilt-without", 3)) {
+            LocalCluster local = cluster.local;
             LocalProcess third = local.nodes().getLast();
-            old.appendToEach(List.of("alone", "three"));
-            old.wave("three", 3);
-            old.wave("alone", 1, third.name());
-            int id = old.status().nodes().stream()
+            cluster.appendToEach(List.of("alone", "three"));
+            cluster.wave("three", 3);
+            cluster.wave("alone", 1, third.name());
+            int id = cluster.status().nodes().stream()
                     .map(ClusterStatus.NodeStatus::info)
                     .filter(node -> node.name().equals(third.name()))
                     .findAny()
@@ -114,7 +117,7 @@ class RebuiltRegistryTest {
             third.stop();
             third.copyDataTo(dir.resolve("copy"));
             third.start();
-            old.appendToEach(List.of("alone", "three"));
+            cluster.appendToEach(List.of("alone", "three"));
             local.stop();
             third.copyDataTo(dir.resolve("latest"));
             local.nodes().forEach(node -> inventory(node).succeeded());
@@ -138,14 +141,13 @@ class RebuiltRegistryTest {
             third.wipe();
             local.start(local.nodes());
 
-            try (TestCluster rebuilt = new TestCluster("rebuilt-without", local)) {
-                assertThat(rebuilt.readAll("three")).hasSize(2);
-                assertThatThrownBy(() -> rebuilt.readAll("alone")).hasMessageContaining("lost");
-                rebuilt.cli("stream recover alone --accept-data-loss --from-dir " + dir.resolve("latest/node")).succeeded();
-                rebuilt.appendToEach(List.of("alone", "new"));
-                assertThat(rebuilt.readAll("alone")).hasSize(3);
-                assertThat(rebuilt.blocking.describe("new").record().recovery().awaitsReset()).isTrue();
-            }
+            cluster.reconnect();
+                assertThat(cluster.readAll("three")).hasSize(2);
+                assertThatThrownBy(() -> cluster.readAll("alone")).hasMessageContaining("stream recover");
+                cluster.cli("stream recover alone --accept-data-loss --from-dir " + dir.resolve("latest/node")).succeeded();
+                cluster.appendToEach(List.of("alone", "new"));
+                assertThat(cluster.readAll("alone")).hasSize(3);
+                assertThat(cluster.blocking.describe("new").record().recovery().awaitsReset()).isTrue();
         }
     }
 

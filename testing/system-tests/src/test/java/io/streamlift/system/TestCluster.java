@@ -40,8 +40,8 @@ final class TestCluster implements AutoCloseable {
 
     private final Map<LocalProcess, String> expectedHalts = new HashMap<>();
     final LocalCluster local;
-    final StreamliftClient client;
-    final BlockingClient blocking;
+    StreamliftClient client;
+    BlockingClient blocking;
     private final String label;
 
     TestCluster(String label, int nodes) throws IOException {
@@ -90,6 +90,13 @@ final class TestCluster implements AutoCloseable {
 
     static List<Event> oneEvent() {
         return List.of(Events.json("test", "{}"));
+    }
+
+    /** Replaces the client, as an application must after a rebuild of the registry. */
+    void reconnect() {
+        client.close();
+        client = connect();
+        blocking = client.blocking();
     }
 
     StreamliftClient connect() {

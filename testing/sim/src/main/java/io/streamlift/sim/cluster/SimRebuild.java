@@ -83,6 +83,7 @@ public final class SimRebuild {
         });
         RebuildPlan plan = plan(without.isEmpty() ? export : withWhatOnlyTheyKnew(export, inventories, without), without);
         registry.rebuild(plan);
+        cluster.timeFaults().reportsLost();
         cluster.count(without.isEmpty() ? "rebuilds" : "rebuilds_without_a_node");
         // The checks know of no subscriber that must be reset.
         registry.administer(new AdminRequest.UnmarkRestored());

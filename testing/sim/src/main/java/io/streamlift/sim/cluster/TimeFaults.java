@@ -103,6 +103,15 @@ final class TimeFaults {
         endedTickOfId.put(machine.id(), tickNow());
     }
 
+    /** The registry is lost with every report, so each machine's last process has kept only what it saved. */
+    void reportsLost() {
+        lastReportTick.clear();
+        for (SimNode machine : cluster.nodes()) {
+            int ended = endedTickOfId.getOrDefault(machine.id(), tickNow());
+            blindTicks.computeIfAbsent(machine, _ -> new BitSet()).set(Math.max(0, ended - TICKS_TO_SAVE), ended + 1);
+        }
+    }
+
     /** A stream that this retired id held is being recovered now. */
     Loss lossOf(int id) {
         int ended = cluster.machineOf(id).id() == id && cluster.machineOf(id).isServing()
