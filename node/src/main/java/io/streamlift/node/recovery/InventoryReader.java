@@ -64,14 +64,14 @@ public final class InventoryReader {
     /** Gives the entries in name order. Throws {@link DamagedException} if damage hides names. */
     public void forEach(Consumer<Inventory.Entry> action) {
         Queue<StreamName> journalled = new ArrayDeque<>(salvage.journalled().stream().sorted().toList());
-        BiConsumer<StreamName, byte @Nullable []> visit = (stream, sealed) -> {
+        BiConsumer<StreamName, byte @Nullable []> visit = (stream, stored) -> {
             while (!journalled.isEmpty() && journalled.element().compareTo(stream) < 0) {
                 action.accept(salvaged(journalled.remove()));
             }
             if (stream.equals(journalled.peek())) {
                 action.accept(salvaged(journalled.remove()));
             } else {
-                action.accept(sealed == null ? salvaged(stream) : entryOf(ReplicaState.of(stream, sealed)));
+                action.accept(stored == null ? salvaged(stream) : entryOf(ReplicaState.of(stream, stored)));
             }
         };
         StreamName after = null;
@@ -91,7 +91,7 @@ public final class InventoryReader {
             names.forEach(stream -> visit.accept(stream, null));
             return names.size() == STATES_IN_PAGE ? names.getLast() : null;
         }
-        page.forEach(sealed -> visit.accept(sealed.stream(), sealed.state()));
+        page.forEach(each -> visit.accept(each.stream(), each.state()));
         return SealedState.resumeAfter(page, STATES_IN_PAGE);
     }
 

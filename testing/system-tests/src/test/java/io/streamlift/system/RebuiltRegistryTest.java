@@ -28,7 +28,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** Follows docs/operations/lost-registry.md. */
 class RebuiltRegistryTest {
-    private static final List<String> PREFIXES = List.of("many/", "three/", "moved/");
+    private static final List<String> PREFIXES = List.of("many/39", "many/after", "three/", "moved/");
 
     @TempDir
     Path dir;
@@ -80,7 +80,7 @@ try (StreamliftClient byToken = StreamliftClient.connect(ClientOptions.of(local.
                             .withDeadline(TestCluster.PATIENCE)
                             .withCredentials(local.admin()))) {
                 assertThat(withoutFactors(contents(cluster))).isEqualTo(withoutFactors(before));
-                assertThat(cluster.blocking.describe("many/1").nodes()).hasSize(3);
+                assertThat(cluster.blocking.list("many/")).hasSize(4_001).allMatch(stream -> stream.factor() == 3);
                 assertThat(cluster.blocking.append("three/gone", TestCluster.oneEvent())).isInstanceOf(AppendResult.Deleted.class);
                 try (EventCursor cursor = cluster.blocking.resume("three/grown", checkpoint)) {
                     assertThat(cursor.poll(TestCluster.PATIENCE).getFirst().position()).isEqualTo(30);
