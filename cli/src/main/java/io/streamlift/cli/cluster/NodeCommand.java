@@ -1,7 +1,7 @@
 package io.streamlift.cli.cluster;
 
-import io.streamlift.cli.rebuild.InventoryCommand;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.streamlift.cli.rebuild.InventoryCommand;
 import io.streamlift.cli.serve.RunNodeCommand;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.RegistrySession;
@@ -36,7 +36,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "node", header = "Run a storage node, or look after the cluster's.", subcommands = {RunNodeCommand.class, InventoryCommand.class})
+@Command(
+        name = "node",
+        header = "Run a storage node, or look after the cluster's.",
+        subcommands = {RunNodeCommand.class, InventoryCommand.class})
 public final class NodeCommand {
     /** How long a drain's watch goes on while the node frees no copy. */
     private static final Duration FREEING_PATIENCE = Duration.ofMillis(3 * Limits.LEFT_COPY_MILLIS);

@@ -1,23 +1,25 @@
 package io.streamlift.cli.rebuild;
 
+import io.streamlift.cli.session.Output;
+import io.streamlift.node.recovery.InventoryReader;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.storage.DamagedException;
+import io.streamlift.storage.disk.SetAsideDirectory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import io.streamlift.storage.DamagedException;
-import java.io.IOException;
-import io.streamlift.node.recovery.InventoryReader;
-import java.util.Locale;
-import io.streamlift.protocol.cluster.NodeInfo;
-import io.streamlift.cli.session.Output;
 import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
-import io.streamlift.storage.disk.SetAsideDirectory;
+
 @Command(
         name = "inventory",
         header = "List what a stopped node holds, for the rebuild of a lost registry.",
-        description = "It only reads the directory, and copies no event. Give the file to 'registry rebuild', and do not start the"
-                + " node until that has finished.",
+        description =
+                "It only reads the directory, and copies no event. Give the file to 'registry rebuild', and do not start the"
+                        + " node until that has finished.",
         footer = {"%nExample:", "  streamlift node inventory /tmp/n1.inventory --data-dir /var/lib/streamlift"})
 public final class InventoryCommand implements Callable<Integer> {
     record Result(String node, int id, long replicas) {}
@@ -39,11 +41,17 @@ public final class InventoryCommand implements Callable<Integer> {
             long replicas = ListingFile.INVENTORY.write(file, reader.head(), reader::forEach);
             output.print(
                     new Result(node.name(), node.id(), replicas),
-                    String.format(Locale.ROOT, "Listed %,d replicas of node '%s' (id %d).", replicas, node.name(), node.id()));
+                    String.format(
+                            Locale.ROOT,
+                            "Listed %,d replicas of node '%s' (id %d).",
+                            replicas,
+                            node.name(),
+                            node.id()));
             return 0;
         } catch (DamagedException e) {
             throw new IllegalStateException(
-                    dataDir + " is too damaged for an inventory, so the rebuild must do without it: " + e.getMessage(), e);
+                    dataDir + " is too damaged for an inventory, so the rebuild must do without it: " + e.getMessage(),
+                    e);
         }
     }
 }

@@ -1,30 +1,30 @@
 package io.streamlift.cli.rebuild;
 
-import java.util.Arrays;
-import java.util.function.BiConsumer;
-import io.streamlift.protocol.wire.Bytes;
-import java.nio.channels.Channels;
-import io.streamlift.storage.file.Checksums;
-import java.util.function.Consumer;
-import java.io.DataInputStream;
 import io.streamlift.backup.store.DurableFiles;
-import java.io.EOFException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.util.function.Function;
-import java.io.IOException;
-import java.io.InputStream;
 import io.streamlift.protocol.rebuild.Inventory;
-import java.util.Iterator;
-import java.io.OutputStream;
-import java.nio.file.Path;
 import io.streamlift.protocol.rebuild.RegistryExport;
-import java.io.UncheckedIOException;
+import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.protocol.wire.UnsupportedFormatException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.rebuild.Listing;
+import io.streamlift.storage.file.Checksums;
+import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * The file of an inventory or an export. After a magic number and the format come frames, each with its length and a CRC-32C: the head,
@@ -33,7 +33,12 @@ import java.io.DataOutputStream;
 final class ListingFile<H, E> {
     /** "SLIN" */
     static final ListingFile<Inventory, Inventory.Entry> INVENTORY = new ListingFile<>(
-            0x534c494e, "an inventory", Inventory::read, Inventory::write, Inventory.Entry::read, Inventory.Entry::write);
+            0x534c494e,
+            "an inventory",
+            Inventory::read,
+            Inventory::write,
+            Inventory.Entry::read,
+            Inventory.Entry::write);
 
     /** "SLEX" */
     static final ListingFile<RegistryExport, RegistryExport.Entry> EXPORT = new ListingFile<>(

@@ -1,35 +1,35 @@
 package io.streamlift.cli.rebuild;
 
+import io.streamlift.cli.session.Exit;
+import io.streamlift.cli.session.Output;
+import io.streamlift.cli.session.RegistrySession;
+import io.streamlift.cli.session.Target;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.rebuild.Inventory;
+import io.streamlift.protocol.rebuild.RegistryExport;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.registry.rebuild.Listing;
+import io.streamlift.registry.rebuild.RebuildPlan;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import java.util.Comparator;
-import java.time.Duration;
-import io.streamlift.cli.session.Exit;
-import java.time.Instant;
-import io.streamlift.protocol.rebuild.Inventory;
-import java.util.List;
-import java.util.Locale;
-import io.streamlift.protocol.cluster.NodeInfo;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.streamlift.cli.session.Output;
 import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
-import io.streamlift.registry.rebuild.RebuildPlan;
-import io.streamlift.protocol.rebuild.RegistryExport;
-import io.streamlift.cli.session.RegistrySession;
-import java.util.Set;
-import java.util.stream.Stream;
-import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.cli.session.Target;
-import java.util.TreeSet;
-import java.util.UUID;
-import io.streamlift.protocol.wire.WireWriter;
-import io.streamlift.registry.rebuild.Listing;
 
 @Command(
         name = "rebuild",
@@ -72,17 +72,23 @@ public final class RebuildCommand implements Callable<Integer> {
             names = "--without",
             split = ",",
             paramLabel = "ID",
-            description = "Retire the node with this id, whose directory is gone, old or damaged. Give its inventory too, if it has one.")
+            description =
+                    "Retire the node with this id, whose directory is gone, old or damaged. Give its inventory too, if it has one.")
     Set<Integer> without = new TreeSet<>();
 
-    // Lets a rebuild go on though events may be missing. Off, because the nodes that it leaves out can never return. Turn
-    // it on once you know that their directories are gone. The gain was not measured. See journal/rebuilding-the-registry.md.
+    // Lets a rebuild go on though events may be missing. Off, because the nodes that it leaves out can never return.
+    // Turn
+    // it on once you know that their directories are gone. The gain was not measured. See
+    // journal/rebuilding-the-registry.md.
     @Option(names = "--accept-data-loss", description = "Go on though streams are lost, or a node is left out.")
     boolean acceptsLoss;
 
-    // Checks the files before any member runs. Off, because it rebuilds nothing. Turn it on to see what is missing. The gain
+    // Checks the files before any member runs. Off, because it rebuilds nothing. Turn it on to see what is missing. The
+    // gain
     // was not measured. See journal/rebuilding-the-registry.md.
-    @Option(names = "--dry-run", description = "Only check the files, and say what would come of them. It needs no registry.")
+    @Option(
+            names = "--dry-run",
+            description = "Only check the files, and say what would come of them. It needs no registry.")
     boolean dryRun;
 
     @Mixin
@@ -98,7 +104,8 @@ public final class RebuildCommand implements Callable<Integer> {
         if (!dryRun && registry == null && !target.isLocal()) {
             throw new IllegalArgumentException("list the new registry's members in --registry");
         }
-        var inventories = files.stream().distinct().map(ListingFile.INVENTORY::read).toList();
+        var inventories =
+                files.stream().distinct().map(ListingFile.INVENTORY::read).toList();
         var export = exportFile == null ? null : ListingFile.EXPORT.read(exportFile);
         RebuildPlan plan = new RebuildPlan(inventories, export, without);
         requireGo(plan);
@@ -121,8 +128,9 @@ public final class RebuildCommand implements Callable<Integer> {
                     .sorted()
                     .map(String::valueOf)
                     .collect(Collectors.joining(","));
-            throw new IllegalStateException("nothing has been changed. Give an inventory of each node's latest directory. If those"
-                    + " are gone for good, add --without " + ids);
+            throw new IllegalStateException(
+                    "nothing has been changed. Give an inventory of each node's latest directory. If those"
+                            + " are gone for good, add --without " + ids);
         }
         if (!plan.isWhole() && !acceptsLoss && !dryRun) {
             losses(plan).forEach(output::warn);
@@ -132,9 +140,13 @@ public final class RebuildCommand implements Callable<Integer> {
 
     /** The same files and options make the same steps, so a second run may go on with what the first began. */
     private UUID idOf(
-            List<Listing<Inventory, Inventory.Entry>> inventories, @Nullable Listing<RegistryExport, RegistryExport.Entry> export) {
+            List<Listing<Inventory, Inventory.Entry>> inventories,
+            @Nullable Listing<RegistryExport, RegistryExport.Entry> export) {
         WireWriter out = new WireWriter();
-        inventories.stream().map(Listing::head).sorted(Comparator.comparingInt(Inventory::node)).forEach(head -> head.write(out));
+        inventories.stream()
+                .map(Listing::head)
+                .sorted(Comparator.comparingInt(Inventory::node))
+                .forEach(head -> head.write(out));
         if (export != null) {
             export.head().write(out);
         }
@@ -160,7 +172,8 @@ public final class RebuildCommand implements Callable<Integer> {
             notes.add("The feed is on, and its groups go on from their checkpoints.");
         }
         if (plan.awaitingReset() > 0) {
-            notes.add(plan.awaitingReset() + " streams await a reset of their subscribers. If you had confirmed that already, run"
+            notes.add(plan.awaitingReset()
+                    + " streams await a reset of their subscribers. If you had confirmed that already, run"
                     + " `streamlift stream confirm-reset --all` again before the applications start.");
         }
         notes.add("Waves, drains and rollouts of defaults must be started again.");
@@ -170,7 +183,9 @@ public final class RebuildCommand implements Callable<Integer> {
                 dryRun ? "A rebuild would have" : "The registry is rebuilt, with",
                 plan.streams(),
                 nodes.size(),
-                plan.isWhole() ? "Every acknowledged event and deletion is there." : "Acknowledged events and deletions may be missing.",
+                plan.isWhole()
+                        ? "Every acknowledged event and deletion is there."
+                        : "Acknowledged events and deletions may be missing.",
                 dryRun ? "" : " Start the nodes, and then the applications.");
         output.print(
                 new Result(!dryRun, plan.isWhole(), plan.streams(), plan.lost(), nodes, notes),
@@ -180,7 +195,8 @@ public final class RebuildCommand implements Callable<Integer> {
     private static List<String> losses(RebuildPlan plan) {
         List<String> sentences = new ArrayList<>();
         if (!plan.givenUp().isEmpty()) {
-            sentences.add("The rebuild does without " + String.join(", ", plan.givenUp()) + ". A stream that no other node and no"
+            sentences.add("The rebuild does without " + String.join(", ", plan.givenUp())
+                    + ". A stream that no other node and no"
                     + " export knows of is gone, and begins again at position 0 when it is next used. So a tail that resumes on a"
                     + " new stream is told \"lost\" until `streamlift stream confirm-reset --all`.");
         }
@@ -193,19 +209,23 @@ public final class RebuildCommand implements Callable<Integer> {
     }
 
     private static List<String> withoutExport() {
-        return List.of("With no --export there are no tokens, defaults for retention or gRPC metadata, and new streams start at factor 1."
-                + " Before the applications start, run `streamlift backup restore --settings-only`, or set them again.");
+        return List.of(
+                "With no --export there are no tokens, defaults for retention or gRPC metadata, and new streams start at factor 1."
+                        + " Before the applications start, run `streamlift backup restore --settings-only`, or set them again.");
     }
 
     private static List<String> fromExport(RegistryExport export) {
         List<String> sentences = new ArrayList<>();
         sentences.add("The settings, the defaults for retention and gRPC metadata are those of "
-                + Instant.ofEpochMilli(export.takenMillis()) + ". New streams start at factor " + export.defaultFactor() + ".");
+                + Instant.ofEpochMilli(export.takenMillis()) + ". New streams start at factor " + export.defaultFactor()
+                + ".");
         export.tokens().stream()
                 .filter(token -> !token.revoked())
-                .forEach(token -> sentences.add("Token " + token.id() + " (" + token.name() + ") works, even if it has been revoked since."));
-        export.restoredPrefixes().forEach(prefix -> sentences.add("The restore under '" + prefix
-                + "' awaits `streamlift stream confirm-reset --all`, even if you have run that since."));
+                .forEach(token -> sentences.add(
+                        "Token " + token.id() + " (" + token.name() + ") works, even if it has been revoked since."));
+        export.restoredPrefixes()
+                .forEach(prefix -> sentences.add("The restore under '" + prefix
+                        + "' awaits `streamlift stream confirm-reset --all`, even if you have run that since."));
         return sentences;
     }
 }

@@ -1,46 +1,47 @@
 package io.streamlift.cli.rebuild;
 
-import io.streamlift.client.Admin;
-import io.streamlift.protocol.registry.AdminRequest;
-import java.util.concurrent.Callable;
-import io.streamlift.protocol.registry.ClusterStatus;
-import io.streamlift.protocol.cluster.ClusterVersion;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.stream.Gatherers;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import io.streamlift.protocol.rebuild.NodeFacts;
-import io.streamlift.protocol.cluster.NodeInfo;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.streamlift.cli.session.Output;
-import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
-import io.streamlift.backup.run.Progress;
-import io.streamlift.protocol.rebuild.RegistryExport;
-import io.streamlift.protocol.registry.RegistryReply;
-import io.streamlift.backup.format.SavedSettings;
-import io.streamlift.cli.session.Session;
+import static io.streamlift.client.BlockingClient.await;
+
 import io.streamlift.backup.SettingsBackup;
+import io.streamlift.backup.format.SavedSettings;
+import io.streamlift.backup.run.Progress;
+import io.streamlift.cli.session.Output;
+import io.streamlift.cli.session.Session;
+import io.streamlift.cli.session.Target;
+import io.streamlift.client.Admin;
+import io.streamlift.protocol.cluster.ClusterVersion;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.rebuild.NodeFacts;
+import io.streamlift.protocol.rebuild.RegistryExport;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.cli.session.Target;
-import static io.streamlift.client.BlockingClient.await;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
 
 @Command(
         name = "export",
         header = "Save what only the registry knows, in case it is ever lost.",
-        description = "The file has every stream's record and gRPC metadata, the settings, the defaults for retention and the"
-                + " tokens' hashes, but no event. Run this on a schedule, as the cluster's admin, and keep the file away from the"
-                + " registry's machines. See 'registry rebuild'.",
+        description =
+                "The file has every stream's record and gRPC metadata, the settings, the defaults for retention and the"
+                        + " tokens' hashes, but no event. Run this on a schedule, as the cluster's admin, and keep the file away from the"
+                        + " registry's machines. See 'registry rebuild'.",
         footer = {"%nExample:", "  streamlift registry export /backups/registry.export --connect 10.0.1.1:7400"})
 public final class RegistryExportCommand implements Callable<Integer> {
     /** Few enough to leave the node's link to the registry to its own work. */
@@ -48,7 +49,9 @@ public final class RegistryExportCommand implements Callable<Integer> {
 
     record Result(long streams, int nodes, int tokens, int defaults) {}
 
-    @Parameters(paramLabel = "FILE", description = "Where to write it. An earlier export is replaced once this one is whole.")
+    @Parameters(
+            paramLabel = "FILE",
+            description = "Where to write it. An earlier export is replaced once this one is whole.")
     Path file;
 
     @Mixin
@@ -62,7 +65,11 @@ public final class RegistryExportCommand implements Callable<Integer> {
         try (Session session = target.connect()) {
             RegistryExport head = headOf(session);
             long streams = ListingFile.EXPORT.write(file, head, entries -> list(session, entries));
-            Result result = new Result(streams, head.nodes().size(), head.tokens().size(), head.defaults().size());
+            Result result = new Result(
+                    streams,
+                    head.nodes().size(),
+                    head.tokens().size(),
+                    head.defaults().size());
             output.print(
                     result,
                     String.format(
@@ -90,10 +97,13 @@ public final class RegistryExportCommand implements Callable<Integer> {
         return new RegistryExport(
                 status.cluster(),
                 takenMillis,
-                status.nodes().stream().map(node -> nodeOf(session, node.info())).toList(),
+                status.nodes().stream()
+                        .map(node -> nodeOf(session, node.info()))
+                        .toList(),
                 settings.defaultFactor(),
                 settings.graceMillis(),
-                session.ask(new AdminRequest.GetFeed(), RegistryReply.Feed.class).setting(),
+                session.ask(new AdminRequest.GetFeed(), RegistryReply.Feed.class)
+                        .setting(),
                 settings.defaults(),
                 Objects.requireNonNull(settings.tokens()),
                 lineage.restoredPrefixes());
@@ -103,7 +113,8 @@ public final class RegistryExportCommand implements Callable<Integer> {
         NodeFacts.Member member = NodeFacts.Member.of(node);
         long position = member.retired()
                 ? 0
-                : session.ask(new AdminRequest.GetWitnessedPosition(node.id()), RegistryReply.WitnessedPosition.class).position();
+                : session.ask(new AdminRequest.GetWitnessedPosition(node.id()), RegistryReply.WitnessedPosition.class)
+                        .position();
         return new RegistryExport.Node(member, position);
     }
 
@@ -113,7 +124,8 @@ public final class RegistryExportCommand implements Callable<Integer> {
         while (next != null) {
             RegistryReply.Streams page = await(next);
             next = page.resumeAfter() == null ? null : pageAfter(admin, page.resumeAfter());
-            List<StreamName> names = page.streams().stream().map(StreamEntry::stream).toList();
+            List<StreamName> names =
+                    page.streams().stream().map(StreamEntry::stream).toList();
             var facts = admin.send(new AdminRequest.GetBackupFacts(names), RegistryReply.BackupFacts.class);
             Map<StreamName, @Nullable StreamMetadata> metadata = metadataOf(admin, names);
             List<Integer> factors = await(facts).factors();
@@ -126,7 +138,8 @@ public final class RegistryExportCommand implements Callable<Integer> {
 
     private static CompletableFuture<RegistryReply.Streams> pageAfter(Admin admin, @Nullable StreamName after) {
         return admin.send(
-                new AdminRequest.ListByPrefix("", after, AdminRequest.ListByPrefix.MAX_LIMIT, true), RegistryReply.Streams.class);
+                new AdminRequest.ListByPrefix("", after, AdminRequest.ListByPrefix.MAX_LIMIT, true),
+                RegistryReply.Streams.class);
     }
 
     private static Map<StreamName, @Nullable StreamMetadata> metadataOf(Admin admin, List<StreamName> names) {
@@ -136,9 +149,12 @@ public final class RegistryExportCommand implements Callable<Integer> {
                 .gather(Gatherers.windowFixed(METADATA_AT_ONCE))
                 .forEach(streams -> {
                     var answers = streams.stream()
-                            .map(stream -> admin.send(new AdminRequest.GetMetadata(stream, null), RegistryReply.Metadata.class))
+                            .map(stream -> admin.send(
+                                    new AdminRequest.GetMetadata(stream, null), RegistryReply.Metadata.class))
                             .toList();
-                    IntStream.range(0, streams.size()).forEach(i -> found.put(streams.get(i), await(answers.get(i)).latest()));
+                    IntStream.range(0, streams.size())
+                            .forEach(i -> found.put(
+                                    streams.get(i), await(answers.get(i)).latest()));
                 });
         return found;
     }

@@ -1,17 +1,18 @@
 package io.streamlift.cli.rebuild;
 
+import io.streamlift.cli.session.RegistrySession;
 import io.streamlift.protocol.registry.AdminRequest;
-import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongConsumer;
-import java.util.Queue;
-import io.streamlift.registry.rebuild.RebuildPlan;
 import io.streamlift.protocol.registry.RebuildStep;
 import io.streamlift.protocol.registry.RegistryReply;
-import io.streamlift.cli.session.RegistrySession;
+import io.streamlift.registry.rebuild.RebuildPlan;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
+
 /** Keeps a few steps of a rebuild on their way, and repeats each until the registry has made it, which is always safe. */
 final class StepSender implements RebuildPlan.Sender {
     /** Enough to keep the log and the state machine busy at once, and too few for any to time out in the queue. */
@@ -62,7 +63,8 @@ final class StepSender implements RebuildPlan.Sender {
         switch (reply) {
             case RegistryReply.Done _ -> begun = true;
             case RegistryReply.Unavailable(var reason) ->
-                throw new RegistrySession.Unknown("time ran out: " + reason + ". Run the same command again, and it goes on");
+                throw new RegistrySession.Unknown(
+                        "time ran out: " + reason + ". Run the same command again, and it goes on");
             case RegistryReply.Rejected(var reason) ->
                 throw begun ? new RegistrySession.Unknown(reason) : new IllegalStateException(reason);
             default -> throw new IllegalStateException("the registry answered " + reply);

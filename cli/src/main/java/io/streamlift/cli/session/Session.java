@@ -1,17 +1,17 @@
 package io.streamlift.cli.session;
 
-import io.streamlift.protocol.cluster.ClusterVersion;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.UUID;
 import io.streamlift.client.BlockingClient;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.registry.WaveStatus;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 
 /** One command's connection to a cluster. Every call waits for its answer. */
 public record Session(StreamliftClient client, Changes changes) implements AutoCloseable {
@@ -46,7 +46,8 @@ public record Session(StreamliftClient client, Changes changes) implements AutoC
     public Set<UUID> clusterIds() {
         Set<UUID> ids = new HashSet<>(Set.of(BlockingClient.await(client.view()).cluster()));
         if (BlockingClient.await(client.admin().versions()).cluster() >= ClusterVersion.FOURTH) {
-            ids.addAll(ask(new AdminRequest.GetLineage(), RegistryReply.Lineage.class).formerClusters());
+            ids.addAll(ask(new AdminRequest.GetLineage(), RegistryReply.Lineage.class)
+                    .formerClusters());
         }
         return ids;
     }

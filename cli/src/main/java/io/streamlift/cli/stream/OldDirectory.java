@@ -1,6 +1,5 @@
 package io.streamlift.cli.stream;
 
-import java.util.Set;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.recovery.RecoveryPlan;
 import io.streamlift.node.recovery.Salvage;
@@ -14,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;

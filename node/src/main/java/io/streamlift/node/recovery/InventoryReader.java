@@ -1,24 +1,25 @@
 package io.streamlift.node.recovery;
 
+import io.streamlift.node.log.ReplicaState;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.rebuild.Inventory;
+import io.streamlift.protocol.registry.DiskWatermark;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.Heard;
-import java.util.OptionalLong;
+import io.streamlift.storage.Identity;
+import io.streamlift.storage.SealedState;
+import io.streamlift.storage.WitnessStatement;
+import io.streamlift.storage.disk.SetAsideDirectory;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import io.streamlift.storage.DamagedException;
-import io.streamlift.protocol.registry.DiskWatermark;
-import io.streamlift.storage.Identity;
-import io.streamlift.protocol.rebuild.Inventory;
-import java.util.List;
-import io.streamlift.protocol.cluster.NodeList;
 import org.jspecify.annotations.Nullable;
-import java.util.Queue;
-import io.streamlift.node.log.ReplicaState;
-import io.streamlift.storage.SealedState;
-import io.streamlift.storage.disk.SetAsideDirectory;
-import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.protocol.cluster.StreamRecord;
-import io.streamlift.storage.WitnessStatement;
+
 /** Lists what a stopped node's directory holds, for the rebuild of a registry. It reads the replicas' states, and no history. */
 public final class InventoryReader {
     private static final int STATES_IN_PAGE = 4_096;
@@ -32,10 +33,12 @@ public final class InventoryReader {
         this.files = files;
         Identity identity = files.identity();
         if (identity == null || identity.cluster() == null || identity.facts() == null) {
-            throw new IllegalArgumentException("no node has run on this directory since `cluster finalize` raised the cluster to"
-                    + " version 4. Use `streamlift backup salvage` instead");
+            throw new IllegalArgumentException(
+                    "no node has run on this directory since `cluster finalize` raised the cluster to"
+                            + " version 4. Use `streamlift backup salvage` instead");
         }
-        salvage = new Salvage(files.states()::load, files.states()::loadOlder, files::readHistory, files::nextChunkBoundary);
+        salvage = new Salvage(
+                files.states()::load, files.states()::loadOlder, files::readHistory, files::nextChunkBoundary);
         OptionalLong durableEnd = files.durableEnd();
         long journalEnd = files.replay(salvage::replay, _ -> {});
         List<WitnessStatement> statements = files.witnessed();
@@ -44,7 +47,11 @@ public final class InventoryReader {
                 identity.cluster(),
                 new DiskWatermark(identity.node(), identity.boot(), journalEnd),
                 durableEnd.orElse(0),
-                Math.max(identity.clockMillis(), files.heardInFull().getOrDefault(identity.node(), Heard.NOTHING).clockIn(identity.boot())),
+                Math.max(
+                        identity.clockMillis(),
+                        files.heardInFull()
+                                .getOrDefault(identity.node(), Heard.NOTHING)
+                                .clockIn(identity.boot())),
                 identity.facts(),
                 identity.vacated(),
                 files.heard(),
@@ -63,7 +70,8 @@ public final class InventoryReader {
 
     /** Gives the entries in name order. Throws {@link DamagedException} if damage hides names. */
     public void forEach(Consumer<Inventory.Entry> action) {
-        Queue<StreamName> journalled = new ArrayDeque<>(salvage.journalled().stream().sorted().toList());
+        Queue<StreamName> journalled =
+                new ArrayDeque<>(salvage.journalled().stream().sorted().toList());
         BiConsumer<StreamName, byte @Nullable []> visit = (stream, stored) -> {
             while (!journalled.isEmpty() && journalled.element().compareTo(stream) < 0) {
                 action.accept(salvaged(journalled.remove()));
@@ -82,7 +90,8 @@ public final class InventoryReader {
     }
 
     /** Returns the name to go on after, or null at the end. A page with damage is visited by its names alone. */
-    private @Nullable StreamName visitPage(@Nullable StreamName after, BiConsumer<StreamName, byte @Nullable []> visit) {
+    private @Nullable StreamName visitPage(
+            @Nullable StreamName after, BiConsumer<StreamName, byte @Nullable []> visit) {
         List<SealedState> page;
         try {
             page = files.states().scan(after, STATES_IN_PAGE);
@@ -97,7 +106,9 @@ public final class InventoryReader {
 
     private Inventory.Entry salvaged(StreamName stream) {
         ReplicaState state = salvage.stateOf(stream);
-        return state == null ? new Inventory.Entry(stream, salvage.lastKnownRecord(stream), true, false, true) : entryOf(state);
+        return state == null
+                ? new Inventory.Entry(stream, salvage.lastKnownRecord(stream), true, false, true)
+                : entryOf(state);
     }
 
     private Inventory.Entry entryOf(ReplicaState state) {

@@ -1,30 +1,31 @@
 package io.streamlift.system;
 
-import io.streamlift.client.AppendResult;
-import java.util.Arrays;
-import io.streamlift.client.Checkpoint;
-import io.streamlift.client.ClientOptions;
-import io.streamlift.protocol.registry.ClusterStatus;
-import java.util.stream.Collectors;
-import io.streamlift.client.EventCursor;
-import io.streamlift.client.Events;
-import io.streamlift.cli.session.Exit;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import io.streamlift.local.LocalCluster;
-import io.streamlift.local.LocalProcess;
-import java.util.Map;
-import java.nio.file.Path;
-import io.streamlift.protocol.client.Request;
-import io.streamlift.client.StreamliftClient;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static io.streamlift.system.StreamContents.fill;
 import static io.streamlift.system.StreamContents.under;
 import static io.streamlift.system.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.streamlift.cli.session.Exit;
+import io.streamlift.client.AppendResult;
+import io.streamlift.client.Checkpoint;
+import io.streamlift.client.ClientOptions;
+import io.streamlift.client.EventCursor;
+import io.streamlift.client.Events;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.local.LocalCluster;
+import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.registry.ClusterStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Follows docs/operations/lost-registry.md. */
 class RebuiltRegistryTest {
@@ -43,7 +44,10 @@ class RebuiltRegistryTest {
             for (String stream : List.of("three/grown", "three/truncated", "three/gone", "moved/long")) {
                 fill(cluster, stream, 30, 50_000);
             }
-            cluster.client.metadata("three/grown").set(Request.ANY_POSITION, Events.json("$metadata", "{\"owner\":1}"), 0, 0, 0).join();
+            cluster.client
+                    .metadata("three/grown")
+                    .set(Request.ANY_POSITION, Events.json("$metadata", "{\"owner\":1}"), 0, 0, 0)
+                    .join();
             cluster.cli("settings --default-factor 2").succeeded();
             String operator = " --tls " + local.dir().resolve("certs/operator");
             runbook(local, "registry export", operator);
@@ -55,16 +59,26 @@ class RebuiltRegistryTest {
             cluster.appendToEach(List.of("many/after the export"));
             cluster.wave("many/after", 3);
             cluster.appendToEach(List.of("fed"));
-            assertThat(cluster.json("feed follow --group all --from start --prefix fed --limit 1").get("position").asLong()).isZero();
+            assertThat(cluster.json("feed follow --group all --from start --prefix fed --limit 1")
+                            .get("position")
+                            .asLong())
+                    .isZero();
             cluster.wave("fed", 3);
-            Checkpoint checkpoint = Checkpoint.after(cluster.readAll("three/grown").getLast());
+            Checkpoint checkpoint =
+                    Checkpoint.after(cluster.readAll("three/grown").getLast());
             local.nodes().getFirst().kill();
             fill(cluster, "three/grown", 5, 50);
             cluster.appendToEach(List.of("fed"));
-            cluster.client.retention("three/truncated").truncateAndLimit(1, 3_600_000, 100).join();
+            cluster.client
+                    .retention("three/truncated")
+                    .truncateAndLimit(1, 3_600_000, 100)
+                    .join();
             cluster.client.retention("three/gone").deleteForGood().join();
-            cluster.cli("wave start --prefix moved/ --factor 2 --onto node-2,node-3 --cap 0.01").succeeded();
-            eventually("a move has begun", () -> !cluster.blocking.describe("moved/long").next().isEmpty());
+            cluster.cli("wave start --prefix moved/ --factor 2 --onto node-2,node-3 --cap 0.01")
+                    .succeeded();
+            eventually(
+                    "a move has begun",
+                    () -> !cluster.blocking.describe("moved/long").next().isEmpty());
             List<Map<String, List<String>>> before = contents(cluster);
 
             loseRegistry(local);
@@ -76,20 +90,34 @@ class RebuiltRegistryTest {
             local.start(local.nodes());
 
             cluster.reconnect();
-try (StreamliftClient byToken = StreamliftClient.connect(ClientOptions.of(local.addresses())
-                            .withDeadline(TestCluster.PATIENCE)
-                            .withCredentials(local.admin()))) {
+            try (StreamliftClient byToken = StreamliftClient.connect(ClientOptions.of(local.addresses())
+                    .withDeadline(TestCluster.PATIENCE)
+                    .withCredentials(local.admin()))) {
                 assertThat(withoutFactors(contents(cluster))).isEqualTo(withoutFactors(before));
                 assertThat(cluster.blocking.list("many/")).hasSize(4_001).allMatch(stream -> stream.factor() == 3);
-                assertThat(cluster.blocking.append("three/gone", TestCluster.oneEvent())).isInstanceOf(AppendResult.Deleted.class);
+                assertThat(cluster.blocking.append("three/gone", TestCluster.oneEvent()))
+                        .isInstanceOf(AppendResult.Deleted.class);
                 try (EventCursor cursor = cluster.blocking.resume("three/grown", checkpoint)) {
-                    assertThat(cursor.poll(TestCluster.PATIENCE).getFirst().position()).isEqualTo(30);
+                    assertThat(cursor.poll(TestCluster.PATIENCE).getFirst().position())
+                            .isEqualTo(30);
                 }
-                assertThat(cluster.json("feed follow --group all --prefix fed --limit 1").get("position").asLong()).isOne();
-                assertThat(byToken.blocking().append("limited/1", TestCluster.oneEvent())).isInstanceOf(AppendResult.Appended.class);
+                assertThat(cluster.json("feed follow --group all --prefix fed --limit 1")
+                                .get("position")
+                                .asLong())
+                        .isOne();
+                assertThat(byToken.blocking().append("limited/1", TestCluster.oneEvent()))
+                        .isInstanceOf(AppendResult.Appended.class);
                 assertThat(cluster.blocking.describe("limited/1").nodes()).hasSize(2);
-                assertThat(cluster.client.retention("limited/1").get().join().retention().maxCount()).isEqualTo(7);
-                eventually("every node is healthy", () -> cluster.status().nodes().stream().allMatch(ClusterStatus.NodeStatus::isHealthy));
+                assertThat(cluster.client
+                                .retention("limited/1")
+                                .get()
+                                .join()
+                                .retention()
+                                .maxCount())
+                        .isEqualTo(7);
+                eventually(
+                        "every node is healthy",
+                        () -> cluster.status().nodes().stream().allMatch(ClusterStatus.NodeStatus::isHealthy));
                 cluster.wave("moved/", 3);
 
                 // A repeat changes nothing, and no other rebuild can touch a registry that is in use.
@@ -136,18 +164,23 @@ try (StreamliftClient byToken = StreamliftClient.connect(ClientOptions.of(local.
             third.restoreDataFrom(dir.resolve("copy"));
             inventory(third).succeeded();
             rebuild(local, local.nodes(), "").failedSaying("node 'node-3' (id " + id + ") in " + file + " is old");
-            rebuild(local, local.nodes(), " --without " + id).failedSaying("1 streams are lost, and wait for `streamlift stream recover`: alone");
-            assertThat(rebuild(local, local.nodes(), " --without " + id + " --accept-data-loss").exitCode()).isEqualTo(Exit.INCOMPLETE);
+            rebuild(local, local.nodes(), " --without " + id)
+                    .failedSaying("1 streams are lost, and wait for `streamlift stream recover`: alone");
+            assertThat(rebuild(local, local.nodes(), " --without " + id + " --accept-data-loss")
+                            .exitCode())
+                    .isEqualTo(Exit.INCOMPLETE);
             third.wipe();
             local.start(local.nodes());
 
             cluster.reconnect();
-                assertThat(cluster.readAll("three")).hasSize(2);
-                assertThatThrownBy(() -> cluster.readAll("alone")).hasMessageContaining("stream recover");
-                cluster.cli("stream recover alone --accept-data-loss --from-dir " + dir.resolve("latest/node")).succeeded();
-                cluster.appendToEach(List.of("alone", "new"));
-                assertThat(cluster.readAll("alone")).hasSize(3);
-                assertThat(cluster.blocking.describe("new").record().recovery().awaitsReset()).isTrue();
+            assertThat(cluster.readAll("three")).hasSize(2);
+            assertThatThrownBy(() -> cluster.readAll("alone")).hasMessageContaining("stream recover");
+            cluster.cli("stream recover alone --accept-data-loss --from-dir " + dir.resolve("latest/node"))
+                    .succeeded();
+            cluster.appendToEach(List.of("alone", "new"));
+            assertThat(cluster.readAll("alone")).hasSize(3);
+            assertThat(cluster.blocking.describe("new").record().recovery().awaitsReset())
+                    .isTrue();
         }
     }
 
@@ -197,6 +230,7 @@ try (StreamliftClient byToken = StreamliftClient.connect(ClientOptions.of(local.
 
     private Cli rebuild(LocalCluster local, List<LocalProcess> nodes, String options) {
         String files = nodes.stream().map(node -> inventoryOf(node).toString()).collect(Collectors.joining(" "));
-        return Cli.run("registry rebuild " + files + options + " --dir " + local.dir() + " --timeout " + TestCluster.PATIENCE.toSeconds());
+        return Cli.run("registry rebuild " + files + options + " --dir " + local.dir() + " --timeout "
+                + TestCluster.PATIENCE.toSeconds());
     }
 }

@@ -1,16 +1,15 @@
 package io.streamlift.sim.cluster;
 
-import io.streamlift.protocol.registry.DiskWatermark;
-import io.streamlift.storage.Heard;
-import java.util.stream.Stream;
 import io.streamlift.node.log.JournalReplay;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.log.Run;
 import io.streamlift.node.log.StreamLog;
+import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.Chunk;
+import io.streamlift.storage.Heard;
 import io.streamlift.storage.NodeStorage;
 import io.streamlift.storage.engine.Workers;
 import io.streamlift.storage.memory.MemoryDisk;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** What a node would find on its disk if the power failed now and nothing unflushed survived, by the real recovery. */
 final class Autopsy {
@@ -46,7 +46,9 @@ final class Autopsy {
 
     /** All that it has heard or witnessed of other nodes' journals. */
     Stream<DiskWatermark> seen() {
-        return blank ? Stream.empty() : Stream.concat(Heard.watermarksOf(storage.heard()).stream(), storage.witnessed().stream());
+        return blank
+                ? Stream.empty()
+                : Stream.concat(Heard.watermarksOf(storage.heard()).stream(), storage.witnessed().stream());
     }
 
     /** Where the log ends, uncommitted events included. */

@@ -108,14 +108,12 @@ final class SimHost implements Host {
         }
         Question question = new Question(request, reply);
         loop.schedule(REGISTRY_PATIENCE_MILLIS, () -> question.answer(new RegistryReply.Unavailable("timed out")));
-        life.registryPath.carry(
-                loop,
-                back -> {
-                    if (life.isOfThisRegistry()) {
-                        cluster.registry()
-                                .receive(request, answer -> back.execute(() -> loop.execute(() -> question.answer(answer))));
-                    }
-                });
+        life.registryPath.carry(loop, back -> {
+            if (life.isOfThisRegistry()) {
+                cluster.registry()
+                        .receive(request, answer -> back.execute(() -> loop.execute(() -> question.answer(answer))));
+            }
+        });
     }
 
     @Override

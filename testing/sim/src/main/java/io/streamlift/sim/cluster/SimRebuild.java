@@ -1,31 +1,32 @@
 package io.streamlift.sim.cluster;
 
-import io.streamlift.protocol.registry.AdminRequest;
-import java.util.ArrayList;
-import io.streamlift.protocol.registry.ClusterStatus;
-import io.streamlift.storage.DamagedException;
-import io.streamlift.protocol.registry.DiskWatermark;
-import java.util.HashSet;
-import io.streamlift.protocol.rebuild.Inventory;
+import static io.streamlift.protocol.Invariants.check;
+
 import io.streamlift.node.recovery.InventoryReader;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.rebuild.Inventory;
+import io.streamlift.protocol.rebuild.NodeFacts;
+import io.streamlift.protocol.rebuild.RegistryExport;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.DiskWatermark;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.StreamEntry;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.rebuild.Listing;
+import io.streamlift.registry.rebuild.RebuildPlan;
+import io.streamlift.sim.world.Violation;
+import io.streamlift.storage.DamagedException;
+import io.streamlift.storage.disk.SetAsideDirectory;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.streamlift.protocol.rebuild.NodeFacts;
-import org.jspecify.annotations.Nullable;
-import io.streamlift.registry.rebuild.RebuildPlan;
-import io.streamlift.protocol.rebuild.RegistryExport;
-import io.streamlift.protocol.registry.RegistryReply;
 import java.util.Set;
-import io.streamlift.storage.disk.SetAsideDirectory;
-import io.streamlift.protocol.registry.StreamEntry;
-import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.protocol.cluster.StreamRecord;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import io.streamlift.sim.world.Violation;
-import static io.streamlift.protocol.Invariants.check;
-import io.streamlift.registry.rebuild.Listing;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operator's {@code registry export}, {@code node inventory} and {@code registry rebuild}, with the real reader, merge and commands.
@@ -49,7 +50,9 @@ public final class SimRebuild {
                 status.cluster(),
                 0,
                 status.nodes().stream()
-                        .map(node -> new RegistryExport.Node(NodeFacts.Member.of(node.info()), registry.witnessedPositionOf(node.info().id())))
+                        .map(node -> new RegistryExport.Node(
+                                NodeFacts.Member.of(node.info()),
+                                registry.witnessedPositionOf(node.info().id())))
                         .toList(),
                 status.defaultFactor(),
                 status.graceMillis(),
@@ -57,7 +60,10 @@ public final class SimRebuild {
                 ((RegistryReply.RetentionDefaults) registry.ask(new AdminRequest.ListRetentionDefaults())).defaults(),
                 List.of(),
                 List.of());
-        return new Export(new Listing<>("the export", head, registry.listAll().stream().map(this::exported).toList()));
+        return new Export(new Listing<>(
+                "the export",
+                head,
+                registry.listAll().stream().map(this::exported).toList()));
     }
 
     /** What a rebuild would do now. No node may be running. */
@@ -71,7 +77,8 @@ public final class SimRebuild {
      */
     public @Nullable RebuildPlan run(@Nullable Export export) {
         Map<SimNode, Listing<Inventory, Inventory.Entry>> inventories = inventories();
-        if (inventories.values().stream().allMatch(each -> cluster.excuses().isHarmed(each.head().node()))) {
+        if (inventories.values().stream()
+                .allMatch(each -> cluster.excuses().isHarmed(each.head().node()))) {
             return null;
         }
         Set<Integer> without = new TreeSet<>(plan(export, Set.of()).obstacles().keySet());
@@ -81,7 +88,8 @@ public final class SimRebuild {
                 without.add(inventory.head().node());
             }
         });
-        RebuildPlan plan = plan(without.isEmpty() ? export : withWhatOnlyTheyKnew(export, inventories, without), without);
+        RebuildPlan plan =
+                plan(without.isEmpty() ? export : withWhatOnlyTheyKnew(export, inventories, without), without);
         registry.rebuild(plan);
         cluster.timeFaults().reportsLost();
         cluster.count(without.isEmpty() ? "rebuilds" : "rebuilds_without_a_node");
@@ -101,14 +109,16 @@ public final class SimRebuild {
 
     private RegistryExport.Entry exported(StreamEntry entry) {
         var facts = (RegistryReply.BackupFacts) registry.ask(new AdminRequest.GetBackupFacts(List.of(entry.stream())));
-        return new RegistryExport.Entry(entry.stream(), entry.record(), facts.factors().getFirst(), null);
+        return new RegistryExport.Entry(
+                entry.stream(), entry.record(), facts.factors().getFirst(), null);
     }
 
     private Map<SimNode, Listing<Inventory, Inventory.Entry>> inventories() {
         Map<SimNode, Listing<Inventory, Inventory.Entry>> all = new LinkedHashMap<>();
         for (SimNode machine : cluster.nodes()) {
             check(!machine.isRunning(), "an inventory is of a stopped node");
-            try (SetAsideDirectory files = SetAsideDirectory.open(machine.disk().files(), machine.hardware.engine().geometry())) {
+            try (SetAsideDirectory files = SetAsideDirectory.open(
+                    machine.disk().files(), machine.hardware.engine().geometry())) {
                 if (files.identity() != null) {
                     InventoryReader reader = new InventoryReader(files);
                     List<Inventory.Entry> entries = new ArrayList<>();
@@ -126,9 +136,13 @@ public final class SimRebuild {
     private void requireCause(int id, Map<SimNode, Listing<Inventory, Inventory.Entry>> inventories) {
         if (cluster.excuses().isHarmed(id)) {
             cluster.count("directories_refused");
-        } else if (inventories.containsKey(cluster.machineOf(id)) && inventories.get(cluster.machineOf(id)).head().node() == id) {
+        } else if (inventories.containsKey(cluster.machineOf(id))
+                && inventories.get(cluster.machineOf(id)).head().node() == id) {
             throw new Violation("progress", "the rebuild has refused the sound directory of node " + id);
-        } else if (cluster.allStreams().stream().anyMatch(stream -> stream.record().quorum().contains(id) && stream.history().knownEnd() > 0 && stream.record().factor() == 1)) {
+        } else if (cluster.allStreams().stream()
+                .anyMatch(stream -> stream.record().quorum().contains(id)
+                        && stream.history().knownEnd() > 0
+                        && stream.record().factor() == 1)) {
             throw new Violation("progress", "the rebuild has found no directory of node " + id);
         } else {
             cluster.excuses().diskLost(id);
@@ -142,8 +156,15 @@ public final class SimRebuild {
             return registry.view().isRetired(own.node());
         }
         for (SimNode other : cluster.nodes()) {
-            if (!other.isHarmed() && other.disk().autopsy().seen().anyMatch(seen -> seen.node() == own.node() && seen.boot() == own.boot() && seen.position() > own.position())) {
-                throw new Violation("P5", "the rebuild has taken the disk of " + machine + ", which " + other + " knows to be old");
+            if (!other.isHarmed()
+                    && other.disk()
+                            .autopsy()
+                            .seen()
+                            .anyMatch(seen -> seen.node() == own.node()
+                                    && seen.boot() == own.boot()
+                                    && seen.position() > own.position())) {
+                throw new Violation(
+                        "P5", "the rebuild has taken the disk of " + machine + ", which " + other + " knows to be old");
             }
         }
         return own.position() < registry.witnessedPositionOf(own.node());
@@ -154,7 +175,9 @@ public final class SimRebuild {
      * checked, the export gains just those records.
      */
     private Export withWhatOnlyTheyKnew(
-            @Nullable Export export, Map<SimNode, Listing<Inventory, Inventory.Entry>> inventories, Set<Integer> without) {
+            @Nullable Export export,
+            Map<SimNode, Listing<Inventory, Inventory.Entry>> inventories,
+            Set<Integer> without) {
         Map<StreamName, RegistryExport.Entry> entries = new TreeMap<>();
         if (export != null) {
             export.listing.entries().forEach(entry -> entries.put(entry.stream(), entry));

@@ -1,10 +1,7 @@
 package io.streamlift.sim.cluster;
 
 import static java.util.Objects.requireNonNull;
-import io.streamlift.registry.rebuild.RebuildPlan;
-import io.streamlift.protocol.registry.RebuildStep;
-import java.util.stream.Stream;
-import io.streamlift.protocol.registry.StreamEntry;
+
 import io.streamlift.node.recovery.RecoveryCheck;
 import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.ClusterView;
@@ -17,16 +14,19 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.registry.RebuildStep;
 import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RegistryCodec;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.command.Command;
 import io.streamlift.registry.kv.MemoryStore;
+import io.streamlift.registry.rebuild.RebuildPlan;
 import io.streamlift.registry.state.Registry;
 import io.streamlift.registry.table.DropTable;
 import io.streamlift.registry.table.Tables;
@@ -48,6 +48,7 @@ import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The real state machine as one logical copy. What its replication would add is played by hand: outages, members that
@@ -184,7 +185,9 @@ public final class SimRegistry {
         view().nodes().stream()
                 .filter(node -> node.state() == NodeInfo.State.RETIRED)
                 .forEach(node -> retiredNanos.put(node.id(), world.nowNanos()));
-        Stream.concat(cluster.allStreams().stream().map(SimStream::name), listAll().stream().map(StreamEntry::stream))
+        Stream.concat(
+                        cluster.allStreams().stream().map(SimStream::name),
+                        listAll().stream().map(StreamEntry::stream))
                 .distinct()
                 .forEach(this::observeRebuilt);
     }
@@ -193,7 +196,8 @@ public final class SimRegistry {
         List<StreamEntry> all = new ArrayList<>();
         StreamName after = null;
         do {
-            var page = (RegistryReply.Streams) state.query(new AdminRequest.ListByPrefix("", after, AdminRequest.ListByPrefix.MAX_LIMIT, true));
+            var page = (RegistryReply.Streams)
+                    state.query(new AdminRequest.ListByPrefix("", after, AdminRequest.ListByPrefix.MAX_LIMIT, true));
             all.addAll(page.streams());
             after = page.resumeAfter();
         } while (after != null);
@@ -201,7 +205,8 @@ public final class SimRegistry {
     }
 
     private void requireDone(AdminRequest step) {
-        RegistryReply reply = apply(List.of(overTheWire(step, RegistryCodec::writeRequest, RegistryCodec::readRequest))).getFirst();
+        RegistryReply reply = apply(List.of(overTheWire(step, RegistryCodec::writeRequest, RegistryCodec::readRequest)))
+                .getFirst();
         if (!(reply instanceof RegistryReply.Done)) {
             throw new Violation("progress", "a step of the rebuild was answered " + reply);
         }
@@ -213,7 +218,9 @@ public final class SimRegistry {
     }
 
     private void observeRebuilt(StreamName name) {
-        StreamRecord record = ((RegistryReply.Records) state.query(new AdminRequest.Describe(name))).records().getFirst();
+        StreamRecord record = ((RegistryReply.Records) state.query(new AdminRequest.Describe(name)))
+                .records()
+                .getFirst();
         SimStream stream = cluster.stream(name);
         List<Version> earlier = versions.computeIfAbsent(name, _ -> new ArrayList<>());
         if (record.exists()

@@ -2,11 +2,11 @@ package io.streamlift.sim.swarm;
 
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
-import io.streamlift.sim.world.Violation;
 import io.streamlift.sim.cluster.FeedProcess;
 import io.streamlift.sim.cluster.SimFeed;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Dice;
+import io.streamlift.sim.world.Violation;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,16 +1,16 @@
 package io.streamlift.sim.swarm;
 
 import io.streamlift.protocol.registry.AdminRequest;
-import java.util.ArrayList;
 import io.streamlift.protocol.registry.ClusterStatus;
-import io.streamlift.sim.world.Dice;
-import java.time.Duration;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import io.streamlift.sim.cluster.Backup;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimRebuild;
 import io.streamlift.sim.cluster.SimulatedCluster;
-import io.streamlift.sim.cluster.Backup;
+import io.streamlift.sim.world.Dice;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loses the registry in the midst of some storms, and has it rebuilt from the nodes' disks. The nodes first serve on without it, or go
@@ -49,8 +49,8 @@ final class RegistryLoss {
             before(end, () -> export = rebuild.export());
         }
         if (dice.chance(0.7)) {
-before(end, cluster.registry()::stop);
-}
+            before(end, cluster.registry()::stop);
+        }
         if (dice.chance(0.4)) {
             cluster.nodes().forEach(node -> before(end, node::stop));
         }
@@ -94,7 +94,8 @@ before(end, cluster.registry()::stop);
 
     /** Half are within a blink of the end, and half at any time before it. */
     private void before(Duration end, Runnable action) {
-        Duration lead = dice.spread(dice.chance(0.5) ? Duration.ofNanos(100_000) : mix.storm().dividedBy(10), mix.storm());
+        Duration lead = dice.spread(
+                dice.chance(0.5) ? Duration.ofNanos(100_000) : mix.storm().dividedBy(10), mix.storm());
         cluster.world().after(lead.compareTo(end) < 0 ? end.minus(lead) : Duration.ZERO, action);
     }
 }

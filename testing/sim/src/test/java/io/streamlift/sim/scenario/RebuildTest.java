@@ -1,18 +1,5 @@
 package io.streamlift.sim.scenario;
 
-import java.util.List;
-import io.streamlift.protocol.cluster.NodeList;
-import org.jspecify.annotations.Nullable;
-import io.streamlift.registry.rebuild.RebuildPlan;
-import io.streamlift.client.core.RetentionChange;
-import java.util.Set;
-import io.streamlift.sim.cluster.SimFeed;
-import io.streamlift.sim.cluster.SimNode;
-import io.streamlift.sim.cluster.SimRebuild;
-import io.streamlift.sim.cluster.SimStream;
-import io.streamlift.sim.cluster.SimTail;
-import io.streamlift.sim.cluster.SimulatedCluster;
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofDays;
 import static java.time.Duration.ofSeconds;
@@ -20,7 +7,20 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 
+import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.registry.rebuild.RebuildPlan;
 import io.streamlift.sim.cluster.Backup;
+import io.streamlift.sim.cluster.SimFeed;
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimRebuild;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimTail;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 
 /** The registry is lost for good, and rebuilt from the nodes' disks. */
 class RebuildTest {
@@ -67,7 +67,8 @@ class RebuildTest {
         stream.appendAndAwaitAck("first");
         a.wipeDisk();
         crashAll();
-        assertThat(rebuild.plan(null, Set.of()).obstacles()).containsExactly(entry(1, "There is no inventory of node 'a' (id 1)."));
+        assertThat(rebuild.plan(null, Set.of()).obstacles())
+                .containsExactly(entry(1, "There is no inventory of node 'a' (id 1)."));
 
         assertThat(loseEverythingAndRebuild(null).lost()).isZero();
 
