@@ -84,7 +84,8 @@ public final class Samples {
                 plain.clockMillis(),
                 plain.node(),
                 plain.vacated(),
-                clusterVersion);
+                clusterVersion,
+                null);
     }
 
     /** A copy with a few bits flipped, bytes replaced, or its length changed. */

@@ -61,7 +61,7 @@ final class StepSender implements RebuildPlan.Sender {
             reply = registry.link().ask(oldest.request).join();
         }
         switch (reply) {
-            case RegistryReply.Done _ -> begun = true;
+            case RegistryReply.Done _ -> {}
             case RegistryReply.Unavailable(var reason) ->
                 throw new RegistrySession.Unknown(
                         "time ran out: " + reason + ". Run the same command again, and it goes on");
@@ -69,6 +69,7 @@ final class StepSender implements RebuildPlan.Sender {
                 throw begun ? new RegistrySession.Unknown(reason) : new IllegalStateException(reason);
             default -> throw new IllegalStateException("the registry answered " + reply);
         }
+        begun = true;
         if (oldest.request.step() instanceof RebuildStep.Streams(var batch)) {
             streams += batch.size();
             progress.accept(streams);

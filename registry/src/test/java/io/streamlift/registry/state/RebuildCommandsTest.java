@@ -30,6 +30,7 @@ import io.streamlift.registry.rebuild.Listing;
 import io.streamlift.registry.rebuild.RebuildPlan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
@@ -72,7 +73,7 @@ class RebuildCommandsTest {
 
         var metadata = (RegistryReply.Metadata) scene.ask(new AdminRequest.GetMetadata(STREAM, null));
 
-        assertThat(metadata.latest().revision()).isEqualTo(7);
+        assertThat(Objects.requireNonNull(metadata.latest()).revision()).isEqualTo(7);
         assertThat(scene.ask(new AdminRequest.Describe(STREAM))).isEqualTo(new RegistryReply.Records(List.of(MOVING)));
     }
 

@@ -136,8 +136,7 @@ public final class SimRebuild {
     private void requireCause(int id, Map<SimNode, Listing<Inventory, Inventory.Entry>> inventories) {
         if (cluster.excuses().isHarmed(id)) {
             cluster.count("directories_refused");
-        } else if (inventories.containsKey(cluster.machineOf(id))
-                && inventories.get(cluster.machineOf(id)).head().node() == id) {
+        } else if (inventories.values().stream().anyMatch(each -> each.head().node() == id)) {
             throw new Violation("progress", "the rebuild has refused the sound directory of node " + id);
         } else if (cluster.allStreams().stream()
                 .anyMatch(stream -> stream.record().quorum().contains(id)

@@ -56,6 +56,7 @@ class RebuildTest {
 
         RebuildPlan plan = loseEverythingAndRebuild(null);
 
+        var _ = stream.tryReadAll();
         cluster.healAndVerify();
         assertThat(plan.firstLost()).containsExactly(stream.name());
         assertThat(stream.inspectOn("a").end()).as("the copy for a recovery").isEqualTo(1);
