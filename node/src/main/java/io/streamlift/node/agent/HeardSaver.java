@@ -22,15 +22,15 @@ final class HeardSaver {
         savedMillis = home.nowMillis() - SAVE_MILLIS;
     }
 
-    /** If events are ageing, the node's own age clock is saved too. Only the registry would have it otherwise, and that may be lost. */
-    void tick(boolean eventsAge) {
+    void tick() {
         if (home.nowMillis() - savedMillis >= SAVE_MILLIS) {
-            save(eventsAge && home.membership.hasFourthVersion());
+            save();
         }
     }
 
-    /** A peer that has written nothing has nothing to forget, so an idle cluster saves nothing. */
-    void save(boolean withClock) {
+    /** From the fourth cluster version on, the node's own age clock is saved too, since the registry that has it may be lost. */
+    void save() {
+        boolean withClock = home.membership.hasFourthVersion();
         Map<Integer, Heard> heard = home.rollbackDetector.heardOfAll();
         // A salvage asks for every node up to the highest id that any directory knows.
         heard.putIfAbsent(home.membership.view().nodes().getLast().id(), Heard.NOTHING);

@@ -67,6 +67,15 @@ class RebuildCommandsTest {
                 .hasSizeBetween(8_190, 8_194);
     }
 
+    /** A node whose old directory was turned away asks in the name of the former cluster, until it has stored an answer. */
+    @Test
+    void aJoinCanBeRepeated() {
+        steps().forEach(this::make);
+        var join = new NodeRequest.Boot(new UUID(1, 3), new UUID(2, 3), OLD, "n3", "z", "n3", "", 0, 0, false, 0, false, false, List.of(), NodeList.EMPTY);
+
+        assertThat(List.of(scene.ask(join), scene.ask(join))).hasOnlyElementsOfType(RegistryReply.Booted.class);
+    }
+
     @Test
     void metadataGetsARevisionForLimitsThatChangedAfterTheExport() {
         steps().forEach(this::make);

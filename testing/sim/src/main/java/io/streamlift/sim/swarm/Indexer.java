@@ -75,8 +75,8 @@ final class Indexer {
         if (feed == null) {
             cluster.registry().administer(new AdminRequest.DisableFeed());
         } else if (!present.setting().equals(feed.setting())) {
-            if (!feed.workers().isEmpty()) {
-                throw new Violation("P10", "the rebuild has replaced an active feed with " + present.setting());
+            if (feed.hasGroup()) {
+                throw new Violation("P10", "the rebuild has replaced a feed that has a group with " + present.setting());
             }
             feed.disable();
             feed = null;

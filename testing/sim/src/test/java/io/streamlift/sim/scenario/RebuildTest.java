@@ -202,6 +202,17 @@ class RebuildTest {
     }
 
     @Test
+    void eventsKeepTheirAgeThoughOnlyTheRegistryWasToldOfIt() {
+        stream.appendAndAwaitAck("first");
+        cluster.runFor(ofSeconds(200));
+
+        loseEverythingAndRebuild(null);
+
+        stream.retainAndAwait(new RetentionChange(0, new RetentionChange.Limits(190_000, 0), false));
+        assertThat(stream.readAll()).isEmpty();
+    }
+
+    @Test
     void theRebuiltRegistryMayBeLostBeforeEveryNodeHasStarted() {
         stream.moveAndAwaitSettled("a", "b", "c");
         stream.appendAndAwaitAck("first");
