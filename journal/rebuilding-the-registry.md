@@ -27,7 +27,7 @@ Going through the registry's tables found five things that were on no node, and 
 - **Whom a vouch has excluded.** Otherwise an excluded copy would be freed unsaved. Saving every copy that has left would have written out half a minute of a wave. Such a copy is now saved whole, since the rank of the log that stayed is gone.
 - **The other nodes' names**, so that a missing directory is refused by name.
 
-A feed's id is a position in the registry's log, and `feed enable` waits for heartbeats beyond it. The new log begins at 1, so the rebuilt registry adds an offset.
+A feed's id is a position in the registry's log, and `feed enable` waits for heartbeats beyond it. The new log begins at 1, so the rebuilt registry adds an offset. The feed also counts vouches, and a count that began again at 0 would hide the next few from every group. So a rebuild counts as a vouch, and leaps past any earlier count.
 
 ## What the model found
 

@@ -169,7 +169,8 @@ public final class RebuildCommand implements Callable<Integer> {
         List<String> notes = new ArrayList<>(losses(plan));
         notes.addAll(export == null ? withoutExport() : fromExport(export));
         if (plan.feed().isOn()) {
-            notes.add("The feed is on, and its groups go on from their checkpoints.");
+            notes.add(
+                    "The feed is on. Its groups go on from their checkpoints, and are told of this rebuild as of a vouch.");
         }
         if (plan.awaitingReset() > 0) {
             notes.add(plan.awaitingReset()

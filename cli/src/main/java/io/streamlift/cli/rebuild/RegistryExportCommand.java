@@ -96,6 +96,7 @@ public final class RegistryExportCommand implements Callable<Integer> {
         ClusterStatus status = session.status();
         return new RegistryExport(
                 status.cluster(),
+                lineage.formerClusters(),
                 takenMillis,
                 status.nodes().stream()
                         .map(node -> nodeOf(session, node.info()))

@@ -18,13 +18,11 @@ public record FeedSetting(long id, int partitions) {
     public static final FeedSetting NEVER = new FeedSetting(0, 0);
     public static final int MAX_PARTITIONS = 256;
 
-<<<<<<< HEAD
     /** Three days, as in {@code feed enable}. */
     public static final long DEFAULT_KEEP_MILLIS = 3 * 24 * 3_600_000L;
-=======
+
     /** Of the feed's own streams, in a cluster that has so many nodes. */
     public static final int FACTOR = 3;
->>>>>>> main
 
     /** Begins the name of each of the feed's own streams. These are never announced. */
     public static final String PREFIX = "$feed/";

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record RegistryExport(
         UUID cluster,
+        List<UUID> formerClusters,
         long takenMillis,
         List<Node> nodes,
         int defaultFactor,
@@ -69,6 +70,7 @@ public record RegistryExport(
     public static RegistryExport read(WireReader in) {
         return new RegistryExport(
                 in.uuid(),
+                in.list(WireReader::uuid),
                 in.fixed64(),
                 in.list(Node::read),
                 in.varint(),
@@ -81,6 +83,7 @@ public record RegistryExport(
 
     public void write(WireWriter out) {
         out.uuid(cluster);
+        out.list(formerClusters, (former, to) -> to.uuid(former));
         out.fixed64(takenMillis);
         out.list(nodes, Node::write);
         out.varint(defaultFactor);

@@ -231,6 +231,7 @@ final class Roster {
                     + (clusters.contains(head.cluster()) ? ", from before an earlier rebuild" : "")
                     + ", but the inventories are of " + cluster);
         }
+        clusters.addAll(head.formerClusters());
         IntStream.range(0, head.nodes().size())
                 .forEach(index -> learn(index + 1, head.nodes().get(index).member(), true));
     }

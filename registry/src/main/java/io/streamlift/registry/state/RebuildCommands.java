@@ -64,6 +64,7 @@ final class RebuildCommands {
             tables.rebuild.begin(
                     request.id(), begin.formerClusters(), begin.feed().id());
             tables.feed.set(begin.feed());
+            tables.feed.noteRebuild(begin.formerClusters().size());
         }
         require(tables.rebuild.id() != null, "the registry has no record of this rebuild; run it again");
         require(

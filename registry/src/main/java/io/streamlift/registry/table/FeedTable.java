@@ -5,6 +5,9 @@ import io.streamlift.protocol.stream.StreamName;
 
 /** The setting of the feed of all streams. It has no row until the feed is first enabled. */
 public final class FeedTable {
+    private static final int VOUCHES_PER_REGISTRY = 1_000_000;
+    private static final int MAX_REBUILDS = 2_000;
+
     private final Meta meta;
     private FeedSetting setting = FeedSetting.NEVER;
     private int vouches;
@@ -36,6 +39,14 @@ public final class FeedTable {
     public void noteVouch() {
         if (setting.isOn()) {
             vouches++;
+            save();
+        }
+    }
+
+    /** A rebuild takes the operator's word for every disk too. The lost registry's count is not known, so this leaps beyond it. */
+    public void noteRebuild(int rebuildsSoFar) {
+        if (setting.isOn()) {
+            vouches = Math.min(rebuildsSoFar, MAX_REBUILDS) * VOUCHES_PER_REGISTRY;
             save();
         }
     }

@@ -71,7 +71,22 @@ class RebuildCommandsTest {
     @Test
     void aJoinCanBeRepeated() {
         steps().forEach(this::make);
-        var join = new NodeRequest.Boot(new UUID(1, 3), new UUID(2, 3), OLD, "n3", "z", "n3", "", 0, 0, false, 0, false, false, List.of(), NodeList.EMPTY);
+        var join = new NodeRequest.Boot(
+                new UUID(1, 3),
+                new UUID(2, 3),
+                OLD,
+                "n3",
+                "z",
+                "n3",
+                "",
+                0,
+                0,
+                false,
+                0,
+                false,
+                false,
+                List.of(),
+                NodeList.EMPTY);
 
         assertThat(List.of(scene.ask(join), scene.ask(join))).hasOnlyElementsOfType(RegistryReply.Booted.class);
     }
@@ -161,6 +176,7 @@ class RebuildCommandsTest {
     private static List<RebuildStep> steps() {
         var head = new RegistryExport(
                 OLD,
+                List.of(),
                 0,
                 List.of(),
                 2,

@@ -101,10 +101,11 @@ class RebuiltRegistryTest {
                     assertThat(cursor.poll(TestCluster.PATIENCE).getFirst().position())
                             .isEqualTo(30);
                 }
-                assertThat(cluster.json("feed follow --group all --prefix fed --limit 1")
-                                .get("position")
-                                .asLong())
-                        .isOne();
+                assertThat(cluster.cli("feed follow --group all --prefix fed --limit 2 --json")
+                                .succeeded()
+                                .out())
+                        .contains("\"position\":1", "vouched")
+                        .doesNotContain("\"position\":0");
                 assertThat(byToken.blocking().append("limited/1", TestCluster.oneEvent()))
                         .isInstanceOf(AppendResult.Appended.class);
                 assertThat(cluster.blocking.describe("limited/1").nodes()).hasSize(2);

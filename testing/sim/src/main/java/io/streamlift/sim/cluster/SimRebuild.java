@@ -48,6 +48,7 @@ public final class SimRebuild {
         ClusterStatus status = registry.status();
         var head = new RegistryExport(
                 status.cluster(),
+                ((RegistryReply.Lineage) registry.ask(new AdminRequest.GetLineage())).formerClusters(),
                 0,
                 status.nodes().stream()
                         .map(node -> new RegistryExport.Node(

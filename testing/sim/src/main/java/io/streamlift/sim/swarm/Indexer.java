@@ -76,7 +76,8 @@ final class Indexer {
             cluster.registry().administer(new AdminRequest.DisableFeed());
         } else if (!present.setting().equals(feed.setting())) {
             if (feed.hasGroup()) {
-                throw new Violation("P10", "the rebuild has replaced a feed that has a group with " + present.setting());
+                throw new Violation(
+                        "P10", "the rebuild has replaced a feed that has a group with " + present.setting());
             }
             feed.disable();
             feed = null;

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 
 import io.streamlift.client.core.RetentionChange;
+import io.streamlift.feed.item.FeedItem;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.registry.rebuild.RebuildPlan;
 import io.streamlift.sim.cluster.Backup;
@@ -17,6 +18,7 @@ import io.streamlift.sim.cluster.SimRebuild;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimTail;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -187,12 +189,16 @@ class RebuildTest {
         cluster.runUntil(feed::hasGroup);
         stream.appendAndAwaitAck("first");
 
+        List<FeedItem> items = new ArrayList<>();
+        feed.onHandled(items::add);
+
         loseEverythingAndRebuild(export);
 
         cluster.runFor(ofSeconds(3));
         assertThat(feed.isActive()).isTrue();
         stream.appendAndAwaitAck("second");
         cluster.healAndVerify();
+        assertThat(items).filteredOn(FeedItem.Vouched.class::isInstance).isNotEmpty();
         feed.disable();
         SimFeed later = requireNonNull(SimFeed.enable(cluster, 2, ofDays(1)));
         assertThat(later.setting().id()).isGreaterThan(feed.setting().id());
