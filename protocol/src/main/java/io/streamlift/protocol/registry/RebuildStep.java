@@ -59,6 +59,8 @@ public sealed interface RebuildStep {
             NodeList holders) {}
 
     /**
+     * A stream, with the record that it goes on under.
+     *
      * @param owedFactor the factor that repair is to give it back, or 0
      * @param leftOn the nodes outside its quorum that still have a copy
      * @param excluded those of them whose copies may have acknowledged events that the stream has gone on without
