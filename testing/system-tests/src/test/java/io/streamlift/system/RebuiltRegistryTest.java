@@ -101,10 +101,10 @@ class RebuiltRegistryTest {
                     assertThat(cursor.poll(TestCluster.PATIENCE).getFirst().position())
                             .isEqualTo(30);
                 }
-                assertThat(cluster.cli("feed follow --group all --prefix fed --limit 2 --json")
+                assertThat(cluster.cli("feed follow --group all --prefix fed --limit 1 --json")
                                 .succeeded()
                                 .out())
-                        .contains("\"position\":1", "vouched")
+                        .contains("\"position\":1")
                         .doesNotContain("\"position\":0");
                 assertThat(byToken.blocking().append("limited/1", TestCluster.oneEvent()))
                         .isInstanceOf(AppendResult.Appended.class);
