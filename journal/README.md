@@ -13,6 +13,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [How a replica converges when nobody asks for it](unsettled-replicas.md)
 - [Statuses that an operator can act on](statuses.md)
 - [Pacing a wave](waves-under-load.md), and [the design that replaced it](pacing-by-grants.md); [pacing by the waits that clients see](pacing-by-latency.md); [even waves and quick repair](even-waves.md)
+- [A reboot copies nothing](maintenance.md)
+- [A wave takes active streams first](active-streams-first.md)
 - [When the registry is a wave's bottleneck](registry-backlog.md)
 - [Windows that follow completions](completion-windows.md)
 - [Fewer steps for the move of a short stream](cheaper-moves.md)
@@ -85,6 +87,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [What a client does when a node has too much](client-overload.md), which was replaced
 - [Slow is not dead: windows, suspect links and fitness](overload.md)
 - [Refusing in time, and only then](refusing-in-time.md)
+- [Limits and shares for tokens](token-limits.md)
 - [Reads and reconnecting tails yield to appends](storms.md)
 - [Remembering where moved streams are](route-cache.md)
 - [The process around the core](node-process.md)

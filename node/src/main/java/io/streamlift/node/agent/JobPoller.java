@@ -1,8 +1,11 @@
 package io.streamlift.node.agent;
 
+import io.streamlift.node.background.MoveScheduler.Precedence;
 import io.streamlift.node.pacing.WaveOutlook;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.shard.Shards;
+import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.Job;
 import io.streamlift.protocol.registry.NodeRequest;
@@ -31,8 +34,9 @@ final class JobPoller {
 
     private static final long BUSY_MILLIS = 5_000;
 
-    private final class Puller {
+    private final class Puller implements ActiveFirst.Wave {
         final Job job;
+        final ActiveFirst active = new ActiveFirst(shards, this);
 
         @Nullable
         StreamName after;
@@ -45,6 +49,15 @@ final class JobPoller {
 
         Puller(Job job) {
             this.job = job;
+        }
+
+        void start() {
+            pullBusy(job.kind() == Job.Kind.WAVE ? () -> active.start(this::pull) : this::pull);
+        }
+
+        @Override
+        public boolean isListed() {
+            return listed;
         }
 
         /**
@@ -66,7 +79,7 @@ final class JobPoller {
                     () -> findAmong(busy.stream().sorted().limit(PAGE).toList(), items -> {
                         // A repair's short streams would delay the last steps of these. They wait for seconds at most.
                         boolean othersWait = job.kind() == Job.Kind.REPAIR;
-                        share(items, true, () -> {
+                        share(items == null ? List.of() : items, Precedence.FIRST, () -> {
                             again.run();
                             if (othersWait) {
                                 taken.run();
@@ -78,15 +91,15 @@ final class JobPoller {
                     }));
         }
 
-        void findAmong(List<StreamName> streams, Consumer<List<WorkItem>> found) {
+        @Override
+        public void findAmong(List<StreamName> streams, Consumer<@Nullable List<WorkItem>> found) {
             if (streams.isEmpty()) {
                 found.accept(List.of());
                 return;
             }
             home.host.ask(
                     new NodeRequest.FindWork(home.self(), job.id(), null, PAGE, avoided, streams, firstPass),
-                    reply -> found.accept(
-                            listed && reply instanceof RegistryReply.Work work ? work.items() : List.of()));
+                    reply -> found.accept(listed && reply instanceof RegistryReply.Work work ? work.items() : null));
         }
 
         void pull() {
@@ -109,22 +122,34 @@ final class JobPoller {
             after = work.resumeAfter();
             atEnd = after == null;
             firstPass &= !atEnd;
-            pagesOut++;
-            share(work.items(), false, () -> {
-                pagesOut--;
-                pull();
-            });
+            List<WorkItem> others =
+                    work.items().stream().filter(item -> !active.hasGiven(item)).toList();
+            if (others.size() < work.items().size()) {
+                // Another pass would only find them again.
+                active.afterRound(pageOut());
+            }
+            share(others, Precedence.USUAL, pageOut());
             shards.ask((shard, ready) -> shard.moveScheduler().whenHungry(job, ready), () -> {
                 asking = false;
                 pull();
             });
         }
 
-        void share(List<WorkItem> items, boolean ahead, Runnable finished) {
+        /** Keeps the pass from ending until the result has been run. */
+        Runnable pageOut() {
+            pagesOut++;
+            return () -> {
+                pagesOut--;
+                pull();
+            };
+        }
+
+        @Override
+        public void share(List<WorkItem> items, Precedence precedence, Runnable finished) {
             shards.share(
                     items,
                     WorkItem::stream,
-                    (shard, share, done) -> shard.moveScheduler().take(job, share, ahead, done),
+                    (shard, share, done) -> shard.moveScheduler().take(job, share, precedence, done),
                     finished);
         }
 
@@ -147,16 +172,31 @@ final class JobPoller {
     private NodeList avoided = NodeList.EMPTY;
     private List<Job> limits = List.of();
     private boolean hadWaves;
+    private boolean inMaintenance;
+    private ClusterView lastView;
     private boolean hadRepairs;
+    private long repairBeganMillis;
 
     JobPoller(Shards shards) {
         this.shards = shards;
         this.home = shards.home();
+        lastView = home.membership.view();
     }
 
-    void update(List<Job> jobs) {
+    /** Takes the jobs of a heartbeat's answer, and the node's view, which may be one answer older. */
+    void update(List<Job> listed, ClusterView view) {
+        boolean handsOver = listed.stream().anyMatch(job -> job.kind() == Job.Kind.HAND_OVER);
+        if (handsOver != inMaintenance) {
+            inMaintenance = handsOver;
+            shards.tell(shard -> shard.context().load.setInMaintenance(handsOver));
+        }
+        List<Job> jobs =
+                listed.stream().filter(job -> job.kind() != Job.Kind.HAND_OVER).toList();
+        // A repair that waits here may no longer be needed, though others are. So the job begins afresh.
+        boolean repairsMayBeStale = hasAnyReturned(view);
         for (Puller puller : List.copyOf(pullers.values())) {
-            if (jobs.stream().noneMatch(job -> job.id() == puller.job.id() && job.kind() == puller.job.kind())) {
+            if (jobs.stream().noneMatch(job -> job.id() == puller.job.id() && job.kind() == puller.job.kind())
+                    || (repairsMayBeStale && puller.job.kind() == Job.Kind.REPAIR)) {
                 puller.listed = false;
                 pullers.remove(puller.job.id());
                 shards.tell(shard -> shard.moveScheduler().cancelWaiting(puller.job));
@@ -164,11 +204,7 @@ final class JobPoller {
         }
         limit(jobs);
         hurry(jobs);
-        boolean hasRepairs = jobs.stream().anyMatch(job -> job.kind() == Job.Kind.REPAIR);
-        if (hasRepairs != hadRepairs) {
-            hadRepairs = hasRepairs;
-            shards.tell(shard -> shard.context().pacer.setRepairing(hasRepairs));
-        }
+        hurryRepair(jobs);
         if (!jobs.isEmpty()) {
             gatherAvoided(() -> {});
         }
@@ -176,9 +212,19 @@ final class JobPoller {
             if (!pullers.containsKey(job.id())) {
                 Puller puller = new Puller(job);
                 pullers.put(job.id(), puller);
-                puller.pullBusy(puller::pull);
+                puller.start();
             }
         }
+    }
+
+    private boolean hasAnyReturned(ClusterView view) {
+        ClusterView before = lastView;
+        lastView = view;
+        return before.version() != view.version()
+                && view.nodes().stream().anyMatch(node -> {
+                    NodeInfo was = before.node(node.id());
+                    return node.state() == NodeInfo.State.UP && was != null && was.state() == NodeInfo.State.DOWN;
+                });
     }
 
     private void gatherAvoided(Runnable then) {
@@ -202,6 +248,22 @@ final class JobPoller {
             WaveOutlook outlook = schedule.outlook(waves, shards.count(), home.nowMillis());
             shards.tell(shard -> shard.context().pacer.expect(outlook));
         }
+    }
+
+    private void hurryRepair(List<Job> jobs) {
+        Job repair = jobs.stream()
+                .filter(job -> job.kind() == Job.Kind.REPAIR)
+                .findAny()
+                .orElse(null);
+        if (repair != null) {
+            repairBeganMillis = hadRepairs ? repairBeganMillis : home.nowMillis();
+            long ageMillis = home.nowMillis() - repairBeganMillis;
+            double streamsLeft = (double) repair.streamsLeft() / shards.count();
+            shards.tell(shard -> shard.context().pacer.repairFloor().expect(streamsLeft, ageMillis));
+        } else if (hadRepairs) {
+            shards.tell(shard -> shard.context().pacer.repairFloor().expectNone());
+        }
+        hadRepairs = repair != null;
     }
 
     /** Each wave has its own cap, also for the moves that it has left under way. Feedback applies to all or none. */

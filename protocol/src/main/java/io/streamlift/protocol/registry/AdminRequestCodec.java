@@ -2,6 +2,7 @@ package io.streamlift.protocol.registry;
 
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.TokenInfo;
+import io.streamlift.protocol.access.TokenLimits;
 import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.registry.AdminRequest.AddMember;
 import io.streamlift.protocol.registry.AdminRequest.CancelWave;
@@ -172,6 +173,11 @@ final class AdminRequestCodec {
                 AdminRequest.CountPastMoves.class,
                 in -> new AdminRequest.CountPastMoves(in.fixed32()),
                 (count, out) -> out.fixed32(count.seconds()));
+        codec.add(
+                102,
+                AdminRequest.GetWaveAppends.class,
+                in -> new AdminRequest.GetWaveAppends(in.fixed64()),
+                (get, out) -> out.fixed64(get.id()));
         codec.add(230, AdminRequest.CountMoves.class, in -> new AdminRequest.CountMoves(), (count, out) -> {});
         codec.add(52, PauseWave.class, in -> new PauseWave(in.fixed64()), (pause, out) -> out.fixed64(pause.id()));
         codec.add(53, ResumeWave.class, in -> new ResumeWave(in.fixed64()), (resume, out) -> out.fixed64(resume.id()));
@@ -196,6 +202,15 @@ final class AdminRequestCodec {
                 AdminRequest.FinalizeVersion.class,
                 in -> new AdminRequest.FinalizeVersion(in.varint()),
                 (raise, out) -> out.varint(raise.version()));
+        codec.add(
+                103,
+                AdminRequest.SetMaintenance.class,
+                in -> new AdminRequest.SetMaintenance(in.string(), in.fixed64()),
+                (set, out) -> {
+                    out.string(set.node());
+                    out.fixed64(set.millis());
+                });
+        codec.add(104, AdminRequest.ListMaintenance.class, in -> new AdminRequest.ListMaintenance(), (list, out) -> {});
         codec.add(170, Undrain.class, in -> new Undrain(in.string()), (undrain, out) -> out.string(undrain.node()));
         codec.add(57, Rebalance.class, in -> new Rebalance(in.uuid(), in.fixed64()), (rebalance, out) -> {
             out.uuid(rebalance.token());
@@ -306,6 +321,14 @@ final class AdminRequestCodec {
         codec.add(
                 97, RevokeToken.class, in -> new RevokeToken(in.fixed64()), (revoke, out) -> out.fixed64(revoke.id()));
         codec.add(
+                111,
+                AdminRequest.LimitToken.class,
+                in -> new AdminRequest.LimitToken(in.fixed64(), TokenLimits.Change.read(in)),
+                (limit, out) -> {
+                    out.fixed64(limit.id());
+                    limit.change().write(out);
+                });
+        codec.add(
                 99,
                 AdminRequest.RestoreToken.class,
                 in -> new AdminRequest.RestoreToken(TokenInfo.read(in)),
@@ -340,17 +363,10 @@ final class AdminRequestCodec {
                 (report, out) -> report.certificate().write(out));
         codec.add(
                 172, AdminRequest.ListCertificates.class, in -> new AdminRequest.ListCertificates(), (list, out) -> {});
-        codec.add(98, ListTokens.class, AdminRequestCodec::readListTokens, (list, out) -> {
+        codec.add(98, ListTokens.class, in -> new ListTokens(in.fixed64(), in.bool()), (list, out) -> {
             out.fixed64(list.knownVersion());
-            out.bool(false);
+            out.bool(list.withLimits());
         });
-    }
-
-    /** Its last byte is a flag that is no longer used. */
-    private static ListTokens readListTokens(WireReader in) {
-        long knownVersion = in.fixed64();
-        in.bool();
-        return new ListTokens(knownVersion);
     }
 
     static void writeRecover(Recover recover, WireWriter out) {

@@ -125,6 +125,8 @@ final class Sequencer {
             requireSameNode(drain.node(), ticket);
         } else if (change instanceof Undrain undrain) {
             requireSameNode(undrain.node(), ticket);
+        } else if (change instanceof AdminRequest.SetMaintenance set) {
+            requireSameNode(set.node(), ticket);
         }
     }
 
@@ -139,6 +141,7 @@ final class Sequencer {
         return switch (change) {
             case SetDefaultFactor _ -> "the default factor";
             case SetGracePeriod _ -> "the grace period";
+            case AdminRequest.LimitToken limit -> "the limits of token " + limit.id();
             case AdminRequest.EnableFeed _, AdminRequest.DisableFeed _ -> "the feed";
             case SetRetentionDefault set ->
                 "the default for retention under '" + set.wanted().prefix() + "'";
@@ -148,6 +151,7 @@ final class Sequencer {
             case AddMember(String name) -> "member '" + name + "'";
             case RemoveMember(String name) -> "member '" + name + "'";
             case Drain drain -> "node '" + drain.node() + "'";
+            case AdminRequest.SetMaintenance set -> "the maintenance of node '" + set.node() + "'";
             case Undrain undrain -> "node '" + undrain.node() + "'";
 
             case StartWave _, Rebalance _, CancelWave _, Retire _, VouchForNodes _, FinalizeVersion _ -> "";

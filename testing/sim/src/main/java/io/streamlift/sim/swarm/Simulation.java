@@ -82,6 +82,7 @@ public final class Simulation {
         Deleter deleter = new Deleter(cluster, mix, load, seed);
         Eraser eraser = new Eraser(cluster, mix, load, seed);
         Indexer indexer = new Indexer(cluster, mix, seed);
+        MaintenanceWindows windows = new MaintenanceWindows(cluster, mix, seed);
         Maintenance maintenance = new Maintenance(cluster, mix, load, operator.spare());
         Vouches vouches = new Vouches(cluster, mix, load, seed);
         RegistryLoss registryLoss = new RegistryLoss(cluster, mix, load, indexer, seed);
@@ -93,6 +94,7 @@ public final class Simulation {
             deleter.beginStorm();
             eraser.beginStorm();
             indexer.beginStorm();
+            windows.beginStorm();
             nemesis.beginStorm();
             vouches.beginStorm();
             registryLoss.beginStorm();
