@@ -101,11 +101,13 @@ class RebuiltRegistryTest {
                     assertThat(cursor.poll(TestCluster.PATIENCE).getFirst().position())
                             .isEqualTo(30);
                 }
-                assertThat(cluster.cli("feed follow --group all --prefix fed --limit 1 --json")
-                                .succeeded()
-                                .out())
-                        .contains("\"position\":1")
-                        .doesNotContain("\"position\":0");
+                // A new group would never be given it. The first event may be repeated, since its leader has crashed.
+                eventually(
+                        "the group is given the second event",
+                        () -> cluster.json("feed follow --group all --prefix fed --limit 1")
+                                        .path("position")
+                                        .asLong(0)
+                                == 1);
                 assertThat(byToken.blocking().append("limited/1", TestCluster.oneEvent()))
                         .isInstanceOf(AppendResult.Appended.class);
                 assertThat(cluster.blocking.describe("limited/1").nodes()).hasSize(2);

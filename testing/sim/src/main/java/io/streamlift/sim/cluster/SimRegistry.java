@@ -168,6 +168,9 @@ public final class SimRegistry {
         plan.run(new RebuildPlan.Sender() {
             @Override
             public void send(RebuildStep step) {
+                if (step instanceof RebuildStep.Nodes(var nodes)) {
+                    nodes.forEach(node -> cluster.vouching().rebuilt(node.info().id(), node.holders()));
+                }
                 sent.add(new AdminRequest.Rebuild(id, step));
                 requireDone(sent.getLast());
                 requireDone(dice.pick(sent));

@@ -92,6 +92,11 @@ public final class Vouching {
         return restoredAtAVouch.contains(node) && cluster.excuses().isRestored(node);
     }
 
+    /** A rebuilt registry has given the node that panel, of which the node is never told. */
+    void rebuilt(int node, NodeList holders) {
+        panels.put(node, List.of(new WitnessSet(1, holders)));
+    }
+
     void witnessFileLost(int node) {
         lostWitnessFiles.add(node);
     }

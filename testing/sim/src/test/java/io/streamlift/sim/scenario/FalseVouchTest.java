@@ -142,7 +142,8 @@ class FalseVouchTest {
         stream.appendAndAwaitAck("y".repeat(40_000));
         cluster.runFor(ofSeconds(40));
         for (SimNode member : List.of(a, b)) {
-            for (int flips = 0; flips < 100 && member.canRead(stream, 1); flips++) {
+            // The first event too, or one could mend that from the other wherever a flip happened to hit it.
+            for (int flips = 0; flips < 100 && (member.canRead(stream, 0) || member.canRead(stream, 1)); flips++) {
                 member.rotHistory();
             }
         }
