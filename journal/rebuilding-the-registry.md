@@ -50,6 +50,8 @@ The first 1,205 seeds with the fault had nine failures, and the next 1,860 had f
 
 The other three were faults of my own checks. One took a feed for active that no node had run under. Two did not grant what a crash during an outage of the registry has always cost: the seconds since the clock was saved.
 
+A third run of 1,388 seeds had two more. A witness that held events lost its disk right after the rebuild, so its owner needed a vouch, as after a power cut. The simulator vouches only for panels that it knows, and had not been told of the rebuilt one.
+
 ## What stays open
 
 - A copy of a disk that only the lost registry knew to be old cannot be told from the latest. The manual says so.
@@ -57,4 +59,4 @@ The other three were faults of my own checks. One took a feed for active that no
 
 ## Speed
 
-TIMING
+In one run of `bin/time-rebuild 200000 3` on seven busy, shared cores, the export took 5 s, the inventories 5 s and the rebuild 10 s. All nodes were ready 34 s later.
