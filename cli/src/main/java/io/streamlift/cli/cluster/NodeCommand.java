@@ -71,6 +71,7 @@ public final class NodeCommand {
             String state,
             boolean draining,
             long maintenanceSecondsLeft,
+            boolean demoted,
             boolean proven,
             String readiness,
             String address,
@@ -91,6 +92,7 @@ public final class NodeCommand {
                     Output.word(info.state()),
                     node.draining(),
                     maintenance.secondsLeft(info.id()),
+                    maintenance.demoted().contains(info.id()),
                     node.proven(),
                     Output.word(node.readiness()),
                     info.address(),
@@ -108,6 +110,7 @@ public final class NodeCommand {
                     + (maintenanceSecondsLeft > 0
                             ? ", in maintenance for " + Output.duration(maintenanceSecondsLeft)
                             : "")
+                    + (demoted ? ", demoted" : "")
                     + (state.equals("up") && !readiness.equals("ready") ? ", " + readiness : "");
             return List.of(
                     id,

@@ -7,6 +7,7 @@ import io.streamlift.node.replication.Election;
 import io.streamlift.node.replication.LocalNode;
 import io.streamlift.node.replication.PreVote;
 import io.streamlift.node.stats.Stat;
+import io.streamlift.protocol.cluster.NodeList;
 
 /** How a {@link Leader} comes by its ballots: it holds the pre-vote and the election. One that only resumes a ballot has none. */
 final class Candidacy implements PreVote.Listener, Election.Listener {
@@ -73,6 +74,10 @@ final class Candidacy implements PreVote.Listener, Election.Listener {
 
     @Override
     public void preVoteWon(Ballot highest) {
+        int last = replica.state().promised().node();
+        if (last != node.self() && last != NodeList.NOBODY) {
+            node.count(Stat.TAKEOVERS);
+        }
         takeOver(highest);
     }
 

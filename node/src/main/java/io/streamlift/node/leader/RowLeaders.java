@@ -59,7 +59,6 @@ public final class RowLeaders {
                 && shard.idBudget.mayGrow(idBytes)
                 && call.ageMillis(shard.nowMillis()) < OpenRow.LOSS_MILLIS
                 && mayGoOnLeading(record)
-                && !leaders.handovers.isHotBesideJitter(record, idBytes)
                 && RetryDetector.isSurelyNew(shard.dedup, record, known, append.events());
         if (plain) {
             EventBlock events = Admission.stamp(shard, call, append, known, end);
@@ -116,6 +115,7 @@ public final class RowLeaders {
             }
         }
         return leaders.canReachMajority(record)
+                && !shard.peers.health.isCutOffFrom(record)
                 && !shard.membership.view().needsRecovery(record)
                 && !Successors.isPreferredReady(shard, record)
                 && !leaders.handovers.wouldAsSlow(record);

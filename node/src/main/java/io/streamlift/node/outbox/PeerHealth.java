@@ -1,28 +1,54 @@
 package io.streamlift.node.outbox;
 
+import io.streamlift.node.host.Host;
+import io.streamlift.node.pacing.Demotion;
 import io.streamlift.node.pacing.NodeLoad;
 import io.streamlift.node.peer.Connectivity;
 import io.streamlift.node.peer.Sender;
+import io.streamlift.node.stats.Stat;
+import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.Fitness;
 
-/** What peers say of their load, links and disks in every frame, and so which of them should be given streams or events. */
+/**
+ * Gives one {@link Verdict} on each node, from what that says of its load and links in every frame, and from its pongs. It also
+ * knows whose disks have room for events.
+ */
 public final class PeerHealth {
+    /** How many other nodes are pinged when this one may be at fault, to learn whether it is. */
+    private static final int PEERS_TO_COMPARE = 3;
+
+    /** The jitter in an older pong is left out of a comparison. */
+    private static final long FRESH_MILLIS = 2_000;
+
     private final Peers peers;
     private final PeerTable table;
     private final Membership membership;
     private final NodeLoad load;
+    private final Host host;
+    private final Stats stats;
+    private final int shard;
+    private final PacketLossDetector packetLoss;
     private int fullPeers;
 
-    PeerHealth(Peers peers, PeerTable table, Membership membership, NodeLoad load) {
+    /** As of the last tick. It spares each append a look at its peers. */
+    private boolean anySilent;
+
+    PeerHealth(Peers peers, PeerTable table, Membership membership, NodeLoad load, Host host, Stats stats, int shard) {
         this.peers = peers;
         this.table = table;
         this.membership = membership;
         this.load = load;
+        this.host = host;
+        this.stats = stats;
+        this.shard = shard;
+        packetLoss = new PacketLossDetector(load, shard);
     }
 
     void heard(Peer peer, Sender sender) {
         peer.fitness = sender.fitness();
+        peer.demoted = sender.demoted();
         peer.connectivity = sender.connectivity();
         peer.reachesRegistry = sender.reachesRegistry();
         if (peer.full != sender.full()) {
@@ -31,20 +57,99 @@ public final class PeerHealth {
         }
     }
 
+    /** Judges this node by comparing it with its peers. They hear of the outcome in its frames. */
+    void tick(long elapsedMillis) {
+        anySilent = false;
+        for (Peer peer : table.all()) {
+            anySilent |= peer.silent;
+            if (peer.everAnswered && isFreshlyMissed(peer)) {
+                load.noteLostPeer(shard);
+            }
+        }
+        if (packetLoss.judge(table.all(), table.awakeMillis)) {
+            watchOthers();
+        }
+        if (shard == 0) {
+            judgeDemotion(elapsedMillis);
+        }
+    }
+
+    private void judgeDemotion(long elapsedMillis) {
+        Demotion demotion = load.demotion;
+        boolean before = demotion.isInForce();
+        int[] others = new int[0];
+        if (demotion.needsComparing()) {
+            watchOthers();
+            others = table.select(peer -> peer.everAnswered && table.awakeMillis - peer.heardAt < FRESH_MILLIS).stream()
+                    .map(node -> table.get(node).jitterPerMille)
+                    .toArray();
+        }
+        demotion.judge(elapsedMillis, others, membership.hasFourthVersion() && host.allowsDemotion());
+        if (demotion.isInForce() && !before) {
+            stats.count(Stat.DEMOTIONS);
+        }
+        stats.set(Stat.DEMOTED, demotion.isInForce() ? 1 : 0);
+        stats.set(Stat.LATE_TICKS_PER_MILLE, demotion.jitterPerMille());
+    }
+
+    /** Two followers of one leader have no dealings with each other. */
+    private void watchOthers() {
+        table.others().filter(table::isListedUp).limit(PEERS_TO_COMPARE).forEach(peer -> table.watched(peer.id));
+    }
+
+    /** The node may be this one. Asking keeps it watched. */
+    Verdict verdictOn(int node) {
+        if (!peers.isAlive(node)) {
+            return Verdict.DOWN;
+        }
+        if (isSilent(node)) {
+            return Verdict.SILENT;
+        }
+        if (isLossy(node)) {
+            return Verdict.LOSSY;
+        }
+        if (isSlow(node)) {
+            return Verdict.SLOW;
+        }
+        if (isDemoted(node)) {
+            return Verdict.DEMOTED;
+        }
+        boolean steady = node == membership.self() || peers.isSteady(node, FailureDetector.STEADY_MILLIS);
+        return steady && fitnessOf(node) == Fitness.FIT ? Verdict.FIT : Verdict.BUSY;
+    }
+
     /** Whether the node, which may be this one, should be given streams to lead. */
     public boolean isFit(int node) {
-        return fitnessOf(node) == Fitness.FIT
-                && !isLossy(node)
-                && (node == membership.self() || peers.isSteady(node, FailureDetector.STEADY_MILLIS));
+        return verdictOn(node) == Verdict.FIT;
+    }
+
+    /** Whether the leader's streams would be better off with the other node. Either may be this one. */
+    public boolean shouldRelieve(int leader, int other) {
+        return verdictOn(leader).yieldsTo(verdictOn(other));
+    }
+
+    /** Whether the node, which may be this one, is so much later than its peers that it leads only where no other member can. */
+    public boolean isDemoted(int node) {
+        return node == membership.self() ? load.demotion.isInForce() : table.get(node).demoted;
+    }
+
+    /** Whether the node has been quiet for long enough to be taken over, though it is not yet down. */
+    public boolean isSilent(int node) {
+        return anySilent && node != membership.self() && table.get(node).silent;
     }
 
     /**
-     * Whether the leader is slow or loses packets, and its streams would be better off with the other node. Either may be
-     * this one. A lossy node sees no peer as steady, and even a busy peer serves better than it does.
+     * Whether a majority has fallen silent, and so may be taking the stream over. This node should then send its clients there,
+     * without waiting until those are down. A move is given the longer time, since giving it up costs more.
      */
-    public boolean shouldRelieve(int leader, int other) {
-        return (fitnessOf(leader) == Fitness.SLOW && isFit(other))
-                || (isLossy(leader) && !isLossy(other) && fitnessOf(other) != Fitness.SLOW && peers.isAlive(other));
+    public boolean isCutOffFrom(StreamRecord record) {
+        return anySilent
+                && !record.isMoving()
+                && record.quorum().majority(node -> node != membership.self() && isFreshlyMissed(table.get(node)));
+    }
+
+    private boolean isFreshlyMissed(Peer peer) {
+        return peer.silent || (peer.down && table.awakeMillis - peer.changedAt < FailureDetector.DOWN_AFTER_MILLIS);
     }
 
     /**
@@ -62,11 +167,6 @@ public final class PeerHealth {
 
     public boolean isSlow(int node) {
         return fitnessOf(node) == Fitness.SLOW;
-    }
-
-    /** As of the peer's last pong. */
-    public int jitterPerMille(int node) {
-        return table.watched(node).jitterPerMille;
     }
 
     /** Whether peers whose disks are full keep the quorum from having a majority that could take a new event. */

@@ -49,6 +49,14 @@ public final class LoadMonitor {
     /** A loop that has kept nothing waiting for this long has time to spare, and need not be wary for as long as that lasts. */
     private static final long UNHURRIED_MILLIS = 1_000;
 
+    /**
+     * All that waited for a lost peer arrives at once. That passes by itself, and a cut window would only keep its tails waiting. A peer
+     * that keeps getting lost must not switch flow control off, so this is granted only so often. See journal/takeover-patience.md.
+     */
+    private static final long FAILOVER_MILLIS = 2_000;
+
+    private static final long BETWEEN_FAILOVERS_MILLIS = 10_000;
+
     private static final long LATE_MILLIS = 100;
 
     /** One stall counts for no more than this, however long it was. It makes the shard busy, and it takes three to be slow. */
@@ -109,6 +117,7 @@ public final class LoadMonitor {
     private int lateTicks;
     private int unreadTicks;
     private long sinceCrowdedMillis = WARY_MILLIS;
+    private long sinceLostPeerMillis = BETWEEN_FAILOVERS_MILLIS;
     private long unhurriedMillis;
     private long limitedMillis;
     private long calmMillis;
@@ -143,6 +152,10 @@ public final class LoadMonitor {
 
     void judgeDisk(DiskWindow.Sample sample, int shards) {
         forDisk.tick(sample, shards, crowdFloor);
+    }
+
+    void noteLostPeer() {
+        sinceLostPeerMillis = sinceLostPeerMillis < BETWEEN_FAILOVERS_MILLIS ? sinceLostPeerMillis : 0;
     }
 
     int window() {
@@ -180,14 +193,16 @@ public final class LoadMonitor {
         boolean prompt = Math.max(sample.loopMillis(), sample.input().mostUnreadMillis()) <= WANTED_LOOP_MILLIS;
         unhurriedMillis = prompt ? unhurriedMillis + sample.elapsedMillis() : 0;
         double factor = sinceCrowdedMillis < WARY_MILLIS && unhurriedMillis < UNHURRIED_MILLIS ? WARY_GROWTH : GROWTH;
-        if (sample.mostOpenCalls() >= CROWD) {
+        sinceLostPeerMillis += sample.elapsedMillis();
+        boolean failingOver = sinceLostPeerMillis < FAILOVER_MILLIS;
+        if (sample.mostOpenCalls() >= CROWD && !failingOver) {
             double least = lateTicks < STANDING_TICKS && sample.mostOpenCalls() < STALL_CROWD ? 1 : DEEPEST_CUT;
             factor = Math.clamp(Math.sqrt(WANTED_LOOP_MILLIS / Math.max(1, sample.loopMillis())), least, factor);
         }
         if (sample.mostOpenCalls() >= DISK_CROWD) {
             factor = Math.clamp(TOLERATED_DISK_MILLIS / Math.max(1, sample.diskMillis()), DEEPEST_CUT, factor);
         }
-        if (sample.refused()) {
+        if (sample.refused() && !failingOver) {
             factor = Math.min(factor, CUT_FOR_REFUSALS);
         }
         crowdFloor = Math.clamp(CROWD / Math.max(1, sample.input().connections()), 1, Response.Window.LEAST);

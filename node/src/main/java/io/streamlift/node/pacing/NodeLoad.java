@@ -10,6 +10,7 @@ public final class NodeLoad {
     /** What a shard opens in a fraction of a second. The connections that have subscriptions share it equally. */
     private static final int OPENING_PER_SHARD = 1_024;
 
+    public final Demotion demotion;
     private final List<LoadMonitor> shards;
     private Response.Window window = Response.Window.FIRST;
     private int subscribers;
@@ -17,7 +18,8 @@ public final class NodeLoad {
     private Fitness fitness = Fitness.BUSY;
     private Connectivity connectivity = Connectivity.UNKNOWN;
 
-    public NodeLoad(List<LoadMonitor> shards) {
+    public NodeLoad(List<LoadMonitor> shards, Demotion demotion) {
+        this.demotion = demotion;
         this.shards = shards;
     }
 
@@ -26,7 +28,10 @@ public final class NodeLoad {
         fitness = shards.stream().map(LoadMonitor::fitness).reduce(Fitness.FIT, Fitness::worse);
         int requests = shards.stream().mapToInt(LoadMonitor::window).min().orElseThrow();
         window = new Response.Window(
-                requests, subscriptionWindow(requests), shards.stream().anyMatch(LoadMonitor::isStruggling));
+                requests,
+                subscriptionWindow(requests),
+                shards.stream().anyMatch(LoadMonitor::isStruggling),
+                demotion.isInForce());
     }
 
     public void judgeLinks(int shard, Connectivity verdict) {
@@ -41,6 +46,11 @@ public final class NodeLoad {
     /** Takes effect at the next {@link #tick}. */
     public void judgeDisk(int shard, DiskWindow.Sample sample) {
         shards.get(shard).judgeDisk(sample, shards.size());
+    }
+
+    /** The shard is about to take a peer's streams over. */
+    public void noteLostPeer(int shard) {
+        shards.get(shard).noteLostPeer();
     }
 
     public void judgeCalls(int shard, boolean keepsUp) {
@@ -64,7 +74,8 @@ public final class NodeLoad {
     /** Counts the connections that have subscriptions on this shard. A crowd arrives between two ticks, so it acts at once. */
     public void countSubscribers(int change) {
         subscribers += change;
-        window = new Response.Window(window.requests(), subscriptionWindow(window.requests()), window.slow());
+        window = new Response.Window(
+                window.requests(), subscriptionWindow(window.requests()), window.slow(), window.demoted());
     }
 
     /** A power of two, so that it seldom changes. It shrinks with the window of requests, so that tails yield to appends. */

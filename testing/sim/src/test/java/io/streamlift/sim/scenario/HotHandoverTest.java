@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 class HotHandoverTest {
     private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c");
     private final SimStream stream = cluster.createStreamOn("a");
-    private final SimNode heir = cluster.node("b");
 
     @Test
     void theNewLeaderGathersTheIdsBeforeItLeadsAndKnowsEveryRetry() {
@@ -29,6 +28,9 @@ class HotHandoverTest {
             sent.add(store(Collections.nCopies(1_000, "x".repeat(200)).toArray(String[]::new)));
         }
         stream.moveTo("b", "c");
+        cluster.runUntil(stream::isMoving);
+        // The registry chooses which of the two leads.
+        SimNode heir = cluster.machineOf(stream.record().next().get(0));
         long gatheredWhileMoving = 0;
         while (!stream.isSettledOn("b", "c")) {
             sent.add(store("y".repeat(5_000)));
@@ -40,11 +42,11 @@ class HotHandoverTest {
 
         assertThat(gatheredWhileMoving).as("bytes of ids").isGreaterThan(100_000);
         assertThat(heir.stats()).containsEntry("ids_loaded_early_total", 1L);
-        assertThat(stream.inspectOn("b").leading()).isTrue();
+        assertThat(stream.inspectOn(heir.name()).leading()).isTrue();
         assertThat(heir.stats().get("id_bytes")).as("none is held twice").isLessThan(gatheredWhileMoving * 3 / 2);
-        long end = stream.inspectOn("b").end();
+        long end = stream.inspectOn(heir.name()).end();
         sent.forEach(append -> assertThat(cluster.await(stream.send(append))).isEqualTo(SimClient.Outcome.STORED));
-        assertThat(stream.inspectOn("b").end()).isEqualTo(end);
+        assertThat(stream.inspectOn(heir.name()).end()).isEqualTo(end);
         cluster.healAndVerify();
     }
 

@@ -1,0 +1,34 @@
+package io.streamlift.protocol;
+
+/**
+ * How long a node may owe a pong, and send nothing else, before its streams are taken over. Nodes and clients keep one for each link.
+ * It follows the longest wait that the link has lately come back from, so a long link or a starved node gets more of it, and
+ * loses its streams once and not at every stall. It is only a timer: safety rests on the election alone.
+ */
+public final class Patience {
+    /** Waits are counted in ticks, and so may have been this much longer. */
+    private static final long MARGIN_MILLIS = 50;
+
+    /** Half of a wait is forgotten in about five seconds. */
+    private static final double MEMORY_MILLIS = 7_500;
+
+    private final long leastMillis;
+    private double longestWaitMillis;
+
+    public Patience(long leastMillis) {
+        this.leastMillis = leastMillis;
+    }
+
+    /** The node has been heard after owing a pong for that long. An outage is no such wait, since it says nothing of the next. */
+    public void heardAfter(long millis) {
+        longestWaitMillis = Math.max(longestWaitMillis, (double) millis);
+    }
+
+    public void tick(long elapsedMillis) {
+        longestWaitMillis *= 1 - (double) elapsedMillis / MEMORY_MILLIS;
+    }
+
+    public long millis() {
+        return Math.max(leastMillis, (long) (2 * longestWaitMillis) + MARGIN_MILLIS);
+    }
+}
