@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -29,6 +30,11 @@ public final class OldDirectory implements AutoCloseable {
     private @Nullable Identity identity;
 
     public OldDirectory(Path path, UUID cluster, Consumer<String> warnings) {
+        this(path, Set.of(cluster), warnings);
+    }
+
+    /** The directory may have any of those ids. */
+    OldDirectory(Path path, Set<UUID> clusters, Consumer<String> warnings) {
         if (!SetAsideDirectory.holdsStore(path)) {
             throw new IllegalArgumentException(
                     path
@@ -39,7 +45,7 @@ public final class OldDirectory implements AutoCloseable {
         salvage = new Salvage(
                 files.states()::load, files.states()::loadOlder, files::readHistory, files::nextChunkBoundary);
         try {
-            requireCluster(cluster, warnings);
+            requireCluster(clusters, warnings);
             salvage.identify(files::identity);
             journalEnd = files.replay(salvage::replay, damage -> {
                 salvage.journalIsBroken();
@@ -109,7 +115,7 @@ public final class OldDirectory implements AutoCloseable {
         files.close();
     }
 
-    private void requireCluster(UUID cluster, Consumer<String> warnings) {
+    private void requireCluster(Set<UUID> clusters, Consumer<String> warnings) {
         UUID own;
         try {
             identity = files.identity();
@@ -119,7 +125,7 @@ public final class OldDirectory implements AutoCloseable {
         }
         if (own == null) {
             warnings.accept("Nothing in " + path + " says which cluster it is from.");
-        } else if (!own.equals(cluster)) {
+        } else if (!clusters.contains(own)) {
             throw new IllegalArgumentException(path + " is from another cluster, " + own);
         }
     }

@@ -85,6 +85,7 @@ public final class Simulation {
         MaintenanceWindows windows = new MaintenanceWindows(cluster, mix, seed);
         Maintenance maintenance = new Maintenance(cluster, mix, load, operator.spare());
         Vouches vouches = new Vouches(cluster, mix, load, seed);
+        RegistryLoss registryLoss = new RegistryLoss(cluster, mix, load, indexer, seed);
         SlowMachines slowMachines = new SlowMachines(cluster, mix, seed);
         load.preload();
         Runnable rageAndHeal = () -> {
@@ -98,6 +99,7 @@ public final class Simulation {
             windows.beginStorm();
             nemesis.beginStorm();
             vouches.beginStorm();
+            registryLoss.beginStorm();
             cluster.runFor(mix.storm());
             cluster.nodes().forEach(node -> node.disk().unfill());
             nemesis.endStorm();
