@@ -42,7 +42,8 @@ public final class Meta {
         TOKENS_CHANGE,
         RESTORED_PREFIXES,
         FEED,
-        SALVAGED_PREFIXES
+        SALVAGED_PREFIXES,
+        REBUILD
     }
 
     private final KeyValueStore store;

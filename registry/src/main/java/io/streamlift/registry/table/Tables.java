@@ -28,6 +28,7 @@ public final class Tables {
     public final RestoredPrefixes salvagedPrefixes;
 
     public final FeedTable feed;
+    public final RebuildTable rebuild;
 
     /** How many records there are of each shape. */
     public final RecordCounts census;
@@ -52,6 +53,7 @@ public final class Tables {
         restoredPrefixes = new RestoredPrefixes(meta, Meta.Kind.RESTORED_PREFIXES);
         salvagedPrefixes = new RestoredPrefixes(meta, Meta.Kind.SALVAGED_PREFIXES);
         feed = new FeedTable(meta);
+        rebuild = new RebuildTable(meta);
     }
 
     /** Ends a command: writes everything it changed. */

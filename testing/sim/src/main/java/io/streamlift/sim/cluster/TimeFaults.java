@@ -30,6 +30,9 @@ final class TimeFaults {
     /** A node that the registry does not hear saves its count within 10 s. */
     private static final int TICKS_TO_SAVE = 42;
 
+    /** What a node may have counted since it last saved its clock for a rebuild. */
+    private static final long UNSAVED_MILLIS = 6_000;
+
     private static final long TICK_NANOS = SimulatedCluster.PATROL_PERIOD.toNanos();
 
     private record Link(SimNode from, SimNode to) {
@@ -48,6 +51,7 @@ final class TimeFaults {
     private final Map<SimNode, Integer> lastWrongClockTick = new HashMap<>();
     private final Map<SimNode, Integer> lastReportTick = new HashMap<>();
     private final Map<SimNode, Integer> reachedSinceTick = new HashMap<>();
+    private final List<Integer> lossTicks = new ArrayList<>();
     private final Set<Link> hindered = new LinkedHashSet<>();
 
     /** For each tick, how much all timers together had gained or lost when it began. */
@@ -103,6 +107,12 @@ final class TimeFaults {
         endedTickOfId.put(machine.id(), tickNow());
     }
 
+    /** The registry is lost with every report, so each clock goes back to what its node last saved, as after a crash in any outage. */
+    void reportsLost() {
+        lossTicks.add(tickNow());
+        lastReportTickOfId.replaceAll((_, tick) -> tick - TICKS_TO_SAVE);
+    }
+
     /** A stream that this retired id held is being recovered now. */
     Loss lossOf(int id) {
         int ended = cluster.machineOf(id).id() == id && cluster.machineOf(id).isServing()
@@ -126,7 +136,8 @@ final class TimeFaults {
                 BitSet blind = blindTicksOf(holders);
                 blind.clear(0, since);
                 long wrong = timerErrorNanos() - timerErrorNanos.get(Math.max(0, since - TICKS_TO_RECOVER));
-                return (blind.cardinality() * TICK_NANOS + wrong) / 1_000_000;
+                long rebuilds = lossTicks.stream().filter(tick -> tick >= since).count();
+                return (blind.cardinality() * TICK_NANOS + wrong) / 1_000_000 + rebuilds * UNSAVED_MILLIS;
             }
 
             // A retired id stays down, even if its machine joins again.

@@ -1,0 +1,239 @@
+package io.streamlift.system;
+
+import static io.streamlift.system.StreamContents.fill;
+import static io.streamlift.system.StreamContents.under;
+import static io.streamlift.system.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.streamlift.cli.session.Exit;
+import io.streamlift.client.AppendResult;
+import io.streamlift.client.Checkpoint;
+import io.streamlift.client.ClientOptions;
+import io.streamlift.client.EventCursor;
+import io.streamlift.client.Events;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.local.LocalCluster;
+import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.registry.ClusterStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows docs/operations/lost-registry.md. */
+class RebuiltRegistryTest {
+    private static final List<String> PREFIXES = List.of("many/39", "many/after", "three/", "moved/");
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void aSecuredClusterComesBackWithItsEventsDeletionsTokensAndFeed() throws Exception {
+        try (TestCluster cluster = new TestCluster("rebuilt-registry", 3, true)) {
+            LocalCluster local = cluster.local;
+            cluster.cli("feed enable --partitions 2").succeeded();
+            cluster.client.admin().retentionDefaults().set("limited/", 0, 7).join();
+            cluster.appendToEach(TestCluster.names("many/", 4_000));
+            for (String stream : List.of("three/grown", "three/truncated", "three/gone", "moved/long")) {
+                fill(cluster, stream, 30, 50_000);
+            }
+            cluster.client
+                    .metadata("three/grown")
+                    .set(Request.ANY_POSITION, Events.json("$metadata", "{\"owner\":1}"), 0, 0, 0)
+                    .join();
+            cluster.cli("settings --default-factor 2").succeeded();
+            String operator = " --tls " + local.dir().resolve("certs/operator");
+            runbook(local, "registry export", operator);
+
+            // All that follows is on the nodes alone, and node 1 misses some of it.
+            cluster.wave("many/", 3);
+            cluster.wave("three/", 3);
+            cluster.wave("moved/", 1, "node-2");
+            cluster.appendToEach(List.of("many/after the export"));
+            cluster.wave("many/after", 3);
+            cluster.appendToEach(List.of("fed"));
+            assertThat(cluster.json("feed follow --group all --from start --prefix fed --limit 1")
+                            .get("position")
+                            .asLong())
+                    .isZero();
+            cluster.wave("fed", 3);
+            Checkpoint checkpoint =
+                    Checkpoint.after(cluster.readAll("three/grown").getLast());
+            local.nodes().getFirst().kill();
+            fill(cluster, "three/grown", 5, 50);
+            cluster.appendToEach(List.of("fed"));
+            cluster.client
+                    .retention("three/truncated")
+                    .truncateAndLimit(1, 3_600_000, 100)
+                    .join();
+            cluster.client.retention("three/gone").deleteForGood().join();
+            cluster.cli("wave start --prefix moved/ --factor 2 --onto node-2,node-3 --cap 0.01")
+                    .succeeded();
+            eventually(
+                    "a move has begun",
+                    () -> !cluster.blocking.describe("moved/long").next().isEmpty());
+            List<Map<String, List<String>>> before = contents(cluster);
+
+            loseRegistry(local);
+            inventory(local.nodes().getLast()).failedSaying("still runs");
+            local.stop();
+            runbook(local, "node inventory", "");
+            foundRegistry(local);
+            runbook(local, "registry rebuild", " --tls " + local.nodeCertificate());
+            local.start(local.nodes());
+
+            cluster.reconnect();
+            try (StreamliftClient byToken = StreamliftClient.connect(ClientOptions.of(local.addresses())
+                    .withDeadline(TestCluster.PATIENCE)
+                    .withCredentials(local.admin()))) {
+                assertThat(withoutFactors(contents(cluster))).isEqualTo(withoutFactors(before));
+                assertThat(cluster.blocking.list("many/")).hasSize(4_001).allMatch(stream -> stream.factor() == 3);
+                assertThat(cluster.blocking.append("three/gone", TestCluster.oneEvent()))
+                        .isInstanceOf(AppendResult.Deleted.class);
+                try (EventCursor cursor = cluster.blocking.resume("three/grown", checkpoint)) {
+                    assertThat(cursor.poll(TestCluster.PATIENCE).getFirst().position())
+                            .isEqualTo(30);
+                }
+                // A new group would never be given it. The first event may be repeated, since its leader has crashed.
+                eventually(
+                        "the group is given the second event",
+                        () -> cluster.json("feed follow --group all --prefix fed --limit 1")
+                                        .path("position")
+                                        .asLong(0)
+                                == 1);
+                assertThat(byToken.blocking().append("limited/1", TestCluster.oneEvent()))
+                        .isInstanceOf(AppendResult.Appended.class);
+                assertThat(cluster.blocking.describe("limited/1").nodes()).hasSize(2);
+                assertThat(cluster.client
+                                .retention("limited/1")
+                                .get()
+                                .join()
+                                .retention()
+                                .maxCount())
+                        .isEqualTo(7);
+                eventually(
+                        "every node is healthy",
+                        () -> cluster.status().nodes().stream().allMatch(ClusterStatus.NodeStatus::isHealthy));
+                cluster.wave("moved/", 3);
+
+                // A repeat changes nothing, and no other rebuild can touch a registry that is in use.
+                runbook(local, "registry rebuild", " --tls " + local.nodeCertificate());
+                rebuild(local, local.nodes(), "").failedSaying("other inventories or options");
+                assertThat(cluster.blocking.describe("moved/long").nodes()).hasSize(3);
+            }
+        }
+    }
+
+    @Test
+    void aMissingOrOldDirectoryIsRefusedByNameAndItsStreamsCanBeRecovered() throws Exception {
+        try (TestCluster cluster = new TestCluster("rebuilt-without", 3)) {
+            LocalCluster local = cluster.local;
+            LocalProcess third = local.nodes().getLast();
+            cluster.appendToEach(List.of("alone", "three"));
+            cluster.wave("three", 3);
+            cluster.wave("alone", 1, third.name());
+            int id = cluster.status().nodes().stream()
+                    .map(ClusterStatus.NodeStatus::info)
+                    .filter(node -> node.name().equals(third.name()))
+                    .findAny()
+                    .orElseThrow()
+                    .id();
+            third.stop();
+            third.copyDataTo(dir.resolve("copy"));
+            third.start();
+            cluster.appendToEach(List.of("alone", "three"));
+            local.stop();
+            third.copyDataTo(dir.resolve("latest"));
+            local.nodes().forEach(node -> inventory(node).succeeded());
+            local.start(local.registry());
+            rebuild(local, local.nodes(), "").failedSaying("this registry is in use");
+            loseRegistry(local);
+            foundRegistry(local);
+
+            Cli missing = rebuild(local, local.nodes().subList(0, 2), "");
+            missing.failedSaying("There is no inventory of node 'node-3'");
+            assertThat(missing.exitCode()).isOne();
+            Path file = inventoryOf(third);
+            byte[] bytes = Files.readAllBytes(file);
+            Files.write(file, Arrays.copyOf(bytes, bytes.length - 1));
+            rebuild(local, local.nodes(), "").failedSaying(file + " is cut short");
+            third.restoreDataFrom(dir.resolve("copy"));
+            inventory(third).succeeded();
+            rebuild(local, local.nodes(), "").failedSaying("node 'node-3' (id " + id + ") in " + file + " is old");
+            rebuild(local, local.nodes(), " --without " + id)
+                    .failedSaying("1 streams are lost, and wait for `streamlift stream recover`: alone");
+            assertThat(rebuild(local, local.nodes(), " --without " + id + " --accept-data-loss")
+                            .exitCode())
+                    .isEqualTo(Exit.INCOMPLETE);
+            third.wipe();
+            local.start(local.nodes());
+
+            cluster.reconnect();
+            assertThat(cluster.readAll("three")).hasSize(2);
+            assertThatThrownBy(() -> cluster.readAll("alone")).hasMessageContaining("stream recover");
+            cluster.cli("stream recover alone --accept-data-loss --from-dir " + dir.resolve("latest/node"))
+                    .succeeded();
+            cluster.appendToEach(List.of("alone", "new"));
+            assertThat(cluster.readAll("alone")).hasSize(3);
+            assertThat(cluster.blocking.describe("new").record().recovery().awaitsReset())
+                    .isTrue();
+        }
+    }
+
+    private static List<Map<String, List<String>>> contents(TestCluster cluster) {
+        return PREFIXES.stream().map(prefix -> under(cluster, prefix)).toList();
+    }
+
+    /** The move that was under way may end either way. */
+    private static String withoutFactors(List<Map<String, List<String>>> contents) {
+        return contents.toString().replaceAll("factor [12],", "factor,");
+    }
+
+    private static void loseRegistry(LocalCluster local) {
+        local.kill(local.registry());
+        local.registry().forEach(LocalProcess::wipe);
+    }
+
+    private static void foundRegistry(LocalCluster local) {
+        local.registry().forEach(LocalProcess::launchCreating);
+        local.registry().forEach(LocalProcess::awaitServing);
+    }
+
+    private void runbook(LocalCluster local, String command, String options) throws IOException {
+        String members = local.registry().stream().map(LocalProcess::address).collect(Collectors.joining(","));
+        String rest = options + " --timeout " + TestCluster.PATIENCE.toSeconds();
+        Runbook.run(
+                "lost-registry.md",
+                line -> line.contains(command),
+                Map.of(
+                        "/backups",
+                        dir.toString(),
+                        "/mnt",
+                        local.dir().toString(),
+                        "$NODE",
+                        local.addresses().getFirst() + rest,
+                        "$MEMBERS",
+                        members + rest));
+    }
+
+    private Path inventoryOf(LocalProcess node) {
+        return dir.resolve(node.name() + ".inventory");
+    }
+
+    private Cli inventory(LocalProcess node) {
+        return Cli.run("node inventory " + inventoryOf(node) + " --data-dir " + node.dataDir());
+    }
+
+    private Cli rebuild(LocalCluster local, List<LocalProcess> nodes, String options) {
+        String files = nodes.stream().map(node -> inventoryOf(node).toString()).collect(Collectors.joining(" "));
+        return Cli.run("registry rebuild " + files + options + " --dir " + local.dir() + " --timeout "
+                + TestCluster.PATIENCE.toSeconds());
+    }
+}
