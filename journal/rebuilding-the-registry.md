@@ -59,4 +59,11 @@ A third run of 1,388 seeds had two more. A witness that held events lost its dis
 
 ## Speed
 
-In one run of `bin/time-rebuild 200000 3` on seven busy, shared cores, the export took 5 s, the inventories 5 s and the rebuild 10 s. All nodes were ready 34 s later.
+Each row is one run of `bin/time-rebuild STREAMS 3`: three nodes on seven busy, shared cores. Other work differed between the runs, so they do not show how the time grows. Two million streams have not been timed.
+
+| Streams | Inventories | Rebuild | Until all nodes are ready | In all |
+|---|---|---|---|---|
+| 200,000 | 5 s | 10 s | 34 s | 48 s |
+| 1,000,000, with the data in memory (`/dev/shm`) | 8 s | 18 s | 17 s | 43 s |
+
+With a million streams, an inventory took 29 MB and the export 28 MB.
