@@ -55,6 +55,7 @@ final class Lane {
             long timeoutMillis,
             boolean mayWait,
             Consent consent,
+            long user,
             Operation operation,
             Function<Response, T> meaning) {
         CompletableFuture<T> result = new CompletableFuture<>();
@@ -67,6 +68,7 @@ final class Lane {
             loop.execute(core -> {
                 core.setPatient(mayWait);
                 core.setConsent(consent);
+                core.setUser(user);
                 operation.start(core, leftMillis, answer -> {
                     room.release(bytes);
                     complete(result, answer, meaning);
@@ -74,6 +76,7 @@ final class Lane {
                 // The feed starts calls of its own on this core.
                 core.setPatient(false);
                 core.setConsent(Consent.ALWAYS);
+                core.setUser(0);
             });
         }
         return result;

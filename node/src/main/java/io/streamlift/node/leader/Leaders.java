@@ -10,8 +10,10 @@ import io.streamlift.node.replication.ShardNode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Decides, on demand, who leads each of a shard's streams, and gives time to those leaders that need it. */
@@ -22,6 +24,7 @@ public final class Leaders {
     private final List<Leader> toReview = new ArrayList<>();
     public final RowLeaders rows;
     public final Handovers handovers;
+    private final DemotedRows demotedRows;
     final LocalNode node;
     final LeadershipCheck leadershipCheck;
 
@@ -29,6 +32,7 @@ public final class Leaders {
         this.shard = shard;
         rows = new RowLeaders(shard, this);
         handovers = new Handovers(shard);
+        demotedRows = new DemotedRows(shard, this);
         node = new ShardNode(shard.replication);
         leadershipCheck = new LeadershipCheck(shard);
     }
@@ -60,7 +64,7 @@ public final class Leaders {
         Ballot last = replica.state().promised();
         return of(replica) == null
                 && last.node() != NodeList.NOBODY
-                && !shard.peers.isInBoot(last.node(), last.boot())
+                && (!shard.peers.isInBoot(last.node(), last.boot()) || shard.peers.health.isSilent(last.node()))
                 && shard.membership.requiredPeers(replica.state()).isEmpty()
                 && canReachMajority(replica.record());
     }
@@ -206,8 +210,14 @@ public final class Leaders {
         }
     }
 
+    /** See {@link ActiveStreams}. */
+    public void surveyActive(Consumer<List<List<StreamName>>> byHeat) {
+        new ActiveStreams(shard, byHeat).step();
+    }
+
     public void tick() {
         handovers.tick();
+        demotedRows.tick();
         rows.tick();
         long now = shard.nowMillis();
         for (Leader leader = tickQueue.nextDue(now); leader != null; leader = tickQueue.nextDue(now)) {

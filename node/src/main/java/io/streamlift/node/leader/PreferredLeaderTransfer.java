@@ -50,7 +50,7 @@ final class PreferredLeaderTransfer {
     }
 
     private boolean isPreferredReady() {
-        return Successors.isPreferredReady(shard, leader.record()) && !handovers.isPreferredTooJittery(leader);
+        return Successors.isPreferredReady(shard, leader.record());
     }
 
     private int preferred() {

@@ -2,6 +2,7 @@ package io.streamlift.protocol.registry;
 
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.TokenInfo;
+import io.streamlift.protocol.access.TokenLimits;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.stream.StreamName;
@@ -113,6 +114,9 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Answered {@code Wave} or {@code NotFound}, as are the four requests that control a wave. */
     record GetWave(long id) implements AdminRequest {}
 
+    /** Answered {@code WaveAppends} or {@code NotFound}. Needs the fourth cluster version. */
+    record GetWaveAppends(long id) implements AdminRequest {}
+
     /** Answered {@code Waves}. */
     record ListWaves() implements AdminRequest {}
 
@@ -138,6 +142,18 @@ public sealed interface AdminRequest extends RegistryRequest {
 
     /** Takes a drain back, whether or not it has ended. The node gets its share in the next rebalance. Answered {@code Done}. */
     record Undrain(String node) implements Sequenced {}
+
+    /**
+     * Puts a node into maintenance for that long from now, or ends that with 0. Meanwhile it hands over its leads, and its absence starts no repair.
+     * Answered {@code Done}. Needs the fourth cluster version.
+     */
+    record SetMaintenance(String node, long millis) implements Sequenced {
+        /** Its streams are one failure from stopping for all that time. */
+        public static final long MAX_MILLIS = 24 * 3_600_000L;
+    }
+
+    /** Answered {@code Maintenance}. Needs the fourth cluster version. */
+    record ListMaintenance() implements AdminRequest {}
 
     /** The operator's word that the process of a retired node has ended, so that no revocation need wait for it. Answered {@code Done}. */
     record ConfirmStopped(int node) implements AdminRequest {}
@@ -348,8 +364,19 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Answered {@code Tokens} with that one alone, or {@code NotFound}. */
     record RevokeToken(long id) implements AdminRequest {}
 
-    /** Answered {@code Tokens}: all of them, or none if the sender's version, which may be 0, is still current. */
-    record ListTokens(long knownVersion) implements AdminRequest {}
+    /** It needs cluster version 4. Answered {@code Tokens} with that one alone, or {@code NotFound}. */
+    record LimitToken(long id, TokenLimits.Change change) implements Sequenced {}
+
+    /**
+     * Answered {@code Tokens}: all of them, or none if the sender's version, which may be 0, is still current.
+     *
+     * @param withLimits false from a client of the third release, which could not read them
+     */
+    record ListTokens(long knownVersion, boolean withLimits) implements AdminRequest {
+        public ListTokens(long knownVersion) {
+            this(knownVersion, true);
+        }
+    }
 
     /** Sent by a secured server after it loads a certificate, and now and then in case a late copy overtook that. Answered {@code Done}. */
     record ReportCertificate(ServerCertificate certificate) implements AdminRequest {}
@@ -379,6 +406,7 @@ public sealed interface AdminRequest extends RegistryRequest {
                 || this instanceof GetBackupFacts
                 || this instanceof ListStreamsOn
                 || this instanceof ListAwaitingReset
+                || this instanceof GetWaveAppends
                 || this instanceof ListPending;
     }
 }

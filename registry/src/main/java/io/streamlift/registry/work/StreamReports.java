@@ -13,6 +13,7 @@ import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -36,14 +37,15 @@ public final class StreamReports {
                 .toList());
     }
 
-    /** One page of the streams that are short of a wave's goal. A wave that has ended wants nothing of any. */
+    /** One page of the streams that a wave has yet to move, or whose repair it waits for. A wave that has ended wants nothing of any. */
     public Streams pending(Wave wave, @Nullable StreamName after, int limit) {
         List<StreamEntry> found = new ArrayList<>();
         if (!wave.isActive()) {
             return new Streams(found, null);
         }
+        BiPredicate<StreamName, Row> awaitsRepair = waves.backlog.isAwaitingRepair(wave);
         StreamName last = tables.records.scan(wave.range.after(after), (stream, row) -> {
-            if (waves.isPending(wave, stream, row)) {
+            if (waves.isPending(wave, stream, row) || awaitsRepair.test(stream, row)) {
                 found.add(new StreamEntry(stream, row.record()));
             }
             return found.size() < limit;
@@ -103,7 +105,8 @@ public final class StreamReports {
         if (targets.needsRepair(shape)) {
             reasons.add(prospect("repair", quorum, targets.forRepair(stream, shape)));
         } else if (!down(quorum).isEmpty()) {
-            reasons.add("repair waits out the grace period of " + names(down(quorum)));
+            String wait = down(quorum).all(id -> nodes.get(id).isInMaintenance()) ? "maintenance" : "grace period";
+            reasons.add("repair waits out the " + wait + " of " + names(down(quorum)));
         }
         for (Wave wave : waves.active()) {
             if (waves.isPending(wave, stream, row)) {

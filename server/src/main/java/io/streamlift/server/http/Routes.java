@@ -10,6 +10,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.gateway.Gateway;
 import io.streamlift.gateway.access.Caller;
+import io.streamlift.gateway.access.Quota;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.server.metrics.Exposition;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -27,6 +29,9 @@ import java.util.function.Supplier;
 final class Routes {
     private static final AdminRequest TABLE = new AdminRequest.Status();
     private static final AdminRequest SCAN = new AdminRequest.ListByPrefix("", null, 1, false);
+
+    /** This leaves an append time to be stored within its deadline. */
+    private static final long BODY_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Gateway gateway;
     private final Supplier<NodeMetrics> metrics;
@@ -71,9 +76,13 @@ final class Routes {
             get("/v1/waves", listing(TABLE, ClusterRoutes::new, ClusterRoutes::listWaves)),
             post("/v1/waves", cluster((routes, _) -> routes.startWave())).withBody(),
             get("/v1/waves/{id}", wave(AdminRequest.GetWave::new)),
+            get("/v1/waves/{id}/appends", cluster(ClusterRoutes::waveAppends)),
             post("/v1/waves/{id}/pause", wave(AdminRequest.PauseWave::new)),
             post("/v1/waves/{id}/resume", wave(AdminRequest.ResumeWave::new)),
             post("/v1/waves/{id}/cancel", wave(AdminRequest.CancelWave::new)),
+            put("/v1/nodes/{name}/maintenance", cluster(ClusterRoutes::beginMaintenance))
+                    .withBody(),
+            delete("/v1/nodes/{name}/maintenance", cluster(ClusterRoutes::endMaintenance)),
             get("/v1/cluster", listing(TABLE, ClusterRoutes::new, ClusterRoutes::status)),
             get("/v1/cluster/activity", cluster((routes, _) -> routes.activity()))
                     .withParameters("seconds"));
@@ -162,10 +171,24 @@ final class Routes {
     }
 
     private Route.Handler admitted(Admitted then) {
-        return (request, subject) -> gateway.admit(request.token())
-                .thenComposeAsync(
-                        pass -> then.answer(pass.client(), request.from(pass.caller()), pass.caller(), subject),
-                        request.thread());
+        return (request, subject) -> gateway.admit(request.token()).thenCompose(pass -> {
+            Quota quota = pass.caller().quota();
+            int bytes = request.body().length;
+            quota.admit(bytes);
+            // A body needs its turn only while it is being parsed.
+            return quota.turns()
+                    .take(bytes, request.requester().arrivedNanos() + BODY_PATIENCE_NANOS, request.thread())
+                    .thenComposeAsync(
+                            turn -> {
+                                try {
+                                    return then.answer(
+                                            pass.client(), request.from(pass.caller()), pass.caller(), subject);
+                                } finally {
+                                    turn.end();
+                                }
+                            },
+                            request.threadFor(bytes));
+        });
     }
 
     private Reply nodeMetrics() {
@@ -191,6 +214,7 @@ final class Routes {
         return Reply.json(out -> {
             out.writeStringProperty("status", "serving");
             out.writeStringProperty("fitness", word);
+            out.writeBooleanProperty("demoted", metrics.get().values().getOrDefault("demoted", 0L) != 0);
         });
     }
 
