@@ -1,6 +1,6 @@
 # A feed of all streams
 
-Two trials as an adopting team refused Streamlift because no program could follow every stream. An indexer would have needed a tail for each of 38 million. [The design](../docs/design/feed.md) says how the feed works. This entry says why, what exists, and what is next.
+Two trials as an adopting team refused Streamlift because no program could follow every stream. An indexer would have needed a tail for each of 38 million. [The design](../docs/design/feed.md) says how the feed works. This entry says why, and what was checked and measured.
 
 ## The options
 
@@ -39,18 +39,75 @@ What exists is the rule on nodes, the registry's setting, the collector, groups 
 - **Real processes.** `FeedGroupTest` kills a node and a worker in a wave, and tries the commands, a backup and tokens.
 - **Speed has not been measured**, nor has the cost of the reads in a wave. The guide's times follow from the timers. In the simulator an event arrives within half a second.
 
-## What is next
-
-1. Measure a group of everything in `hearthline.json` at scale 0.05 on a quiet machine. The targets are a second at p99 in the wave, a quarter more processor time at most, and 100,000 events a second for one worker that is catching up. If the reads are too dear, let rows serve them.
-2. Groups over HTTP, in which the node filters by the token's rights. Until then a worker can see all names.
-3. A group's lag as a metric, in seconds, and in the console. Today only `feed status` shows it, in batches.
-4. An indexer in `examples/` that erases one user's messages, and a group in the fault runs.
-5. A longer trial on real processes, with recoveries and a group that falls behind.
-6. Keep waves from taking the feed's own streams below factor 3, and delete those streams after `disable`.
-7. Put the changes above into the model, which still has the plan's rules.
-8. Build the module for Java 17, as the client is.
-
 ## A first trial by someone else
 
 The promise check's episode `feed_through_faults` kills and pauses a group's workers among faults and waves on real processes. Promise 156 held in 50,987 comparisons in one run of it, and its judge caught eight doctored records. It recovers no stream by force, and no group falls behind in it.
-By hand, the rights that the guide names, bad options, a backup, a restore and a second feed did what the guide says. One fault is open: `feed follow --limit 0` never ends, and nor does a negative limit.
+By hand, the rights that the guide names, bad options, a backup, a restore and a second feed did what the guide says. It found that `feed follow --limit 0` never ended, which is now refused.
+
+## A false vouch
+
+After a false `cluster vouch` a stream goes on without acknowledged events, and no record says so. A worker that remembered position 10 dropped the notice of a new event at 7 as a repeat. The promises allow no such exception, so the group had to be told.
+
+| option | why not, or why |
+|---|---|
+| Treat each vouch as a recovery of every stream, with a count in `Announced` | It is precise, but a true vouch would cost every stream an item and a read. A leader that has yet to hear of the vouch would also name too high a cut. |
+| Carry ballots in notices | An owner at factor 1 that starts on an old disk can use a ballot again. |
+| Have the collector write a mark into the partitions | The same vouch may have shortened those. |
+| Count vouches in the registry, and give the group one `Vouched` for each | Chosen. Workers already asked the registry every five seconds, and it rests on no stream's disk. |
+
+That tells, but does not deliver. My first try was to delete the worker's memory of repeats, on the guess that repeats need a fault. `aWaveWithNoFaultAnnouncesNothingAgain` refuted it: three of ten appends in a move came twice.
+So the memory stays, and keeps the id of the last event. A notice of handled positions costs one read of that event, and is dropped only if the id is the same, as with a checked position.
+A confirmation that a paused collector holds across the vouch can still hide an event. The group has then been told, which is what P10 promises. Both rules have a planted bug.
+
+## Waves and the feed's own streams
+
+A wave of all streams to factor 1 took the partitions along, and one lost disk then ended the feed. A wave below factor 3 now does not select them, unless its prefix names them, which an operator needs in order to shrink a cluster to one node.
+Such a wave can no longer take its count from the census, which knows no names, so in a cluster that has had a feed it sweeps. `enable` now stores the setting before it creates the partitions, or a running wave would have given them its own factor.
+
+I did not make `disable` delete the old streams. They hold names, positions and owners' ids, and never content, which `IndexerExampleTest` checks. A stream that is deleted for good keeps its name in the registry anyway, and the notices expire.
+
+## Announcing recoveries
+
+It took three patches, all for one cause: nobody tells a node that a recovery has chosen its copy. I looked for a design without the debt that `awaitsRecovery` stands for.
+
+- **The registry lists unannounced recoveries, and the collector fetches them.** That removes about 25 lines from the node. It adds a table that may have millions of rows, its paging, and a command to confirm. Nodes would still need their recovery epoch, to ignore old confirmations.
+- **`stream recover` reads the stream afterwards.** The command can die in between.
+- **One item for any recovery, as for a vouch.** It is the simplest, but one lost stream would make every group rebuild.
+
+None is simpler for the same promise, so the rule stays. The model now has it: the notice of a recovery, a copy that must ask for the outcome, the worker's read to the present end, and the cap on a confirmation.
+Twelve runs hold, with up to 9.6 million states, and each of 16 weakened rules fails. Two of those rules held at first within their old bounds, since the cap and the read to the end mask them.
+A stale confirmation needs three appends and two collectors to hide an event. Lowering the position matters only if the recovery cuts the log, which the model could not do before.
+
+## Over HTTP
+
+The node runs the Java worker, and numbers its items. Acknowledgements are cumulative, so a client needs one request in flight. Filtering by the token's rights was the plan, but an item that one worker may not see would be lost to its group, so a worker must be able to read its whole prefix. Three traps showed while I wrote it:
+
+- A group's token may write its checkpoints, and the node reads with every right. A forged checkpoint could have named any stream as unfinished.
+- The client's core kept the consent of its last call, and a worker on the gateway's client would have inherited that of a request whose sender had hung up.
+- A page has at least one event, so 512 reads could bring 512 MiB. A partition now starts with few reads, and has fewer while pages are large.
+
+A group's lag is taken at its last save while that is recent. Against the present time, a group that keeps up would have shown anything from 0 to 2 s.
+
+## What it costs
+
+[The guide](../docs/guide/feed.md#speed-and-cost) has the method. Runs with and without `--feed` alternated on a quiet machine, and every check held. The workload was shortened so that six runs took ten minutes, so it is not the whole of `hearthline.json`.
+
+| | target | no feed | one group of everything |
+|---|---|---|---|
+| The group's lag in the wave, p99 | 1 s | | 332, 332 and 332 ms |
+| The servers' cores before the wave | a quarter more | 8.46, 8.24, 8.37 | 8.86, 8.66, 8.72 |
+| The servers' cores in the wave | a quarter more | 13.12, 12.82, 12.22 | 12.89, 12.81, 12.93 |
+| Append p99 in the wave | no worse | 20.5, 7.8, 8.0 ms | 10.9, 15.4, 9.6 ms |
+| The wave's seconds | | 23.9, 22.6, 26.0 | 23.7, 26.3, 26.0 |
+| Catching up, events/s | 100,000 | | 702,000, 691,000, 693,000 |
+| Stolen time, at most | | 6.9%, 0.1%, 0.1% | 0.2%, 0.2%, 0.0% |
+| The load generator's lag in the wave, p99 | | 2.3, 1.9, 1.8 ms | 2.2, 2.4, 2.1 ms |
+
+Three targets are met. **Append p99 in the wave is not**: it is 2 to 7 ms worse than in the two undisturbed runs, and 1 to 6 ms as the worst node measures it. The catching up gains from two hot streams, which have 42% of the events, and from data that is still in memory.
+
+The processor figure flatters the feed, since these nodes are lightly loaded and spend most of their time on turns and packets. On shared cores, with three nodes and no hot stream, the servers took 12 to 16% more, and their samples in Java code rose by half.
+Unfolding and folding rows was a fifth of that rise. That does not pay for a second path for reads, so rows still serve none.
+
+The likely cause of the worse p99 is that all reads of a quarter second leave at once. Storing the partitions in three turns, 50 ms apart, raised the group's p99 from 0.38 to 0.55 s in one run on shared cores, whose noise hid any gain for appends. It was not kept.
+
+With no feed, the only new work is one more question to the registry for each scrape of `/metrics/cluster`.
