@@ -72,6 +72,7 @@ final class SseWorker {
                                 open(started);
                             } else {
                                 end();
+                                place.close();
                                 response.abandon();
                                 refuse.accept(failure);
                             }
@@ -108,6 +109,8 @@ final class SseWorker {
 
     private void open(FeedWorker started) {
         worker = started;
+        // Not with the connection, or a caller that hangs up at once could start any number.
+        var _ = started.ended().whenComplete((_, _) -> place.close());
         if (ended) {
             started.stop();
             return;
@@ -164,7 +167,6 @@ final class SseWorker {
     private void end() {
         ended = true;
         traffic.feedWorkers.remove(id);
-        place.close();
         if (stallCheck != null) {
             stallCheck.cancel(false);
         }

@@ -77,6 +77,15 @@ class WorkloadTest {
     }
 
     @Test
+    void aGroupOfTheFeedFollowsTheRunAndAnotherCatchesUpWithIt() throws IOException {
+        String wave = "{\"at\": 1, \"do\": \"wave\", \"select\": [0, 0.1], \"factor\": 3, \"new_node_share\": 0}";
+        Path file = Files.writeString(dir.resolve("small.json"), SMALL.formatted(1, wave, ""));
+
+        assertThat(streamlift(0, "workload run " + file + " --feed --report " + dir + "/r.json"))
+                .containsPattern("(?s)was given ([1-9]\\d+) events.*lag in wave 1.*caught up with \\1 events");
+    }
+
+    @Test
     void streamsThatHadOnlyTheDestroyedNodeAreExcused() throws IOException {
         Verdict verdict = runSmall(1, KILL_FOR_GOOD);
         assertThat(verdict.passed()).as(verdict.toString()).isTrue();
