@@ -64,6 +64,8 @@ A confirmation that a paused collector holds across the vouch can still hide an 
 A wave of all streams to factor 1 took the partitions along, and one lost disk then ended the feed. A wave below factor 3 now does not select them, unless its prefix names them, which an operator needs in order to shrink a cluster to one node.
 Such a wave can no longer take its count from the census, which knows no names, so in a cluster that has had a feed it sweeps. `enable` now stores the setting before it creates the partitions, or a running wave would have given them its own factor.
 
+Seed 622605 then had a drain that never ended. A vouch had left the feed's streams on two of three nodes, so the drain was accepted, and repair grew them back onto the drained node. That could happen to any stream, but a wave had so far lowered the factor that was owed. The check of a drain now counts that factor.
+
 I did not make `disable` delete the old streams. They hold names, positions and owners' ids, and never content, which `IndexerExampleTest` checks. A stream that is deleted for good keeps its name in the registry anyway, and the notices expire.
 
 ## Announcing recoveries

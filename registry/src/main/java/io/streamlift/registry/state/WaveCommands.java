@@ -23,6 +23,7 @@ import io.streamlift.registry.table.BesideCommands;
 import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
+import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
 import io.streamlift.registry.work.StreamReports;
 import io.streamlift.registry.work.Wave;
@@ -85,10 +86,7 @@ final class WaveCommands {
                             + " would be left; add a node first");
             require(
                     tables.census.sum(shape -> shape.nodes().count(id -> id == node.id() || isBeingDrained(id)) > 0
-                                    && Math.max(
-                                                    shape.quorum().size(),
-                                                    shape.next().size())
-                                            > others)
+                                    && highestFactorOf(shape) > others)
                             == 0,
                     "some of the streams to move have, or are getting, a higher factor than the " + others
                             + " nodes that would be left; add a node first");
@@ -103,6 +101,12 @@ final class WaveCommands {
             WaveSpec spec = WaveSpec.of(Selection.ofNode(node.name()), 0).withCap(request.capBytesPerSecond());
             return waves.start(request.token(), Kind.DRAIN, spec, node.id());
         });
+    }
+
+    /** Repair grows a stream back to the factor that it had before an exclusion or a recovery. */
+    private int highestFactorOf(Shape shape) {
+        int owed = tables.globals.hasFourthVersion() ? shape.owedFactor() : 0;
+        return Math.max(owed, Math.max(shape.quorum().size(), shape.next().size()));
     }
 
     RegistryReply undrain(String name) {

@@ -83,6 +83,18 @@ class FalseVouchTest {
         assertThat(cluster.registry().toDrop(c.id())).isEmpty();
     }
 
+    /** Repair would grow the stream back onto the drained node, and the drain could then never end. */
+    @Test
+    void aDrainIsRefusedIfItLeavesTooFewNodesForTheFactorThatIsOwed() {
+        vouchFalsely(Absence.CRASHED, LOST);
+        stream.appendAndAwaitAck("later");
+        assertThat(stream.quorum()).hasSize(2);
+
+        RegistryReply reply = cluster.registry().administer(new AdminRequest.Drain(new UUID(0, 1), "b", 0));
+
+        assertThat(reply).isInstanceOf(RegistryReply.Rejected.class).asString().contains("higher factor");
+    }
+
     @Test
     void itSavesALongTailWhole() {
         List<String> many = numbered("x".repeat(20_000), 40);
