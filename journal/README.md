@@ -47,6 +47,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Demoting a slow machine](demotion.md)
 - [A takeover after 200 ms](takeover-patience.md)
 - [How long to wait to fill a batch](filling-a-batch.md)
+- [Fewer packets and flushes, and what they cost in latency](packets-and-flushes.md)
 - [Which thread goes first](thread-priorities.md)
 - [Seeing where an append waits](where-an-append-waits.md)
 - [Warming up for a wave](warming-up.md)
@@ -62,6 +63,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 ## Storage
 
 - [The journal's format](journal-format.md)
+- [Why a node wrote fifteen bytes for each of its own](bytes-of-a-flush.md)
+- [Long copies go one after another](long-copies.md)
 - [The sealed store](sealed-store.md)
 - [A store that holds a year of history](compressed-blocks.md)
 - [Loading a cold replica](cold-loads.md), and [the journal at saturation](journal-at-saturation.md)

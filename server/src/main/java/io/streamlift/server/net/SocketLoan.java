@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a busy link send on the socket that its peer has dialled, so that TCP's acknowledgements travel with data and need no packets of
- * their own. That is a quarter of the packets between nodes. See journal/packets-and-flushes.md. Only the link's loop may call.
+ * their own. Those are over a quarter of the packets between nodes. See journal/packets-and-flushes.md. Only the link's loop may call.
  *
  * <p>The link keeps its own socket, and frames still arrive only while both sockets work. Otherwise a node that can call but cannot be
  * called would be up for some peers and down for others. So the borrower sends marks on its own socket, and tells the lender on the
