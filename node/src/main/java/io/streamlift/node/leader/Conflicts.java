@@ -1,5 +1,7 @@
 package io.streamlift.node.leader;
 
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import io.streamlift.node.call.Call;
 import io.streamlift.node.log.Creations;
 import io.streamlift.node.replica.Replica;
@@ -19,8 +21,10 @@ final class Conflicts {
     private final long expected;
     private final long end;
     private final long suspect;
+    private final Supplier<RaceWinners> winners;
 
-    private Conflicts(LeaderContext shard, Replica replica, Call call, long end, long suspect) {
+    private Conflicts(LeaderContext shard, Replica replica, Call call, long end, long suspect, Supplier<RaceWinners> winners) {
+        this.winners = winners;
         Request.Append append = (Request.Append) call.request();
         this.shard = shard;
         this.replica = replica;
@@ -37,8 +41,8 @@ final class Conflicts {
      * @param end where the stream ended when the append was turned down, which must be committed
      * @param suspect where an earlier attempt would be
      */
-    static void answer(LeaderContext shard, Replica replica, Call call, long end, long suspect) {
-        new Conflicts(shard, replica, call, end, suspect).answer();
+    static void answer(LeaderContext shard, Replica replica, Call call, long end, long suspect, Supplier<RaceWinners> winners) {
+        new Conflicts(shard, replica, call, end, suspect, winners).answer();
     }
 
     /**
@@ -57,8 +61,10 @@ final class Conflicts {
             ErasureRule.refuse(call, erasure, end);
         } else if (suspect > end - own.count()) {
             conflict();
+        } else if (suspect >= Math.max(replica.log().floor(), replica.log().memoryStart())) {
+            compare(suspect, 0, null);
         } else if (suspect >= replica.log().floor()) {
-            compare(suspect, 0);
+            compareWithSealed();
         } else if (suspect == 0 && creations.isComplete() && creations.positionOf(own) != 0) {
             if (expected == 0) {
                 conflict();
@@ -71,12 +77,24 @@ final class Conflicts {
         }
     }
 
-    /** Compares the append's events from an offset on with those stored from a position on. */
-    private void compare(long position, int offset) {
+    private void compareWithSealed() {
+        RaceWinners.Winner winner = winners.get().at(suspect);
+        if (winner.hasBeaten(own)) {
+            conflict();
+        } else if (!winner.joinsReader(call, this::answer)) {
+            compare(suspect, 0, winner);
+        }
+    }
+
+    /** Compares the append's events from an offset on with those stored from a position on. A winner is told of the first of those. */
+    private void compare(long position, int offset, RaceWinners.@Nullable Winner winner) {
         long next = suspect + own.count();
         boolean byContent = mayReuseIds(expected, suspect, replica.record().retention(), end);
         // Nearly every conflict shows in the first event.
         PageReader.fetch(shard, replica, call, position, offset == 0 ? position + 1 : next, false, stored -> {
+            if (winner != null) {
+                winner.read(stored);
+            }
             int at = offset;
             for (int theirs = 0; theirs < stored.sizeBytes(); theirs = stored.after(theirs), at = own.after(at)) {
                 if (stored.isExpiredStandIn(theirs) && !own.isExpiredStandIn(at) && expected != 0) {
@@ -106,7 +124,7 @@ final class Conflicts {
             if (at == own.sizeBytes()) {
                 call.answer(new Response.Appended(call.id(), suspect, next));
             } else if (!call.timeOutIfOverdue(shard.nowMillis(), replica.record())) {
-                compare(position + stored.count(), at);
+                compare(position + stored.count(), at, null);
             }
         });
     }
