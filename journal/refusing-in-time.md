@@ -47,3 +47,19 @@ A stream now has one place among the retries, however many calls it has there.
 `CrowdsTest` has a scripted node with the least window, and 20 other calls a second. Beside a stuck hot stream, those were refused or went unanswered. All are now served, the slowest within 1.5 s, since the first stuck calls keep their room for a second.
 
 A node's own bound on open calls was shared too, so a caller that heeded no window had everybody refused. A token or address that has no more than a sixteenth of that bound open may now go a quarter beyond it (`FloodingCallerTest`). The bounds on bytes are still shared.
+
+## Racers after an outage
+
+Our own workload had five nodes on four shared cores, two hot streams with races of eight writers, a cut of their owner during their move, and then a kill of three nodes for 12 s. The client counted over 100,000 refusals as the nodes returned.
+A trace of the slow calls showed "too many reads are waiting for this node's disk", also for other streams. Every racer that had waited out the outage expected the same position. It had been sealed by then, so each read it from the disk to learn whether it was its own retry, and reserved a megabyte for that.
+
+A leader now remembers the ids at the last 16 sealed positions that were lost, and racers that come during the first read wait for it (`RaceWinners`). Only an append whose id matches reads again. In `FloodingCallerTest` most of 4,000 racers were refused, and now none is.
+
+## A burst of reads as all tails reconnect
+
+Four nodes and the load shared four cores. 30,000 tails reconnected in a wave, with 19,000 reads a second for 10 s, which is more than those cores serve. Before, 78,666 reads failed, and now 2 reads and 1 append did, but reads waited for up to 19 s.
+The slowest delivery took 9.4 s before and 11.8 s after, of which the tails were away for 5. The load generator lagged by seconds in both runs, so they show only the counts. Tails still have no priority over reads, and the longer backlog of reads slows them.
+
+## The drill again
+
+4,000 seeds of the drill on slow disks alone, each on a new cluster, all passed. Before the fixes, seed 549 of those failed.

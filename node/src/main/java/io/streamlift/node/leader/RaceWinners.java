@@ -22,7 +22,11 @@ final class RaceWinners {
     static final class Winner {
         private final List<Waiter> waiting = new ArrayList<>(0);
         private @Nullable Call reader;
+        private boolean wasRead;
+
+        /** False also if only a stand-in for an expired event is stored there. */
         private boolean known;
+
         private long idHigh;
         private long idLow;
 
@@ -36,7 +40,7 @@ final class RaceWinners {
          * A reader may end without its event, so one that waits keeps its own deadline.
          */
         boolean joinsReader(Call call, Runnable then) {
-            if (known) {
+            if (wasRead) {
                 return false;
             }
             if (reader == null || reader.isAnswered()) {
@@ -51,6 +55,7 @@ final class RaceWinners {
 
         void read(EventBlock stored) {
             reader = null;
+            wasRead = true;
             known = !stored.isExpiredStandIn(0);
             idHigh = stored.idHigh(0);
             idLow = stored.idLow(0);

@@ -41,10 +41,10 @@ class FloodingCallerTest {
         crowded.appendAndAwaitAck("first");
         Append winner = crowded.prepare(1, "winner");
         cluster.await(crowded.send(winner));
-        stream.appendAndAwaitAck("first");
-        owner.stop();
-        cluster.runUntil(() -> !owner.isRunning());
-        owner.start();
+        for (int i = 0; i < 20; i++) {
+            crowded.appendAndAwaitAck("x".repeat(50_000));
+            stream.appendAndAwaitAck("x".repeat(50_000));
+        }
         cluster.runFor(Duration.ofMinutes(5));
         crowded.appendAndAwaitAck("later");
         stream.appendAndAwaitAck("later");
