@@ -1,7 +1,5 @@
 package io.streamlift.node.leader;
 
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import io.streamlift.node.call.Call;
 import io.streamlift.node.log.Creations;
 import io.streamlift.node.replica.Replica;
@@ -11,6 +9,8 @@ import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.stream.EventBlock;
 import java.util.Arrays;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Answers a conditional append that is not stored now. The stored events tell whether an earlier attempt of it was. */
 final class Conflicts {
@@ -23,7 +23,8 @@ final class Conflicts {
     private final long suspect;
     private final Supplier<RaceWinners> winners;
 
-    private Conflicts(LeaderContext shard, Replica replica, Call call, long end, long suspect, Supplier<RaceWinners> winners) {
+    private Conflicts(
+            LeaderContext shard, Replica replica, Call call, long end, long suspect, Supplier<RaceWinners> winners) {
         this.winners = winners;
         Request.Append append = (Request.Append) call.request();
         this.shard = shard;
@@ -41,7 +42,8 @@ final class Conflicts {
      * @param end where the stream ended when the append was turned down, which must be committed
      * @param suspect where an earlier attempt would be
      */
-    static void answer(LeaderContext shard, Replica replica, Call call, long end, long suspect, Supplier<RaceWinners> winners) {
+    static void answer(
+            LeaderContext shard, Replica replica, Call call, long end, long suspect, Supplier<RaceWinners> winners) {
         new Conflicts(shard, replica, call, end, suspect, winners).answer();
     }
 

@@ -1,15 +1,15 @@
 package io.streamlift.sim.scenario;
 
-import io.streamlift.sim.check.Append;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.sim.check.Append;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -56,7 +56,9 @@ class FloodingCallerTest {
         requests.add(appendAt(1, 4_001, winner));
         requests.add(new Request.Read(4_002, stream.name(), 0, false, 0, 1, false));
 
-        owner.door().connect(answer -> (answer.id() <= 4_000 ? racers : others).add(answer)).accept(requests);
+        owner.door()
+                .connect(answer -> (answer.id() <= 4_000 ? racers : others).add(answer))
+                .accept(requests);
         cluster.runUntil(() -> racers.size() + others.size() == requests.size());
 
         assertThat(racers).hasOnlyElementsOfType(Response.WrongPosition.class);
