@@ -63,3 +63,9 @@ The slowest delivery took 9.4 s before and 11.8 s after, of which the tails were
 ## The drill again
 
 4,000 seeds of the drill on slow disks alone, each on a new cluster, all passed. Before the fixes, seed 549 of those failed.
+
+## Not measured
+
+`bench overload` and `bench storm --strict` were not run on a quiet machine, so a refusal's p99 of 250 ms is shown only with a scripted node. Nor was the calm path timed.
+In the workload with racers, the slowest append of a stream with no faulted node, just after the three nodes had returned, took 8.0 s before these changes. It took 3.9 s with the new rule of refusal, and 10.1 s with crowds set apart as well, in one run each. In that last run 56 calls also missed their deadline of 30 s, which the first two runs had only just met.
+The returned nodes were cold and short of processor time, and their own streams count as unfaulted from then on. The workload was not run again with `RaceWinners`.
