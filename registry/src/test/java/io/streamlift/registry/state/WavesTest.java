@@ -339,8 +339,10 @@ class WavesTest {
     @Test
     void ontoGivesEachTargetOnlyItsShareOfTheSenders() {
         Scene large = new Scene(120);
+        large.pass(3_000);
         List<StreamName> streams = large.createAtHome("s", 12_000);
         List<NodeList> before = large.quorums(streams);
+        assertThat(before.stream().distinct()).hasSize(120);
         List<String> added = Stream.generate(() -> large.add().name).limit(21).toList();
         large.startWave(to("s", 3).withOnto(added));
         large.settle();
@@ -361,6 +363,7 @@ class WavesTest {
     @Test
     void aFewSendersStillUseEveryTarget() {
         Scene large = new Scene(12);
+        large.pass(3_000);
         List<StreamName> streams = large.createAtHome("s", 6_000);
         List<String> rest =
                 IntStream.rangeClosed(2, 12).mapToObj(id -> "n" + id).toList();
