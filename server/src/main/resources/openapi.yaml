@@ -567,6 +567,25 @@ paths:
     parameters: [$ref: "#/components/parameters/Wave"]
     get: { operationId: getWave, tags: [waves], summary: How far a wave has come., responses: *wave }
 
+  /v1/waves/{id}/appends:
+    parameters: [$ref: "#/components/parameters/Wave"]
+    get:
+      operationId: getWaveAppends
+      tags: [waves]
+      summary: How much of the traffic of a wave's streams has reached its goal.
+      responses:
+        "200":
+          description: From a sample of the last ten seconds' appends to its streams. A drain, and a wave that has ended, have none.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [sampled]
+                properties:
+                  sampled: { $ref: "#/components/schemas/Count" }
+                  share_at_goal: { type: number, description: From 0 to 1. It is absent if fewer than ten appends were sampled. }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/waves/{id}/pause:
     parameters: [$ref: "#/components/parameters/Wave"]
     post: { operationId: pauseWave, tags: [waves], summary: Begin no more moves. Those begun are finished., responses: *wave }
@@ -578,6 +597,35 @@ paths:
   /v1/waves/{id}/cancel:
     parameters: [$ref: "#/components/parameters/Wave"]
     post: { operationId: cancelWave, tags: [waves], summary: End it for good. Each stream stays as far as it got., responses: *wave }
+
+  /v1/nodes/{name}/maintenance:
+    parameters: [{ name: name, in: path, required: true, schema: { type: string } }]
+    put:
+      operationId: beginMaintenance
+      tags: [operations]
+      summary: Have a node hand over its leads, and start no repair for its absence. It needs cluster version 4.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [seconds]
+              additionalProperties: false
+              properties:
+                seconds: { type: integer, minimum: 1, maximum: 86400, description: From now. It replaces any earlier time. }
+      responses: &maintenance
+        "200":
+          description: The registry has stored it.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [maintenance_seconds_left]
+                properties:
+                  maintenance_seconds_left: { $ref: "#/components/schemas/Count" }
+        default: { $ref: "#/components/responses/Error" }
+    delete: { operationId: endMaintenance, tags: [operations], summary: End a node's maintenance now., responses: *maintenance }
 
   /v1/cluster:
     get:
@@ -858,6 +906,7 @@ components:
               http: { type: string }
               state: { enum: [up, down, retired] }
               draining: { type: boolean }
+              maintenance_seconds_left: { $ref: "#/components/schemas/Count", description: 0 unless it is in maintenance. }
               proven: { type: boolean, description: False from a restart until none of its replicas needs a particular peer in order to vote. }
               readiness:
                 enum: [unproven, unreachable, full, catching_up, backlogged, wrong_clock, ready]

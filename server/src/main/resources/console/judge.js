@@ -56,7 +56,8 @@ function outlook(waves, recent, subject) {
   if (waves.length === 0) return "No wave is running.";
   if (waves.every((wave) => wave.state === "paused")) return `${subject} is paused.`;
   const paces = waves.filter((wave) => wave.state === "running").map((wave) => ({ wave, ...paceOf(wave, recent) }));
-  if (paces.some((pace) => pace.stalled || pace.wave.obstacle)) return `${subject} is held up.`;
+  if (paces.some((pace) => pace.stalled || (pace.wave.obstacle && !pace.moving))) return `${subject} is held up.`;
+  if (paces.some((pace) => pace.wave.obstacle)) return `${subject} goes on, but some streams may have to wait.`;
   if (paces.some((pace) => pace.secondsLeft === null)) return `${subject} is getting under way.`;
   const seconds = Math.max(1, ...paces.map((pace) => pace.secondsLeft));
   const at = seconds > 60 && seconds < 20 * 3600 ? `, at ${clock(recent.time + 1000 * seconds)}` : "";
@@ -97,7 +98,7 @@ function* ofStreams({ streams, nodes, grace_seconds, vouch_advice }) {
     yield {
       level: "warn",
       title: `${are(streams.degraded)} short of a copy`,
-      advice: `They still serve. Repair starts by itself once a node has been down or cut off for ${duration(grace_seconds)}. Restart no other node until then.`,
+      advice: `They still serve. Repair starts by itself once a node has been down or cut off for ${duration(grace_seconds)}, unless it is in maintenance. Restart no other node until then.`,
       link: "#/streams/degraded",
     };
   }
@@ -106,7 +107,12 @@ function* ofStreams({ streams, nodes, grace_seconds, vouch_advice }) {
 function* ofNodes(cluster) {
   const kinds = [
     [
-      (node) => node.state === "down",
+      (node) => node.state === "down" && node.maintenance_seconds_left > 0,
+      "down for maintenance",
+      "Repair waits until the maintenance ends. If the node will not be back, `streamlift node maintenance NAME --end`.",
+    ],
+    [
+      (node) => node.state === "down" && !node.maintenance_seconds_left,
       "down",
       "Start what has stopped, or read why in its log. For a machine that is gone for good, `streamlift node retire NAME`.",
     ],
@@ -171,7 +177,10 @@ function* ofRegistry({ registry }) {
 function* ofWave(wave, recent) {
   const link = `#/streams/wave/${wave.id}`;
   if (wave.state === "running" && wave.obstacle) {
-    yield { level: "warn", title: `Wave ${wave.id} cannot move every stream`, advice: `${wave.obstacle}.`, link };
+    const title = paceOf(wave, recent).moving
+      ? `Wave ${wave.id} is moving, but some streams may wait`
+      : `Wave ${wave.id} is waiting`;
+    yield { level: "warn", title, advice: `${wave.obstacle}.`, link };
   } else if (paceOf(wave, recent).stalled) {
     const copying = recent.nodes.some((node) => node.copied_bytes_per_second > 0);
     const advice = copying

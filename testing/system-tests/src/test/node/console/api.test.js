@@ -166,6 +166,7 @@ test("waves, and the streams that they have yet to move", async () => {
   );
   await call("POST /v1/waves/{id}/cancel", { subject });
   await call("GET /v1/waves/{id}", { subject });
+  await call("GET /v1/waves/{id}/appends", { subject });
   await call("POST /v1/waves", {
     body: {
       prefix: "described/none/",
@@ -181,6 +182,17 @@ test("the cluster, and the node's own pages", async () => {
   for (const path of ["/v1/cluster", "/healthz", "/readyz", "/metrics", "/metrics/cluster", "/", "/openapi.yaml"])
     await call(`GET ${path}`);
   await call("GET /console/{file}", { subject: "app.js" });
+});
+
+test("a node's maintenance", async () => {
+  const subject = nodes[0].name;
+  const secondsLeft = async () =>
+    (await call("GET /v1/cluster")).nodes.findLast((node) => node.name === subject).maintenance_seconds_left;
+  await call("PUT /v1/nodes/{name}/maintenance", { subject, body: { seconds: 600 } });
+  assert.ok((await secondsLeft()) > 500);
+  await call("DELETE /v1/nodes/{name}/maintenance", { subject });
+  assert.equal(await secondsLeft(), 0);
+  await call("PUT /v1/nodes/{name}/maintenance", { subject: "nobody", body: { seconds: 600 }, status: 400 });
 });
 
 test("listing by prefix", async () => {

@@ -5,6 +5,7 @@ import io.streamlift.protocol.access.Secret;
 import io.streamlift.protocol.access.Token;
 import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.ClusterVersions;
@@ -18,7 +19,9 @@ import io.streamlift.protocol.registry.WaveEstimate;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.protocol.stream.StreamName;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +67,14 @@ public final class Admin {
     public CompletableFuture<ClusterVersions> versions() {
         return send(new AdminRequest.GetVersions(), RegistryReply.Versions.class)
                 .thenApply(RegistryReply.Versions::versions);
+    }
+
+    /** How many of the last seconds' appends to the wave's streams went to those that have reached its goal. None are sampled before cluster version 4. */
+    public CompletableFuture<RegistryReply.WaveAppends> waveAppends(long id) {
+        return versions()
+                .thenCompose(versions -> versions.cluster() < ClusterVersion.FOURTH
+                        ? wave(id).thenApply(exists -> RegistryReply.WaveAppends.NONE)
+                        : send(new AdminRequest.GetWaveAppends(id), RegistryReply.WaveAppends.class));
     }
 
     /** Append latency and the progress of waves over that time, at most a day, and each node's load. */
@@ -126,6 +137,23 @@ public final class Admin {
     /** Takes a drain back, whether or not it has ended. A {@link #rebalance} then gives the node its share again. */
     public CompletableFuture<Void> undrain(String node) {
         return send(new AdminRequest.Undrain(node), RegistryReply.Done.class).thenAccept(done -> {});
+    }
+
+    /** Has a node hand over its leads, and puts off the repair of its streams, for that long from now. Zero ends it. It needs cluster version 4. */
+    public CompletableFuture<String> setMaintenance(String node, Duration duration) {
+        return versions()
+                .thenCompose(versions -> versions.cluster() < ClusterVersion.FOURTH
+                        ? CompletableFuture.failedFuture(new StreamliftException(
+                                ErrorCode.INVALID, "a node can be put into maintenance only after 'cluster finalize'"))
+                        : send(new AdminRequest.SetMaintenance(node, duration.toMillis()), RegistryReply.Done.class))
+                .thenApply(RegistryReply.Done::message);
+    }
+
+    /** The nodes that are in maintenance, in a cluster that has these {@link #versions}. */
+    public CompletableFuture<RegistryReply.Maintenance> maintenance(ClusterVersions versions) {
+        return versions.cluster() < ClusterVersion.FOURTH
+                ? CompletableFuture.completedFuture(new RegistryReply.Maintenance(Map.of()))
+                : send(new AdminRequest.ListMaintenance(), RegistryReply.Maintenance.class);
     }
 
     /** Starts a wave that spreads the streams over all nodes. A cap of 0 is none. */

@@ -172,6 +172,11 @@ final class AdminRequestCodec {
                 AdminRequest.CountPastMoves.class,
                 in -> new AdminRequest.CountPastMoves(in.fixed32()),
                 (count, out) -> out.fixed32(count.seconds()));
+        codec.add(
+                102,
+                AdminRequest.GetWaveAppends.class,
+                in -> new AdminRequest.GetWaveAppends(in.fixed64()),
+                (get, out) -> out.fixed64(get.id()));
         codec.add(230, AdminRequest.CountMoves.class, in -> new AdminRequest.CountMoves(), (count, out) -> {});
         codec.add(52, PauseWave.class, in -> new PauseWave(in.fixed64()), (pause, out) -> out.fixed64(pause.id()));
         codec.add(53, ResumeWave.class, in -> new ResumeWave(in.fixed64()), (resume, out) -> out.fixed64(resume.id()));
@@ -196,6 +201,15 @@ final class AdminRequestCodec {
                 AdminRequest.FinalizeVersion.class,
                 in -> new AdminRequest.FinalizeVersion(in.varint()),
                 (raise, out) -> out.varint(raise.version()));
+        codec.add(
+                103,
+                AdminRequest.SetMaintenance.class,
+                in -> new AdminRequest.SetMaintenance(in.string(), in.fixed64()),
+                (set, out) -> {
+                    out.string(set.node());
+                    out.fixed64(set.millis());
+                });
+        codec.add(104, AdminRequest.ListMaintenance.class, in -> new AdminRequest.ListMaintenance(), (list, out) -> {});
         codec.add(170, Undrain.class, in -> new Undrain(in.string()), (undrain, out) -> out.string(undrain.node()));
         codec.add(57, Rebalance.class, in -> new Rebalance(in.uuid(), in.fixed64()), (rebalance, out) -> {
             out.uuid(rebalance.token());
