@@ -17,6 +17,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [A wave takes active streams first](active-streams-first.md)
 - [When the registry is a wave's bottleneck](registry-backlog.md)
 - [Windows that follow completions](completion-windows.md)
+- [Stragglers, and who sends to whom](stragglers.md)
 - [Fewer steps for the move of a short stream](cheaper-moves.md)
 - [How copied history reaches the disk](catch-up-path.md), and [its own channel](history-channel.md)
 - [Targets that are up but of no use](bad-targets.md)

@@ -98,7 +98,7 @@ final class JobPoller {
                 return;
             }
             home.host.ask(
-                    new NodeRequest.FindWork(home.self(), job.id(), null, PAGE, avoided, streams, firstPass),
+                    new NodeRequest.FindWork(home.self(), job.id(), null, PAGE, avoided, streams, firstPass, stragglers),
                     reply -> found.accept(listed && reply instanceof RegistryReply.Work work ? work.items() : null));
         }
 
@@ -109,7 +109,7 @@ final class JobPoller {
             } else if (listed && !asking && !atEnd) {
                 asking = true;
                 home.host.ask(
-                        new NodeRequest.FindWork(home.self(), job.id(), after, PAGE, avoided, List.of(), firstPass),
+                        new NodeRequest.FindWork(home.self(), job.id(), after, PAGE, avoided, List.of(), firstPass, stragglers),
                         this::take);
             }
         }
@@ -129,10 +129,10 @@ final class JobPoller {
                 active.afterRound(pageOut());
             }
             share(others, Precedence.USUAL, pageOut());
-            shards.ask((shard, ready) -> shard.moveScheduler().whenHungry(job, ready), () -> {
+            shards.ask((shard, ready) -> shard.moveScheduler().whenHungry(job, ready), () -> gatherAvoided(() -> {
                 asking = false;
                 pull();
-            });
+            }));
         }
 
         /** Keeps the pass from ending until the result has been run. */
@@ -170,6 +170,7 @@ final class JobPoller {
     private final Map<Long, Puller> pullers = new LinkedHashMap<>();
     private final WaveSchedule schedule = new WaveSchedule();
     private NodeList avoided = NodeList.EMPTY;
+    private NodeList stragglers = NodeList.EMPTY;
     private List<Job> limits = List.of();
     private boolean hadWaves;
     private boolean inMaintenance;
@@ -229,13 +230,16 @@ final class JobPoller {
 
     private void gatherAvoided(Runnable then) {
         NodeList[] byShard = new NodeList[shards.count()];
+        NodeList[] straggling = new NodeList[shards.count()];
         shards.ask(
                 (shard, done) -> {
                     byShard[shard.context().index] = shard.context().setbacks.avoided();
+                    straggling[shard.context().index] = shard.moveScheduler().stragglers();
                     done.run();
                 },
                 () -> {
                     avoided = Arrays.stream(byShard).reduce(NodeList.EMPTY, NodeList::union);
+                    stragglers = Arrays.stream(straggling).reduce(NodeList.EMPTY, NodeList::union);
                     then.run();
                 });
     }

@@ -47,6 +47,9 @@ public final class MoveScheduler {
     /** Once this many wait for a node that lags, later ones are left for the next pass, and make room for other nodes' streams. */
     private static final int MAX_BEHIND_LAGGARD = 256;
 
+    /** A straggler takes about a second for so many streams. */
+    private static final int STRAGGLERS_BACKLOG = 256;
+
     private final BackgroundContext shard;
     private final Leaders leaders;
     private final ReplicaGc replicaGc;
@@ -58,6 +61,7 @@ public final class MoveScheduler {
     private final Map<Long, Integer> waitingByJob = new HashMap<>();
     private final Map<Long, Runnable> hungry = new HashMap<>();
     private final OpenMoves open;
+    private final Stragglers stragglers;
     private long taken;
 
     public MoveScheduler(BackgroundContext shard, Leaders leaders, ReplicaGc replicaGc, Exclusions exclusions) {
@@ -68,6 +72,7 @@ public final class MoveScheduler {
         capLookup = new CapLookup(shard);
         planner = new Planner(shard);
         open = new OpenMoves(shard, this::requestStarts);
+        stragglers = new Stragglers(shard, this::leaveForNextPass);
     }
 
     /** Takes streams of a job. {@code done} runs once each has been moved, skipped, or left to carry on by itself. */
@@ -106,16 +111,42 @@ public final class MoveScheduler {
                 if (!route.urgent()) {
                     awaitingPacer.remove(route);
                 }
-                for (MoveTask task : requireNonNull(queues.remove(route))) {
-                    dequeued(task);
-                    task.done().run();
-                }
+                release(route);
             }
+        }
+    }
+
+    /** The targets that the registry should pass over where it has others as good. */
+    public NodeList stragglers() {
+        return stragglers.list(node -> waitingFor(node) >= STRAGGLERS_BACKLOG);
+    }
+
+    private int waitingFor(int node) {
+        return queues.entrySet().stream()
+                .filter(queue -> queue.getKey().nodes().contains(node))
+                .mapToInt(queue -> queue.getValue().size())
+                .sum();
+    }
+
+    /** Gives back the streams that wait to go to the node, so that they are given their targets anew. Their routes' turns find nothing to start. */
+    private void leaveForNextPass(int node) {
+        for (Route route : List.copyOf(queues.keySet())) {
+            if (route.nodes().contains(node)) {
+                release(route);
+            }
+        }
+    }
+
+    private void release(Route route) {
+        for (MoveTask task : requireNonNull(queues.remove(route))) {
+            dequeued(task);
+            task.done().run();
         }
     }
 
     private void enqueue(MoveTask task) {
         Route route = task.route(shard.self());
+        stragglers.noteTargets(task.newcomers());
         Queue<MoveTask> same = queues.get(route);
         if (!task.ahead()
                 && !task.due()
@@ -165,6 +196,7 @@ public final class MoveScheduler {
     public void tick() {
         capLookup.tick();
         planner.tick();
+        stragglers.tick(!queues.isEmpty());
         open.tick(queues::containsKey);
         shard.stats.set(Stat.MOVES_OPEN, open.size());
     }

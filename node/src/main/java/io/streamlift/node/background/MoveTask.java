@@ -37,11 +37,13 @@ record MoveTask(WorkItem item, Job job, long order, Runnable done) {
         return job.millisLeft() > 0;
     }
 
+    NodeList newcomers() {
+        return item.target().filter(node -> !item.record().quorum().contains(node));
+    }
+
     /** A repair goes by its new members alone. With the surviving ones too, a sender would have a hundred routes. */
     Route route(int self) {
-        NodeList nodes = item.target()
-                .filter(node ->
-                        node != self && !(urgent() && item.record().quorum().contains(node)));
+        NodeList nodes = urgent() ? newcomers() : item.target().filter(node -> node != self);
         return new Route(nodes, urgent(), due(), cappedBy(), false);
     }
 }

@@ -15,6 +15,7 @@ import io.streamlift.registry.table.Row;
 import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,6 +39,7 @@ public final class WorkFinder {
     private final Waves waves;
     private final Targets targets;
     private final Targets preferred;
+    private final Map<NodeList, Targets> withoutStragglers = new HashMap<>();
     private final FindWork request;
     private final BesideCommands beside;
 
@@ -129,7 +131,33 @@ public final class WorkFinder {
     /** A slow node is better than none. */
     private NodeList choose(Choice choice, StreamName stream, Shape shape) {
         NodeList target = choice.target(preferred, stream, shape);
-        return target.isEmpty() && !request.avoid().isEmpty() ? choice.target(targets, stream, shape) : target;
+        if (target.isEmpty()) {
+            return request.avoid().isEmpty() ? target : choice.target(targets, stream, shape);
+        }
+        return request.stragglers().isEmpty() ? target : passOverStragglers(choice, stream, shape, target);
+    }
+
+    /** One at a time, since some may be the only nodes of their zones. */
+    private NodeList passOverStragglers(Choice choice, StreamName stream, Shape shape, NodeList usual) {
+        NodeList target = usual;
+        NodeList passedOver = request.avoid();
+        NodeList untried = request.stragglers().filter(id -> !shape.quorum().contains(id));
+        for (int next = target.first(untried::contains); next != NodeList.NOBODY; next = target.first(untried::contains)) {
+            int straggler = next;
+            untried = untried.filter(id -> id != straggler);
+            NodeList more = passedOver.union(NodeList.of(straggler));
+            NodeList other = choice.target(
+                    withoutStragglers.computeIfAbsent(more, _ -> new Targets(tables.nodes, waves, more)), stream, shape);
+            if (other.size() == target.size() && zonesIn(other) >= zonesIn(target)) {
+                target = other;
+                passedOver = more;
+            }
+        }
+        return target.count(request.stragglers()::contains) < usual.count(request.stragglers()::contains) ? target : usual;
+    }
+
+    private long zonesIn(NodeList nodes) {
+        return nodes.stream().mapToObj(id -> tables.nodes.get(id).info.zone()).distinct().count();
     }
 
     /** A node stops when its disk is full, so a copy must not go on until then. See {@link WorkItem#target}. */
