@@ -1,5 +1,6 @@
 package io.streamlift.server.http;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.streamlift.gateway.CutOff;
 import io.streamlift.gateway.sharing.SharedTails;
 import io.streamlift.gateway.sharing.TailMemory;
@@ -9,6 +10,10 @@ import io.streamlift.registry.wire.Descriptors;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -28,6 +33,9 @@ final class Traffic {
     /** Likewise. */
     final Map<String, SseWorker> feedWorkers = new ConcurrentHashMap<>();
 
+    /** Its threads end when they are idle. Its queue is bounded by the connections, each of which has one request in it at most. */
+    final Executor largeJson = newLargeJsonThreads();
+
     final CutOff cutOff = new CutOff();
     final SharedTails sharedTails;
     final AtomicInteger tails = new AtomicInteger();
@@ -41,6 +49,23 @@ final class Traffic {
         memory = heap.bodyBytes();
         tailsInSets = heap.tailsInSets();
         sharedTails = new SharedTails(tailMemory);
+    }
+
+    /** How many threads do each kind of the API's work. */
+    static int threadCount() {
+        return Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+    }
+
+    private static Executor newLargeJsonThreads() {
+        var threads = new ThreadPoolExecutor(
+                threadCount(),
+                threadCount(),
+                1,
+                TimeUnit.MINUTES,
+                new LinkedBlockingQueue<>(),
+                new DefaultThreadFactory("http-large", true));
+        threads.allowCoreThreadTimeOut(true);
+        return threads;
     }
 
     void refuseIfCutOff() {
