@@ -98,7 +98,8 @@ final class JobPoller {
                 return;
             }
             home.host.ask(
-                    new NodeRequest.FindWork(home.self(), job.id(), null, PAGE, avoided, streams, firstPass, stragglers),
+                    new NodeRequest.FindWork(
+                            home.self(), job.id(), null, PAGE, avoided, streams, firstPass, stragglers),
                     reply -> found.accept(listed && reply instanceof RegistryReply.Work work ? work.items() : null));
         }
 
@@ -109,7 +110,8 @@ final class JobPoller {
             } else if (listed && !asking && !atEnd) {
                 asking = true;
                 home.host.ask(
-                        new NodeRequest.FindWork(home.self(), job.id(), after, PAGE, avoided, List.of(), firstPass, stragglers),
+                        new NodeRequest.FindWork(
+                                home.self(), job.id(), after, PAGE, avoided, List.of(), firstPass, stragglers),
                         this::take);
             }
         }
@@ -129,10 +131,12 @@ final class JobPoller {
                 active.afterRound(pageOut());
             }
             share(others, Precedence.USUAL, pageOut());
-            shards.ask((shard, ready) -> shard.moveScheduler().whenHungry(job, ready), () -> gatherAvoided(() -> {
-                asking = false;
-                pull();
-            }));
+            shards.ask(
+                    (shard, ready) -> shard.moveScheduler().whenHungry(job, ready),
+                    () -> gatherAvoided(() -> {
+                        asking = false;
+                        pull();
+                    }));
         }
 
         /** Keeps the pass from ending until the result has been run. */

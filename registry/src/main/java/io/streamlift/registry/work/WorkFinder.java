@@ -142,22 +142,31 @@ public final class WorkFinder {
         NodeList target = usual;
         NodeList passedOver = request.avoid();
         NodeList untried = request.stragglers().filter(id -> !shape.quorum().contains(id));
-        for (int next = target.first(untried::contains); next != NodeList.NOBODY; next = target.first(untried::contains)) {
+        for (int next = target.first(untried::contains);
+                next != NodeList.NOBODY;
+                next = target.first(untried::contains)) {
             int straggler = next;
             untried = untried.filter(id -> id != straggler);
             NodeList more = passedOver.union(NodeList.of(straggler));
             NodeList other = choice.target(
-                    withoutStragglers.computeIfAbsent(more, _ -> new Targets(tables.nodes, waves, more)), stream, shape);
+                    withoutStragglers.computeIfAbsent(more, _ -> new Targets(tables.nodes, waves, more)),
+                    stream,
+                    shape);
             if (other.size() == target.size() && zonesIn(other) >= zonesIn(target)) {
                 target = other;
                 passedOver = more;
             }
         }
-        return target.count(request.stragglers()::contains) < usual.count(request.stragglers()::contains) ? target : usual;
+        return target.count(request.stragglers()::contains) < usual.count(request.stragglers()::contains)
+                ? target
+                : usual;
     }
 
     private long zonesIn(NodeList nodes) {
-        return nodes.stream().mapToObj(id -> tables.nodes.get(id).info.zone()).distinct().count();
+        return nodes.stream()
+                .mapToObj(id -> tables.nodes.get(id).info.zone())
+                .distinct()
+                .count();
     }
 
     /** A node stops when its disk is full, so a copy must not go on until then. See {@link WorkItem#target}. */

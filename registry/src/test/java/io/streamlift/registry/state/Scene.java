@@ -394,7 +394,8 @@ final class Scene {
         List<WorkItem> items = new ArrayList<>();
         StreamName after = null;
         do {
-            Work page = (Work) ask(new FindWork(node.id, job.id(), after, 100, NodeList.EMPTY, List.of(), firstPass, NodeList.EMPTY));
+            Work page = (Work) ask(
+                    new FindWork(node.id, job.id(), after, 100, NodeList.EMPTY, List.of(), firstPass, NodeList.EMPTY));
             items.addAll(page.items());
             after = page.resumeAfter();
         } while (after != null);

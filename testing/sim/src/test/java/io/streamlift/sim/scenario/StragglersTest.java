@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.sim.cluster.Hardware;
+import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.time.Duration;
@@ -25,13 +26,19 @@ class StragglersTest {
     private final SimulatedCluster cluster = SimulatedCluster.of(1, "old");
 
     @Test
-    void aDemotedTargetGetsFewerStreamsUnlessItIsAloneInItsZone() {
+    void aLateTargetGetsFewerStreamsUnlessItIsAloneInItsZone() {
         assertThat(shareOfA1(ofMillis(8), "a1", "c1")).isBetween(0.02, 0.3);
     }
 
     @Test
     void soDoesOneThatIsLostAgainAndAgain() {
         assertThat(shareOfA1(ofSeconds(1), "a1")).isLessThan(0.3);
+    }
+
+    private void stopAgainAndAgain(SimNode node, Duration stop) {
+        node.pause();
+        cluster.world().after(stop, node::resume);
+        cluster.world().after(stop.multipliedBy(3), () -> stopAgainAndAgain(node, stop));
     }
 
     /** Without a fault it would be half. */
@@ -41,20 +48,26 @@ class StragglersTest {
                 .mapToObj(number -> cluster.stream("s/" + number))
                 .toList();
         streams.stream().map(stream -> stream.append("first")).toList().forEach(cluster::await);
-        NEW.forEach(name -> cluster.addNode(name, Hardware.ordinary(name.substring(0, 1), 1)).start());
-        cluster.runFor(ofSeconds(28));
-        List.of(stopped).forEach(name -> cluster.node(name).stutter(stop, 1 / 3.0));
-        cluster.runFor(ofSeconds(8));
+        NEW.forEach(name -> cluster.addNode(name, Hardware.ordinary(name.substring(0, 1), 1))
+                .start());
+        cluster.runFor(ofSeconds(3));
+        List.of(stopped).forEach(name -> stopAgainAndAgain(cluster.node(name), stop));
+        cluster.runFor(ofSeconds(20));
 
-        long wave = cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 3).withOnto(NEW).withCap(CAP));
+        long wave = cluster.startWave(
+                WaveSpec.of(Selection.EVERYTHING, 3).withOnto(NEW).withCap(CAP));
         for (int seconds = 0; !cluster.wave(wave).hasEnded(); seconds++) {
             assertThat(seconds).isLessThan(90);
             cluster.runFor(ofSeconds(1));
         }
 
-        assertThat(streams).allSatisfy(stream -> assertThat(stream.quorum())
-                .map(name -> name.charAt(0))
-                .containsExactlyInAnyOrder('a', 'b', 'c'));
-        return (double) streams.stream().filter(stream -> stream.quorum().contains("a1")).count() / STREAMS;
+        assertThat(streams)
+                .allSatisfy(stream -> assertThat(stream.quorum())
+                        .map(name -> name.charAt(0))
+                        .containsExactlyInAnyOrder('a', 'b', 'c'));
+        return (double) streams.stream()
+                        .filter(stream -> stream.quorum().contains("a1"))
+                        .count()
+                / STREAMS;
     }
 }
