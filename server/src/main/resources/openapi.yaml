@@ -664,7 +664,7 @@ paths:
       responses:
         "200":
           description: It does.
-          content: { application/json: { schema: { type: object, properties: { status: { const: serving }, fitness: { enum: [fit, busy, slow] } } } } }
+          content: { application/json: { schema: { type: object, properties: { status: { const: serving }, fitness: { enum: [fit, busy, slow] }, demoted: { type: boolean } } } } }
         "503": { $ref: "#/components/responses/Error", description: "It is starting or stopping, or is not fit, or is cut off, though fitness was required." }
 
   /readyz:
@@ -909,6 +909,7 @@ components:
               state: { enum: [up, down, retired] }
               draining: { type: boolean }
               maintenance_seconds_left: { $ref: "#/components/schemas/Count", description: 0 unless it is in maintenance. }
+              demoted: { type: boolean, description: Whether it leaves the lead to other members because it is much later than its peers. }
               proven: { type: boolean, description: False from a restart until none of its replicas needs a particular peer in order to vote. }
               readiness:
                 enum: [unproven, unreachable, full, catching_up, backlogged, wrong_clock, ready]

@@ -7,6 +7,7 @@ import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.access.TokenLimits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.cluster.ClusterVersion;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.ClusterVersions;
@@ -150,10 +151,10 @@ public final class Admin {
                 .thenApply(RegistryReply.Done::message);
     }
 
-    /** The nodes that are in maintenance, in a cluster that has these {@link #versions}. */
+    /** The nodes that are in maintenance or demoted, in a cluster that has these {@link #versions}. */
     public CompletableFuture<RegistryReply.Maintenance> maintenance(ClusterVersions versions) {
         return versions.cluster() < ClusterVersion.FOURTH
-                ? CompletableFuture.completedFuture(new RegistryReply.Maintenance(Map.of()))
+                ? CompletableFuture.completedFuture(new RegistryReply.Maintenance(Map.of(), NodeList.EMPTY))
                 : send(new AdminRequest.ListMaintenance(), RegistryReply.Maintenance.class);
     }
 

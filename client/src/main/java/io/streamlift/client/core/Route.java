@@ -18,6 +18,11 @@ record Route(int epoch, int leader, NodeList quorum, NodeList next) {
         return new Route(record.epoch(), leader, record.quorum(), record.next());
     }
 
+    /** Whether the stream has, or may by now have, a majority without its leader. */
+    boolean mayHaveOtherMajority() {
+        return quorum.isEmpty() || quorum.size() >= 3 || !next.isEmpty();
+    }
+
     Route ledBy(int node) {
         return new Route(epoch, node, quorum, next);
     }

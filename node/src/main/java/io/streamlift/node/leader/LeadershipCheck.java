@@ -76,13 +76,16 @@ final class LeadershipCheck {
             Beat beat = entry.getValue();
             boolean steady = shard.soleMember.isAllOf(quorum)
                     ? checkWitnesses()
-                    : quorum.majority(
-                            node -> node == shard.self() || shard.peers.isSteadyBothWays(node, TROUBLE_MILLIS));
+                    : quorum.majority(node -> node == shard.self() || isSteady(node));
             beat.visitsDue += (double) beat.leaders.size() / (steady ? ROUND_TICKS : TROUBLED_ROUND_TICKS);
             for (; beat.visitsDue >= 1 && !beat.leaders.isEmpty(); beat.visitsDue--) {
                 visit(beat, quorum, steady);
             }
         }
+    }
+
+    private boolean isSteady(int peer) {
+        return shard.peers.isSteadyBothWays(peer, TROUBLE_MILLIS) && !shard.peers.health.isSilent(peer);
     }
 
     /** Says whether this node can still take itself for the only process with its id. */
@@ -113,7 +116,7 @@ final class LeadershipCheck {
         }
         long sinceMillis = shard.nowMillis() - leader.confirmedMillis();
         if (sinceMillis > (steady ? CONFIRM_MILLIS : TROUBLED_CONFIRM_MILLIS)
-                || !quorum.majority(shard.peers::isAlive)) {
+                || !quorum.majority(node -> shard.peers.isAlive(node) && !shard.peers.health.isSilent(node))) {
             leader.confirm();
         }
     }

@@ -26,6 +26,11 @@ public final class Replies {
                 turn.open();
             }
             responses.add(response);
+            if (response instanceof Response.Pong) {
+                // A client that avoids a demoted node hears nothing else, and another loop may have told it an older
+                // window last.
+                granted = null;
+            }
         }
 
         public boolean isWritable() {

@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
  * drop-registry-replies=true
  * disk-mib-per-second=5
  * clock-offset-millis=-3600000     added to the time of day
+ * no-demotion=true                 the node keeps its leads, however late it is
  * raft-delay-millis=30             added to the round trip to other members of the registry
  * </pre>
  *
@@ -37,7 +38,7 @@ public final class FaultSwitch {
 
     private final Path file;
     private String lastText = "";
-    private volatile InForce inForce = new InForce(Set.of(), false, false, 0, 0, 0);
+    private volatile InForce inForce = new InForce(Set.of(), false, false, 0, 0, false, 0);
 
     record InForce(
             Set<String> dropFramesTo,
@@ -45,6 +46,7 @@ public final class FaultSwitch {
             boolean dropReplies,
             double diskBytesPerSecond,
             long clockOffsetMillis,
+            boolean noDemotion,
             long raftDelayMillis) {}
 
     public FaultSwitch(Path file) {
@@ -97,6 +99,7 @@ public final class FaultSwitch {
                 Boolean.parseBoolean(keys.getProperty("drop-registry-replies")),
                 Double.parseDouble(keys.getProperty("disk-mib-per-second", "0")) * (1 << 20),
                 Long.parseLong(keys.getProperty("clock-offset-millis", "0")),
+                Boolean.parseBoolean(keys.getProperty("no-demotion")),
                 Long.parseLong(keys.getProperty("raft-delay-millis", "0")));
     }
 }

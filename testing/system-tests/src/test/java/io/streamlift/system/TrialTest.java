@@ -98,6 +98,15 @@ class TrialTest {
     }
 
     @Test
+    void appendsAreTimedBesideASlowNode() {
+        JsonNode figures = bench("slow-node --nodes 3 --streams 60 --tails 60 --rate 400 --seconds 2 --onset 1");
+        assertThat(figures.get("append_p99_calm_ms").asDouble()).isPositive();
+        assertThat(figures.get("append_p99_slowed_ms").asDouble())
+                .as("a third of the appends go to a node that is stopped for 8 ms at once")
+                .isGreaterThan(4);
+    }
+
+    @Test
     void aDistantRegistryIsTimedInAWaveOfPretendNodes() {
         JsonNode figures =
                 bench("registry --nodes 3 --records 6000 --wave 6000 --lookups 100 --distance-ms 30 --no-faults");

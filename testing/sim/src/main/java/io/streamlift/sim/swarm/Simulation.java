@@ -85,8 +85,10 @@ public final class Simulation {
         MaintenanceWindows windows = new MaintenanceWindows(cluster, mix, seed);
         Maintenance maintenance = new Maintenance(cluster, mix, load, operator.spare());
         Vouches vouches = new Vouches(cluster, mix, load, seed);
+        SlowMachines slowMachines = new SlowMachines(cluster, mix, seed);
         load.preload();
         Runnable rageAndHeal = () -> {
+            slowMachines.beforeStorm();
             cluster.registry().answerLate(hardships.lateShare());
             operator.beginStorm();
             load.beginStorm();
@@ -133,6 +135,9 @@ public final class Simulation {
         vouches.vouchFalselySometimes();
         if (drillSometimes(cluster, mix, dice)) {
             return;
+        }
+        if (!hardships.rot() && countTakingStreams(cluster) >= 3) {
+            slowMachines.drillSometimes();
         }
         if (dice.chance(SHARE_WITH_A_LONG_PAUSE)) {
             LongPause.play(cluster, dice);
