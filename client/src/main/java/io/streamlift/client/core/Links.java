@@ -34,6 +34,7 @@ final class Links {
     private @Nullable Link[] byNode = new Link[0];
     private @Nullable ClusterView view;
     private int lossesSinceAnswer;
+    private int withTails;
 
     Links(Transport transport, Dispatcher dispatcher, int firstRelayTurn) {
         this.firstRelayTurn = firstRelayTurn;
@@ -254,7 +255,13 @@ final class Links {
         }
     }
 
+    /** How many links had tails at the last tick. */
+    int withTails() {
+        return withTails;
+    }
+
     void tick(long nowMillis) {
+        withTails = (int) all.stream().filter(Link::hasTails).count();
         List.copyOf(all).forEach(link -> link.tick(nowMillis));
     }
 

@@ -42,6 +42,7 @@ final class ScriptedCluster implements Transport {
     final ClientCore client;
     int connectionsOpened;
     long relayedCalls;
+    long pings;
     long oneWayMillis = 1;
 
     private final List<Node> nodes = new ArrayList<>();
@@ -127,6 +128,7 @@ final class ScriptedCluster implements Transport {
                 return List.of();
             }
             if (request instanceof Request.Ping) {
+                pings++;
                 return List.of(new Response.Pong(request.id(), nodes.size() + moves));
             }
             if (request instanceof Request.FetchView) {

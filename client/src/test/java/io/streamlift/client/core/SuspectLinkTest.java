@@ -20,6 +20,8 @@ class SuspectLinkTest {
     private static final StreamRecord ALONE = new StreamRecord(1, NodeList.of(1), NodeList.EMPTY);
     private static final StreamRecord REPLICATED = new StreamRecord(3, NodeList.of(1, 2, 3), NodeList.EMPTY);
 
+    private static final int NODES = 1_000;
+
     private final ScriptedCluster cluster = new ScriptedCluster(3);
     private final ScriptedCluster.Node silent = cluster.node(1);
 
@@ -43,6 +45,38 @@ class SuspectLinkTest {
         assertThat(cluster.takePath()).containsExactly("2!");
         assertThat(cluster.connectionsUsed()).as("only to node 2").isEqualTo(connections + 1);
         assertThat(heard).last().isInstanceOf(Response.Delivery.class);
+    }
+
+    @Test
+    void quietTailsOnAThousandNodesCostAThousandPingsASecondAndStillLeaveASilentOne() {
+        while (cluster.addNode().id < NODES) {
+            cluster.run(1);
+        }
+        for (int node = 1; node <= NODES; node++) {
+            int id = node;
+            cluster.node(id).answers(request -> {
+                int leader =
+                        Integer.parseInt(((Request.Subscribe) request).stream().toString());
+                int[] quorum = {leader, leader % NODES + 1, (leader + 1) % NODES + 1};
+                return id == leader || ((Request.Subscribe) request).insist()
+                        ? new Response.Subscribed(
+                                request.id(), 0, new StreamRecord(3, NodeList.of(quorum), NodeList.EMPTY))
+                        : ScriptedCluster.redirect(request.id(), 3, leader, quorum);
+            });
+        }
+        for (int node = 1; node <= NODES; node++) {
+            subscribe(StreamName.of(Integer.toString(node)));
+        }
+        cluster.run(2_000);
+        cluster.pings = 0;
+        cluster.seen.clear();
+
+        cluster.run(5_000);
+        assertThat(cluster.pings).isBetween(4_000L, 5_100L);
+
+        cluster.node(500).paused = true;
+        cluster.run(1_800);
+        assertThat(cluster.takePath()).containsExactly("501!");
     }
 
     @Test
