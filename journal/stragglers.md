@@ -19,13 +19,13 @@ A sender now has three to five targets, so one straggler holds up all of its str
 
 ## Passing over
 
-`Stragglers` names the targets that are slow, three times as often late as the sender, or lost twice in 30 s. The node sends that list with each request for a page, and gives back the streams that were already waiting for such a target.
+`Stragglers` names the targets that are slow, demoted, or lost twice in 30 s. The node sends that list with each request for a page, and gives back the streams that were already waiting for such a target.
 
 - **The existing list of avoided nodes would not do.** The registry obeys it even if that puts two copies in one zone, which a repair then undoes. So stragglers have a list of their own, which never costs a zone.
 - **They are passed over one at a time.** The first version left them all out at once. One that was alone in its zone then protected the others, and a test showed it.
 - **Grants are no sign.** We had meant to pass over a target that grants under half of its zone's median. But a grant never exceeds 1.5 times its use, and all of a sender's targets are used alike. Senders whose targets are all saturated would also wander over every node.
   So a target whose disk is merely slower than its neighbours', and not late by 100 ms, is still waited for.
-- **A node that is only late keeps working.** It is listed only while 256 streams wait for it. Leaving it out altogether made a short wave slower than doing nothing: 9.75 s against 8.5.
+- **A demoted node keeps working.** It is listed only while 256 streams wait for it. Leaving it out altogether made a short wave slower than doing nothing: 9.75 s against 8.5.
 
 These are simulated seconds, of one seed each. Three nodes move 30,000 streams onto six under appends, and two of the six are stopped for a third of the time.
 
@@ -36,3 +36,9 @@ These are simulated seconds, of one seed each. Three nodes move 30,000 streams o
 | Of 1 s | 30.25, or 83% more, and 4,766 aborts | 19.0, or 15% more, and 2,319 aborts |
 
 Work takes no time in the simulator, so this shows the pacing and not the processors. It was not measured on real processes.
+
+## A client's pings
+
+A client pinged each node on which it had only quiet tails after 200 ms. With tails on 1,000 nodes that made 5,000 pings a second.
+The wait now grows by a millisecond for each such node beyond 200, up to a second, which makes 1,000 pings a second. Such a client's quiet tails leave a paused node up to 0.8 s later. Links with calls are pinged as before.
+Having peers tell clients of a loss would win that time back, and was not built.

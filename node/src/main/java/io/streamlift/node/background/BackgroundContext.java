@@ -5,7 +5,6 @@ import io.streamlift.node.outbox.FeedOutbox;
 import io.streamlift.node.outbox.JournalWriter;
 import io.streamlift.node.outbox.Peers;
 import io.streamlift.node.outbox.RegistryClient;
-import io.streamlift.node.pacing.Jitter;
 import io.streamlift.node.pacing.Pacer;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.DiskPressure;
@@ -29,7 +28,6 @@ public final class BackgroundContext extends LoopContext {
     final ShardStorage storage;
     final AgeClock clock;
     final Pacer pacer;
-    final Jitter jitter;
     final JournalWriter journal;
     final Peers peers;
     final RegistryClient registryClient;
@@ -54,7 +52,6 @@ public final class BackgroundContext extends LoopContext {
         storage = whole.storage;
         clock = whole.clock;
         pacer = whole.pacer;
-        jitter = whole.jitter;
         journal = whole.journal;
         peers = whole.peers;
         registryClient = whole.registryClient;

@@ -7,7 +7,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 
 /**
- * Finds the targets of one shard's moves that would hold up the end of a job: those that are slow, often late, or lost again and again. The
+ * Finds the targets of one shard's moves that would hold up the end of a job: those that are slow, demoted, or lost again and again. The
  * registry gives their streams to other nodes if that leaves no zone out. See journal/stragglers.md.
  */
 final class Stragglers {
@@ -16,11 +16,6 @@ final class Stragglers {
 
     /** By then the page of streams that was being asked for has come. */
     private static final long HEEDED_MILLIS = 200;
-
-    /** A target is late if this many of its ticks in a thousand are, and so many times as many as here. */
-    private static final int JITTERY_PER_MILLE = 50;
-
-    private static final int TIMES_OWN_JITTER = 3;
 
     private static final long NEVER = Long.MIN_VALUE / 2;
 
@@ -49,7 +44,7 @@ final class Stragglers {
         }
     }
 
-    /** A node that is only late still does good work, so it is given more streams whenever it has no {@code backlog}. */
+    /** A node that is only demoted still does good work, so it is given more streams whenever it has no {@code backlog}. */
     NodeList list(IntPredicate backlog) {
         return NodeList.of(targets.entrySet().stream()
                 .filter(target -> isRecent(target.getValue().failedMillis)
@@ -72,7 +67,7 @@ final class Stragglers {
         boolean lost = target.alive && !alive;
         boolean fails = (lost && isRecent(target.lostMillis)) || shard.peers.health.isSlow(node);
         target.failedMillis = fails ? now : target.failedMillis;
-        if (fails || isJittery(node)) {
+        if (fails || shard.peers.health.isDemoted(node)) {
             target.heededMillis = isRecent(target.straggledMillis) ? target.heededMillis : now + HEEDED_MILLIS;
             target.straggledMillis = now;
         }
@@ -82,11 +77,6 @@ final class Stragglers {
             target.heededMillis = Long.MAX_VALUE;
             passedOver.accept(node);
         }
-    }
-
-    private boolean isJittery(int node) {
-        return shard.peers.health.jitterPerMille(node)
-                >= Math.max(JITTERY_PER_MILLE, TIMES_OWN_JITTER * shard.jitter.perMille());
     }
 
     private boolean isRecent(long millis) {

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.sim.cluster.Hardware;
-import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.time.Duration;
@@ -26,19 +25,13 @@ class StragglersTest {
     private final SimulatedCluster cluster = SimulatedCluster.of(1, "old");
 
     @Test
-    void aLateTargetGetsFewerStreamsUnlessItIsAloneInItsZone() {
+    void aDemotedTargetGetsFewerStreamsUnlessItIsAloneInItsZone() {
         assertThat(shareOfA1(ofMillis(8), "a1", "c1")).isBetween(0.02, 0.3);
     }
 
     @Test
     void soDoesOneThatIsLostAgainAndAgain() {
         assertThat(shareOfA1(ofSeconds(1), "a1")).isLessThan(0.3);
-    }
-
-    private void stopAgainAndAgain(SimNode node, Duration stop) {
-        node.pause();
-        cluster.world().after(stop, node::resume);
-        cluster.world().after(stop.multipliedBy(3), () -> stopAgainAndAgain(node, stop));
     }
 
     /** Without a fault it would be half. */
@@ -50,9 +43,9 @@ class StragglersTest {
         streams.stream().map(stream -> stream.append("first")).toList().forEach(cluster::await);
         NEW.forEach(name -> cluster.addNode(name, Hardware.ordinary(name.substring(0, 1), 1))
                 .start());
-        cluster.runFor(ofSeconds(3));
-        List.of(stopped).forEach(name -> stopAgainAndAgain(cluster.node(name), stop));
-        cluster.runFor(ofSeconds(20));
+        cluster.runFor(ofSeconds(28));
+        List.of(stopped).forEach(name -> cluster.node(name).stutter(stop, 1 / 3.0));
+        cluster.runFor(ofSeconds(8));
 
         long wave = cluster.startWave(
                 WaveSpec.of(Selection.EVERYTHING, 3).withOnto(NEW).withCap(CAP));
