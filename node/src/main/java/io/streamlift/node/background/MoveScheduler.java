@@ -47,8 +47,8 @@ public final class MoveScheduler {
     /** Once this many wait for a node that lags, later ones are left for the next pass, and make room for other nodes' streams. */
     private static final int MAX_BEHIND_LAGGARD = 256;
 
-    /** A straggler takes about a second for so many streams. */
-    private static final int STRAGGLERS_BACKLOG = 256;
+    /** A demoted target takes about three seconds for so many streams. With fewer, it stood idle while its peers were the limit. */
+    private static final int STRAGGLERS_BACKLOG = HUNGRY_BELOW / 4;
 
     private final BackgroundContext shard;
     private final Leaders leaders;
