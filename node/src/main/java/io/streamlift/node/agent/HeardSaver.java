@@ -28,12 +28,16 @@ final class HeardSaver {
         }
     }
 
-    /** A peer that has written nothing has nothing to forget, so an idle cluster saves nothing. */
+    /** From the fourth cluster version on, the node's own age clock is saved too, since the registry that has it may be lost. */
     void save() {
+        boolean withClock = home.membership.hasFourthVersion();
         Map<Integer, Heard> heard = home.rollbackDetector.heardOfAll();
         // A salvage asks for every node up to the highest id that any directory knows.
         heard.putIfAbsent(home.membership.view().nodes().getLast().id(), Heard.NOTHING);
-        boolean hasNews = !Heard.watermarksOf(heard).equals(Heard.watermarksOf(saved));
+        if (withClock) {
+            heard.put(home.self(), Heard.ofOwnClock(home.membership.boot(), home.clock.confirmed()));
+        }
+        boolean hasNews = withClock || !Heard.watermarksOf(heard).equals(Heard.watermarksOf(saved));
         if (hasNews && !home.journal.isStalled()) {
             storage.saveHeard(heard);
             saved = heard;

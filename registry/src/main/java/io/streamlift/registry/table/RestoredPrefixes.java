@@ -19,6 +19,10 @@ public final class RestoredPrefixes {
         meta.load(kind, in -> prefixes.addAll(in.list(WireReader::string)));
     }
 
+    public List<String> all() {
+        return List.copyOf(prefixes);
+    }
+
     public boolean covers(StreamName stream) {
         return !prefixes.isEmpty() && covers(stream.toString());
     }

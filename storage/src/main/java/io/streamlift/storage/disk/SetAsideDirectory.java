@@ -14,6 +14,7 @@ import io.streamlift.storage.engine.WitnessStore;
 import io.streamlift.storage.file.Folder;
 import io.streamlift.storage.journal.Geometry;
 import io.streamlift.storage.journal.JournalSalvage;
+import io.streamlift.storage.journal.Recovery;
 import io.streamlift.storage.sealed.History;
 import io.streamlift.storage.sealed.Progress;
 import io.streamlift.storage.sealed.SealedStore;
@@ -25,6 +26,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -133,6 +136,23 @@ public final class SetAsideDirectory implements AutoCloseable {
         };
         return new JournalSalvage(folder, geometry, progress.salt(), ofShards, damage)
                 .replay(progress.replayFrom(), progress.journalEnd());
+    }
+
+    /**
+     * How far the journal is certainly durable, which its last frame may not be. It is empty if no node could start on the journal. Unlike
+     * {@link #replay}, this takes a torn last frame for the work of a power cut.
+     */
+    public OptionalLong durableEnd() {
+        Progress progress = store.progress();
+        Recovery recovery = Recovery.scan(folder, geometry, progress.salt(), progress.replayFrom());
+        return recovery.damage() == null && recovery.end() >= progress.journalEnd()
+                ? OptionalLong.of(Math.max(recovery.lastFrame(), progress.journalEnd()))
+                : OptionalLong.empty();
+    }
+
+    /** What {@code NodeStorage.heard} would give. */
+    public Map<Integer, Heard> heardInFull() {
+        return HeardFile.read(folder);
     }
 
     @Override

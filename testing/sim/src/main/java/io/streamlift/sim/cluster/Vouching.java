@@ -58,7 +58,10 @@ public final class Vouching {
         }
         AdminRequest.VouchForNodes vouch = new AdminRequest.VouchForNodes();
         var ticketed = (RegistryReply.Ticketed) cluster.registry().ask(new AdminRequest.Ordered(Ticket.NONE, vouch));
-        return () -> cluster.registry().administer(new AdminRequest.Ordered(ticketed.ticket(), vouch));
+        int rebuilds = cluster.registry().rebuilds();
+        return () -> cluster.registry().rebuilds() == rebuilds
+                ? cluster.registry().administer(new AdminRequest.Ordered(ticketed.ticket(), vouch))
+                : new RegistryReply.Unavailable("that registry is lost");
     }
 
     /** Vouches only for a node that cannot do without a witness whose disk has really been harmed. Any other must come back by itself. */
@@ -87,6 +90,11 @@ public final class Vouching {
 
     boolean runsOnAFalseVouch(int node) {
         return restoredAtAVouch.contains(node) && cluster.excuses().isRestored(node);
+    }
+
+    /** A rebuilt registry has given the node that panel, of which the node is never told. */
+    void rebuilt(int node, NodeList holders) {
+        panels.put(node, List.of(new WitnessSet(1, holders)));
     }
 
     void witnessFileLost(int node) {
