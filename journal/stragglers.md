@@ -25,15 +25,18 @@ A sender now has three to five targets, so one straggler holds up all of its str
 - **They are passed over one at a time.** The first version left them all out at once. One that was alone in its zone then protected the others, and a test showed it.
 - **Grants are no sign.** We had meant to pass over a target that grants under half of its zone's median. But a grant never exceeds 1.5 times its use, and all of a sender's targets are used alike. Senders whose targets are all saturated would also wander over every node.
   So a target whose disk is merely slower than its neighbours', and not late by 100 ms, is still waited for.
-- **A demoted node keeps working.** It is listed only while 256 streams wait for it. Leaving it out altogether made a short wave slower than doing nothing: 9.75 s against 8.5.
+- **A demoted node keeps working.** It is listed only while 1,024 streams wait for it. Leaving it out altogether made a short wave slower than doing nothing: 9.75 s against 8.5. With 256 it took a tenth of its zone's streams, and gained nothing in one seed of two.
+  Its healthy neighbour was then at its own floor, and was the limit.
 
-These are simulated seconds, of one seed each. Three nodes move 30,000 streams onto six under appends, and two of the six are stopped for a third of the time.
+These are simulated seconds, of seeds 1 and 2. Three nodes move 30,000 streams onto six under appends, and two of the six are stopped for a third of the time. With no stops the wave takes 16.0 s in both.
 
-| stops | without passing over | with it |
-|---|---|---|
-| None | 16.5 | |
-| Of 8 ms | 23.25, or 41% more | 20.25, or 23% more |
-| Of 1 s | 30.25, or 83% more, and 4,766 aborts | 19.0, or 15% more, and 2,319 aborts |
+| stops | without passing over | with a backlog of 256 | with 1,024, as it is |
+|---|---|---|---|
+| Of 8 ms | 21.5; 20.0 | 20.5; 21.25 | 19.5; 19.0 |
+| Of 1 s | 32.25; 34.5 | 23.25; 18.75 | Not run, since the backlog does not apply |
+
+**The target was at most a quarter longer.** Short stops cost 19 and 22%. Long ones cost 17% in one seed and 45% in the other, which misses it. The backlog was chosen on these same two seeds.
+Before nodes were demoted, we judged a target by its jitter against the sender's. That gained nothing with short stops (21.25 and 20.25, against 19.0 and 20.5), probably because the slow nodes then led busy streams and strained the others.
 
 Work takes no time in the simulator, so this shows the pacing and not the processors. It was not measured on real processes.
 
