@@ -18,3 +18,15 @@
 **Clients.** The flag rides in the window, in the place of the id that a window does not use, so that released clients read past it. A client does not know the factor of a stream at its home. At factor 1 each detour would cost a hop and a lookup in the registry. So it remembers the streams that were sent back, and once most are, it tries only one call in sixteen. A detour does not insist, so the member's own verdict decides.
 
 **The switch.** `no-demotion=true` in a node's fault file ends its demotion at once, and removing the line brings it back. It is there to time one cluster with and without.
+
+**Measured.** `bench slow-node --seconds 15` ran once in each form on a quiet 32-core machine, at 0e580b54: ten nodes, 136,000 streams, 43,000 tails and 15,600 appends a second. Times are append p99s in ms. At most 0.6% was stolen, and the load's lag p99 was at most 1.3. In each run exactly the stopped nodes were demoted, and none while the cluster was calm.
+
+| | calm | the first 20 s of the stops | afterwards |
+|---|---|---|---|
+| One slow node | 4.2 | 6.9 | 4.8, which is 1.14 times calm |
+| It changes after 35 s (the worse turn) | 3.8 | 7.7 | 4.5, which is 1.19 times |
+| Three neighbours are slow | 4.0 | 10.5 | 7.1, which is 1.8 times |
+
+The build without demotion was not timed in turn with these. The middle column stands in for it, and understates it, since demotion begins within that time. Three neighbours leave some quorums with two slow members, one of which each commit must wait for. The early handover of rows was not timed by itself.
+
+On shared cores, appends through a sound node's HTTP port were counted at a stopped node of three. It served 25% of them with the switch off and 5 to 6% with it on, and redirected none of those. That rest fits the streams that had been created too late for the wave, and so had one copy.

@@ -22,3 +22,16 @@
 - A voter that had not yet noticed was asked again only after the next pong, up to 250 ms later. It is now asked at the next tick.
 
 **In the simulator**, over twelve seeds, the slowest append after a pause fell from 746 to 788 ms to under 400, and so did that after a cut, from 746 to 894.
+
+**Measured.** `bench failover --streams 405000 --rate 150000 --seconds 14` ran on a quiet 32-core machine, in turn with the commit before (cba79bc7 and 0e580b54). Times are in ms. Under 0.5% was stolen, the load's lag p99 was 1.9 to 3.5, and no operation failed. The patience and the uncut window were timed only together.
+
+| | before | after | target |
+|---|---|---|---|
+| First append's p99 after a pause | 1,114; 987; 1,098 | 473; 393; 428 | 500 |
+| After a cut | 1,270; 1,204; 1,106 | 524; 508; 512 | 500, missed |
+| After a kill | 995; 881; 639 | 369; 573; 307 | 400, missed once |
+| First delivery's p99, the worst of the three faults | 1,663; 1,778; 1,540 | 795; 815; 913 | 1,000 |
+| The slowest delivery of the run | 1,909; 1,917; 1,614 | 2,490; 2,654; 1,008 | |
+| Refusals | 18,494; 3,761; 3,383 | 1,649; 979; 997 | |
+
+**What is left.** A cut takes about 100 ms longer than a pause, in the simulator too: the leader must first notice it, and then send its clients away at a tick. The slowest delivery was worse in two runs, and its cause was not found. It would fit an idle tail that is held on one member for the two seconds in which it asks the others. The rest of the loss against fc342921 is still not explained. The patience now bounds the wait for a killed process's sockets, and a kill takes about as long as it did there (324 to 389) in two runs of three.
