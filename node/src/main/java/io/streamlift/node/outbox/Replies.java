@@ -8,13 +8,17 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Gathers a turn's answers into one list for each client, and adds the node's window when that has changed. */
+/**
+ * Gathers a turn's answers into one list for each client, and adds the node's window when that has changed. Clients that are only sent
+ * events for their tails come last, or the answer to an append would wait for a packet to each of its stream's subscribers.
+ */
 public final class Replies {
     /** One client connection, as one shard sees it. */
     public final class Client {
         private final ClientLink link;
         private List<Response> responses = new ArrayList<>();
         private Response.@Nullable Window granted;
+        private boolean isAnswered;
 
         private Client(ClientLink link) {
             this.link = link;
@@ -26,6 +30,7 @@ public final class Replies {
                 turn.open();
             }
             responses.add(response);
+            isAnswered |= !(response instanceof Response.Delivery);
         }
 
         public boolean isWritable() {
@@ -49,16 +54,28 @@ public final class Replies {
 
     public void flush() {
         for (Client client : unflushed) {
-            if (!load.window().equals(client.granted)) {
-                client.granted = load.window();
-                client.responses.add(load.window());
+            if (client.isAnswered) {
+                flush(client);
             }
-            if (!closed) {
-                client.link.send(client.responses);
+        }
+        for (Client client : unflushed) {
+            if (!client.responses.isEmpty()) {
+                flush(client);
             }
-            client.responses = new ArrayList<>();
         }
         unflushed.clear();
+    }
+
+    private void flush(Client client) {
+        if (!load.window().equals(client.granted)) {
+            client.granted = load.window();
+            client.responses.add(load.window());
+        }
+        if (!closed) {
+            client.link.send(client.responses);
+        }
+        client.responses = new ArrayList<>();
+        client.isAnswered = false;
     }
 
     /** Sends what is waiting, and nothing ever after. */
