@@ -1,7 +1,7 @@
 // Calls every operation of the OpenAPI description on a real cluster, and holds each answer against it.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { READER_TOKEN, eventually, nodes, range, request, slowWave } from "./cluster.js";
+import { READER_TOKEN, eventually, feedWorker, nodes, range, request, slowWave } from "./cluster.js";
 import { complaintsAbout, contentOf, description, misfit, operationOf } from "./description.js";
 
 const uncalled = new Set(
@@ -70,6 +70,16 @@ test("many streams", async () => {
   assert.deepEqual(await call("PATCH /v1/tails/{id}", { subject: id, body }), { tails: 1 });
   await call("PATCH /v1/tails/{id}", { subject: "other", body, status: 404 });
   await reader.cancel();
+});
+
+test("the feed", async (t) => {
+  const subject = await feedWorker(t, "described", { prefix: "fed/", from: "end" });
+  uncalled.delete("POST /v1/feed/groups/{name}/workers");
+  assert.deepEqual(await call("POST /v1/feed/workers/{id}/ack", { subject, body: { through: 0 } }), {
+    unacknowledged: 0,
+  });
+  assert.ok((await call("GET /v1/feed")).groups.some((group) => group.name === "described"));
+  assert.deepEqual((await call("GET /v1/feed", { token: READER_TOKEN })).groups, []);
 });
 
 test("streams", async () => {
@@ -156,6 +166,7 @@ test("waves, and the streams that they have yet to move", async () => {
   );
   await call("POST /v1/waves/{id}/cancel", { subject });
   await call("GET /v1/waves/{id}", { subject });
+  await call("GET /v1/waves/{id}/appends", { subject });
   await call("POST /v1/waves", {
     body: {
       prefix: "described/none/",
@@ -171,6 +182,17 @@ test("the cluster, and the node's own pages", async () => {
   for (const path of ["/v1/cluster", "/healthz", "/readyz", "/metrics", "/metrics/cluster", "/", "/openapi.yaml"])
     await call(`GET ${path}`);
   await call("GET /console/{file}", { subject: "app.js" });
+});
+
+test("a node's maintenance", async () => {
+  const subject = nodes[0].name;
+  const secondsLeft = async () =>
+    (await call("GET /v1/cluster")).nodes.findLast((node) => node.name === subject).maintenance_seconds_left;
+  await call("PUT /v1/nodes/{name}/maintenance", { subject, body: { seconds: 600 } });
+  assert.ok((await secondsLeft()) > 500);
+  await call("DELETE /v1/nodes/{name}/maintenance", { subject });
+  assert.equal(await secondsLeft(), 0);
+  await call("PUT /v1/nodes/{name}/maintenance", { subject: "nobody", body: { seconds: 600 }, status: 400 });
 });
 
 test("listing by prefix", async () => {

@@ -8,6 +8,7 @@ import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
 import io.streamlift.cli.wave.Cap;
 import io.streamlift.cli.wave.Watch;
+import io.streamlift.client.Admin;
 import io.streamlift.client.BlockingClient;
 import io.streamlift.client.ClusterReport;
 import io.streamlift.client.StreamliftException;
@@ -35,7 +36,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "node", header = "Run a storage node, or look after the cluster's.", subcommands = RunNodeCommand.class)
+@Command(
+        name = "node",
+        header = "Run a storage node, or look after the cluster's.",
+        subcommands = {RunNodeCommand.class, MaintenanceCommand.class})
 public final class NodeCommand {
     /** How long a drain's watch goes on while the node frees no copy. */
     private static final Duration FREEING_PATIENCE = Duration.ofMillis(3 * Limits.LEFT_COPY_MILLIS);
@@ -65,6 +69,7 @@ public final class NodeCommand {
             String zone,
             String state,
             boolean draining,
+            long maintenanceSecondsLeft,
             boolean proven,
             String readiness,
             String address,
@@ -75,7 +80,8 @@ public final class NodeCommand {
             int savedCopies,
             long usedBytes,
             long freeBytes) {
-        static Entry of(ClusterStatus.NodeStatus node, List<Integer> savedCopies) {
+        static Entry of(
+                ClusterStatus.NodeStatus node, List<Integer> savedCopies, RegistryReply.Maintenance maintenance) {
             NodeInfo info = node.info();
             return new Entry(
                     info.id(),
@@ -83,6 +89,7 @@ public final class NodeCommand {
                     info.zone(),
                     Output.word(info.state()),
                     node.draining(),
+                    maintenance.secondsLeft(info.id()),
                     node.proven(),
                     Output.word(node.readiness()),
                     info.address(),
@@ -97,6 +104,9 @@ public final class NodeCommand {
 
         List<?> cells() {
             String notes = (draining ? ", draining" : "")
+                    + (maintenanceSecondsLeft > 0
+                            ? ", in maintenance for " + Output.duration(maintenanceSecondsLeft)
+                            : "")
                     + (state.equals("up") && !readiness.equals("ready") ? ", " + readiness : "");
             return List.of(
                     id,
@@ -122,9 +132,11 @@ public final class NodeCommand {
         ClusterReport report;
         ClusterVersions versions;
         List<Integer> savedCopies;
+        RegistryReply.Maintenance maintenance;
         try (Session session = target.connect()) {
             report = BlockingClient.await(session.client().admin().report());
             versions = BlockingClient.await(session.client().admin().versions());
+            maintenance = BlockingClient.await(session.client().admin().maintenance(versions));
             savedCopies = versions.cluster() < ClusterVersion.FOURTH
                     ? List.of()
                     : session.ask(new AdminRequest.CountSavedCopies(), RegistryReply.SavedCopies.class)
@@ -133,7 +145,7 @@ public final class NodeCommand {
         ClusterStatus status = report.status();
         List<Entry> nodes = status.nodes().stream()
                 .filter(node -> node.info().state() != NodeInfo.State.RETIRED || node.replicas() > 0)
-                .map(node -> Entry.of(node, savedCopies))
+                .map(node -> Entry.of(node, savedCopies, maintenance))
                 .toList();
         if (!status.isHealthy()) {
             target.ask(new AdminRequest.ListCertificates(), RegistryReply.Certificates.class)
@@ -243,7 +255,7 @@ public final class NodeCommand {
         }
     }
 
-    /** A node that is stopped before it has freed its copies of streams at factor 1 can be retired only by force. */
+    /** A node that is stopped before it has freed its copies of streams at factor 1, or saved those from before a vouch, can be retired only by force. */
     private static boolean awaitLeftCopies(Session session, String name, Output output) throws InterruptedException {
         long fewest = Long.MAX_VALUE;
         long dueNanos = 0;
@@ -253,12 +265,8 @@ public final class NodeCommand {
                     .filter(node -> node.info().name().equals(name))
                     .mapToLong(ClusterStatus.NodeStatus::toDrop)
                     .sum();
-            if (copies == 0 || status.streamsByFactor().stream().limit(1).allMatch(streams -> streams == 0)) {
-                return true;
-            }
-            RegistryReply.RestartSafety safety =
-                    BlockingClient.await(session.client().admin().checkRestart(name));
-            if (safety.unreplicated() == 0) {
+            String need = copies == 0 ? null : whyDiskIsNeeded(session, status, name);
+            if (need == null) {
                 return true;
             }
             if (fewest == Long.MAX_VALUE) {
@@ -268,11 +276,32 @@ public final class NodeCommand {
                 fewest = copies;
                 dueNanos = System.nanoTime() + FREEING_PATIENCE.toNanos();
             } else if (System.nanoTime() - dueNanos >= 0) {
-                output.warn("The drain is done, but the disk of " + name + " is still needed. " + safety.reason());
+                output.warn("The drain is done, but the disk of " + name + " is still needed. " + need);
                 return false;
             }
             Thread.sleep(FREEING_POLL);
         }
+    }
+
+    private static @Nullable String whyDiskIsNeeded(Session session, ClusterStatus status, String name) {
+        Admin admin = session.client().admin();
+        if (BlockingClient.await(admin.versions()).cluster() >= ClusterVersion.FOURTH) {
+            List<Long> byNode = session.ask(new AdminRequest.CountSavedCopies(), RegistryReply.SavedCopies.class)
+                    .unsaved();
+            long unsaved = status.nodes().stream()
+                    .filter(node -> node.info().name().equals(name))
+                    .mapToLong(node -> byNode.get(node.info().id() - 1))
+                    .sum();
+            if (unsaved > 0) {
+                return "It has yet to save and free " + unsaved
+                        + " copies from before a vouch. See that it runs, and can write to saved-copies/ in its data directory.";
+            }
+        }
+        if (status.streamsByFactor().stream().limit(1).allMatch(streams -> streams == 0)) {
+            return null;
+        }
+        RegistryReply.RestartSafety safety = BlockingClient.await(admin.checkRestart(name));
+        return safety.unreplicated() == 0 ? null : safety.reason();
     }
 
     @Command(

@@ -3,11 +3,14 @@ package io.streamlift.registry.work;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.RegistryReply.Estimate;
+import io.streamlift.protocol.registry.RegistryReply.WaveAppends;
+import io.streamlift.protocol.registry.SampledAppend;
 import io.streamlift.protocol.registry.WaveEstimate;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.replay.OldRule;
+import io.streamlift.registry.table.BesideCommands;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.RecordTable;
@@ -15,8 +18,10 @@ import io.streamlift.registry.table.Row;
 import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -26,6 +31,12 @@ import org.jspecify.annotations.Nullable;
 /** What an operator is told of a wave, real or imagined. Changes nothing. */
 public final class WaveReports {
     private static final int NAMES_SHOWN = 5;
+
+    private static final String UNSAVED =
+            " copies from before a vouch (if this lasts, see that it can write to its saved-copies/)";
+
+    /** Each of these may cost a random read. They put a share within five points, nineteen times in twenty. */
+    private static final int MAX_APPENDS_JUDGED = 400;
 
     private final Tables tables;
     private final Waves waves;
@@ -50,6 +61,13 @@ public final class WaveReports {
         if (overruled > 0) {
             obstacles.add(overruled + " streams are short of its goal, and a later wave has taken them over");
         }
+        long unsaved = wave.kind == WaveStatus.Kind.DRAIN && wave.state != WaveStatus.State.CANCELLED
+                ? tables.drops.countExcluded(wave.drained)
+                : 0;
+        if (unsaved > 0) {
+            obstacles.add("the disk of " + nodes.get(wave.drained).name()
+                    + " is still needed, since it has yet to save and free " + unsaved + UNSAVED);
+        }
         if (lost > 0) {
             obstacles.add(lost + " streams are lost and were left out");
         }
@@ -65,6 +83,33 @@ public final class WaveReports {
                 wave.startedMillis,
                 wave.endedMillis,
                 String.join("; ", obstacles));
+    }
+
+    /** Judges the latest of the sampled appends that went to the wave's streams. A drain's are not told from others once they have moved. */
+    public WaveAppends appends(Wave wave, List<SampledAppend> latestFirst, BesideCommands beside) {
+        if (!wave.isActive() || wave.kind == WaveStatus.Kind.DRAIN) {
+            return WaveAppends.NONE;
+        }
+        List<SampledAppend> inRange = latestFirst.stream()
+                .filter(append -> wave.range.contains(append.stream()))
+                .limit(MAX_APPENDS_JUDGED)
+                .toList();
+        List<Row> rows = beside.read(() -> inRange.stream()
+                .map(append -> tables.records.stored(append.stream()))
+                .toList());
+        int sampled = 0;
+        long all = 0;
+        long atGoal = 0;
+        for (int i = 0; i < rows.size(); i++) {
+            SampledAppend append = inRange.get(i);
+            Row row = rows.get(i);
+            if (row.record().exists() && wave.selects(append.stream(), row)) {
+                sampled++;
+                all += append.weight();
+                atGoal += wave.isShort(append.stream(), row.record()) ? 0 : append.weight();
+            }
+        }
+        return new WaveAppends(sampled, (int) (1000 * atGoal / Math.max(1, all)));
     }
 
     /** One page of a dry run. */
@@ -159,6 +204,8 @@ public final class WaveReports {
                     + names(nodes, node -> isSlowTarget(wave, node)));
         }
 
+        obstacles.addAll(unsavedCopiesOnTargets(wave));
+
         String looping = names(nodes, node -> node.restarts.isLoop());
         if (waiting + unplaced > 0 && !looping.isEmpty()) {
             obstacles.add("these count as down, since they crash soon after each start: " + looping);
@@ -182,6 +229,31 @@ public final class WaveReports {
             obstacles.add("streams that belong on these nodes wait until they are up and have room: " + awaited);
         }
         return obstacles;
+    }
+
+    /** A node can take no new copy of a stream beside one that has left. */
+    private List<String> unsavedCopiesOnTargets(Wave wave) {
+        List<NodeEntry> holders = nodes.all().stream()
+                .filter(node -> node.isUp()
+                        && !node.draining
+                        && wave.allows(node.id())
+                        && tables.drops.countExcluded(node.id()) > 0)
+                .toList();
+        if (holders.isEmpty()) {
+            return List.of();
+        }
+        Set<NodeList> pending = new HashSet<>();
+        waves.backlog.forEachPending(wave, (shape, _) -> pending.add(shape.quorum()));
+        return holders.stream()
+                .flatMap(node -> {
+                    long copies = tables.drops.countExcluded(node.id(), pending::contains);
+                    return copies == 0
+                            ? Stream.empty()
+                            : Stream.of(
+                                    "streams may wait for " + node.name() + " to save and free " + copies + UNSAVED);
+                })
+                .limit(NAMES_SHOWN)
+                .toList();
     }
 
     /** The streams that keep a slow member, are moving to one, or have no other node to go to. */

@@ -97,6 +97,14 @@ class TrialTest {
                         figures.has(fault + "_first_append_p99_ms") && figures.has(fault + "_first_delivery_p99_ms"));
     }
 
+    @Test
+    void aDistantRegistryIsTimedInAWaveOfPretendNodes() {
+        JsonNode figures =
+                bench("registry --nodes 3 --records 6000 --wave 6000 --lookups 100 --distance-ms 30 --no-faults");
+        assertThat(figures.get("wave_streams_per_second").asDouble()).isPositive();
+        assertThat(figures.get("wave_heartbeat_p99_ms").asDouble()).isGreaterThan(30);
+    }
+
     static JsonNode bench(String arguments) {
         Path dir = ServerLogs.watch(Files.newTemporaryFolder().toPath());
         StringWriter figures = new StringWriter();
