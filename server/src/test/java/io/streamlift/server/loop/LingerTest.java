@@ -15,6 +15,12 @@ class LingerTest {
     }
 
     @Test
+    void backgroundWorkThatLeavesTenCoresIdleDoesNotSpaceTurns() {
+        assertThat(Linger.spacingNanos(22.0 / 32, 32)).isLessThan(50_000L);
+        assertThat(Linger.spacingNanos(28.0 / 32, 32)).isGreaterThan(1_000_000L);
+    }
+
+    @Test
     void theSpacingIsNothingAtRestAndBoundedOnAFullMachine() {
         assertThat(Linger.spacingNanos(0, 1)).isZero();
         assertThat(Linger.spacingNanos(1.1, 32)).isEqualTo(Linger.MAX_SPACING_NANOS);
