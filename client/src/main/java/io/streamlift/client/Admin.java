@@ -4,6 +4,7 @@ import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Secret;
 import io.streamlift.protocol.access.Token;
 import io.streamlift.protocol.access.TokenInfo;
+import io.streamlift.protocol.access.TokenLimits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.registry.AdminRequest;
@@ -193,6 +194,12 @@ public final class Admin {
                         new AdminRequest.CreateToken(name, List.copyOf(grants), secret.digest()),
                         RegistryReply.Tokens.class)
                 .thenApply(reply -> new Token(reply.tokens().get(0).id(), secret));
+    }
+
+    /** Changes what a token may use of each node, from about a second later. */
+    public CompletableFuture<TokenInfo> limitToken(long id, TokenLimits.Change change) {
+        return send(new AdminRequest.LimitToken(id, change), RegistryReply.Tokens.class)
+                .thenApply(reply -> reply.tokens().get(0));
     }
 
     /** Oldest first, with those revoked lately. */
