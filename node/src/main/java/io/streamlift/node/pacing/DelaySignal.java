@@ -12,6 +12,9 @@ final class DelaySignal {
 
     private static final double MARGIN_SHARE = 0.2;
 
+    /** Work that is ahead of its schedule gets only this part of the margin. */
+    private static final double SPARE_SHARE = 1 / 3.0;
+
     /** Only a baseline that is close to this already may take the limit beyond it. */
     private static final double MOST_NANOS = 18_000_000;
 
@@ -33,30 +36,40 @@ final class DelaySignal {
         UNKNOWN
     }
 
+    /** The shares of a step's waits that were over the limit, and over the lower one for work that could as well wait. */
+    record Late(double overLimit, double overSpare) {
+        Late max(Late other) {
+            return new Late(Math.max(overLimit, other.overLimit), Math.max(overSpare, other.overSpare));
+        }
+    }
+
     private double recentNanos = 2_000_000;
     private double baselineNanos = recentNanos;
     private double restingNanos = recentNanos;
     private double limitNanos = Double.MAX_VALUE;
+    private double spareNanos = Double.MAX_VALUE;
 
     // The waits of this step.
     private int count;
     private int overRecent;
     private int overLimit;
+    private int overSpare;
 
     void observe(long nanos) {
         count++;
         overRecent += (double) nanos > recentNanos ? 1 : 0;
         overLimit += (double) nanos > limitNanos ? 1 : 0;
+        overSpare += (double) nanos > spareNanos ? 1 : 0;
     }
 
     boolean hasWaits() {
         return count > 0;
     }
 
-    /** Returns the share of the waits since the last call that were over the limit. From now on that is at least {@code leastNanos}. */
-    double step(Cause cause, double leastNanos) {
+    /** Judges the waits since the last call. From now on both limits are at least {@code leastNanos}. */
+    Late step(Cause cause, double leastNanos) {
         double all = Math.max(FEW, count);
-        double share = overLimit / all;
+        Late late = new Late(overLimit / all, overSpare / all);
         if (count > 0) {
             recentNanos *= 1 + TRACKING_GAIN * (Math.min(overRecent / all, MOST_TRACKED_SHARE) - 0.01 * count / all);
             learn(cause);
@@ -65,10 +78,12 @@ final class DelaySignal {
         double limit =
                 Math.max(restingNanos + marginAbove(restingNanos), baselineNanos + marginAbove(baselineNanos) / 2);
         limitNanos = Math.max(leastNanos, Math.min(limit, baselineNanos + marginAbove(baselineNanos)));
+        spareNanos = Math.max(leastNanos, Math.min(limitNanos, restingNanos + SPARE_SHARE * marginAbove(restingNanos)));
         count = 0;
         overRecent = 0;
         overLimit = 0;
-        return share;
+        overSpare = 0;
+        return late;
     }
 
     private static double marginAbove(double nanos) {

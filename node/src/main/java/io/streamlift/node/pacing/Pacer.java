@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * {@link RateController} says how much the shard can bear, {@link Budgets} whether there is room, and this class what goes next.
  *
  * <p>Repairs go before everything else: first those of busy streams, then those of short ones. The rest of the budget is divided
- * between long copies and other work by what each has left, so that they end together.
+ * between long copies and other work by what each has left, so that they end together. But long copies of busy streams go
+ * first, since they carry most of the appends, and grow while they wait.
  *
  * <p>Starts are charged one at a time. A batch that overdrew the budget would leave a long copy one grant for each batch, whatever its share.
  */
@@ -41,6 +42,11 @@ public final class Pacer {
     private static final double LEAST_WAVE_FLOOR = 4 << 20;
 
     private static final double MOST_WAVE_FLOOR = 24 << 20;
+
+    /** A wave aims to end this long before its floor would end it. Once that is nearer than the second time, it aims for that. */
+    private static final double AIM_EARLIER_MILLIS = 120_000;
+
+    private static final double LEAST_AIM_MILLIS = 4_000;
 
     private static final long PAUSE_MILLIS = 8;
     private static final int STEPS_PER_TURN = 16;
@@ -238,27 +244,37 @@ public final class Pacer {
         }
         spent = 0;
         double longBytes = 0;
+        boolean anyIsBusy = false;
         double giantBytes = 0;
         double dueGiantBytes = 0;
         for (Step step : longWork.begun.steps().toList()) {
             if (step instanceof Grant(Copy copy, var _, var _)) {
                 longBytes += (double) copy.leftBytes();
+                anyIsBusy |= copy.busy();
                 double ofGiant = copy.totalBytes() >= DeadlineRate.GIANT_BYTES ? (double) copy.leftBytes() : 0;
                 giantBytes += ofGiant;
                 dueGiantBytes += copy.due() ? ofGiant : 0;
             }
         }
-        longWork.weight = Math.clamp(
+        longWork.weight = anyIsBusy ? MOST_LONG_WEIGHT : Math.clamp(
                 longBytes / Math.max(1, outlook.streamsLeft() * START_COST), LEAST_LONG_WEIGHT, MOST_LONG_WEIGHT);
         double floor = outlook.usual().millisLeft() == 0
                 ? FLOOR
                 : Math.clamp(usual.rate(giantBytes), LEAST_WAVE_FLOOR, MOST_WAVE_FLOOR);
         pace.setOwnFloor(floor);
+        pace.setAim(aim(usual.rate(giantBytes)));
         // A deadline overrides feedback, but nothing is gained by flooding a node that is slow.
         budgets.setRates(isSlow() ? 2 * TRICKLE : pace.ownRate(), isSlow() ? 0 : deadline.rate(dueGiantBytes));
         stats.set(Stat.COPY_BUDGET_BYTES_PER_SECOND, (long) budgets.totalRate());
         reviewCapped(longWork);
         reviewCapped(shortWork);
+    }
+
+    private double aim(double usualRate) {
+        double millisLeft = (double) outlook.usual().millisLeft();
+        return millisLeft == 0
+                ? Double.MAX_VALUE
+                : usualRate * millisLeft / Math.max(LEAST_AIM_MILLIS, millisLeft - AIM_EARLIER_MILLIS);
     }
 
     /** The streams whose copies wait because their caps are not known, and then, if wanted, those whose caps are used up. */

@@ -1,6 +1,7 @@
 package io.streamlift.node.pacing;
 
 import io.streamlift.node.pacing.DelaySignal.Cause;
+import io.streamlift.node.pacing.DelaySignal.Late;
 import io.streamlift.node.stats.Stats;
 import io.streamlift.node.stats.Timing;
 
@@ -11,6 +12,9 @@ import io.streamlift.node.stats.Timing;
  * <p>The waits are those that clients see: how long the appends that it leads take, and for those that it follows, how long its
  * flushes take and how late its loop is. A 99th percentile is within a limit if under one wait in a hundred is over it. So this is an
  * integral controller on the logarithm of the rate, which is steady when that share is a little smaller.
+ *
+ * <p>A node times only about half of what a wave adds to an append, and the harm grows faster than the pace. So the whole margin is there
+ * only to reach the {@linkplain #setAim aim}, and the rate passes that only while the waits have hardly risen.
  *
  * <p>Work at an even pace does harm that lasts, while a stall of the machine comes and goes at any pace. So the share is taken four
  * times a second, and counts in full only as far as it has lasted. See journal/pacing-by-latency.md and journal/even-waves.md.
@@ -61,6 +65,7 @@ public final class RateController {
     private final Inflows inflows = new Inflows();
     private double rate = FLOOR;
     private double ownFloor = 2 * FLOOR;
+    private double aim = Double.MAX_VALUE;
     private double usedRate;
     private double noisePermille;
     private double lastPermille;
@@ -108,6 +113,11 @@ public final class RateController {
         ownFloor = floor;
     }
 
+    /** Takes the rate at which the shard would end its own work soon enough. */
+    void setAim(double ownRate) {
+        aim = Math.max(FLOOR, ownRate / 2);
+    }
+
     double repairRate() {
         return inflows.repairRate();
     }
@@ -137,7 +147,8 @@ public final class RateController {
                 ? Cause.NO_WORK
                 : flooredSteps >= LASTING_STEPS && coldSteps == 0 ? Cause.LEAST_WORK : Cause.UNKNOWN;
 
-        double permille = slowPermille(cause);
+        Late late = judgeWaits(cause);
+        double permille = countedPermille(late);
         if (cause != Cause.UNKNOWN) {
             noisePermille = Math.min(MOST_NOISE_PERMILLE, noisePermille + NOISE_SMOOTHING * (permille - noisePermille));
         }
@@ -148,20 +159,27 @@ public final class RateController {
         // The rate never stays far ahead of what is used, or a cut would take many steps to bite.
         double first = coldSteps > 0 && stepsSinceAppend < IDLE_STEPS ? FLOOR : FIRST;
         double ceiling = Math.max(Math.max(first, HEADROOM * usedRate), rate * (1 - DECAY));
+        double spareStrain = Math.min(MOST_PASSING_PERMILLE, 1000 * late.overSpare()) / TOLERATED_PERMILLE;
+        double spareFactor = StrictMath.exp(GAIN * (1 + calmSteps / 2.0) * (1 - spareStrain));
+        ceiling = Math.min(ceiling, Math.max(aim, rate * (idle ? Math.max(1, spareFactor) : spareFactor)));
         // Below the floors a cut changes nothing, and would only delay the next rise.
         double least = Math.min(ownFloor / 2, inflows.waveRate());
         double before = rate;
-        rate = Math.clamp(rate * (idle ? Math.max(1, factor) : factor), least, ceiling);
+        rate = Math.clamp(rate * (idle ? Math.max(1, factor) : factor), least, Math.max(least, ceiling));
         flooredSteps = Math.clamp(flooredSteps + (rate < 1.2 * least ? 1 : -1), 0, LASTING_STEPS);
         return factor < 1 && rate < before;
     }
 
-    /** How many in a thousand of this step's waits count as too long, of the kind that did worst. */
-    private double slowPermille(Cause cause) {
+    /** How many of this step's waits were too long, of the kind that did worst. */
+    private Late judgeWaits(Cause cause) {
         stepsSinceAppend = appends.hasWaits() ? 0 : Math.min(IDLE_STEPS, stepsSinceAppend + 1);
         double leastNanos = stepsSinceAppend < IDLE_STEPS ? 0 : UNWATCHED_NANOS;
-        double following = Math.max(flushes.step(cause, leastNanos), loop.step(cause, leastNanos));
-        double permille = Math.min(MOST_PERMILLE, 1000 * Math.max(appends.step(cause, 0), following));
+        return appends.step(cause, 0).max(flushes.step(cause, leastNanos)).max(loop.step(cause, leastNanos));
+    }
+
+    /** How many in a thousand of those count. */
+    private double countedPermille(Late late) {
+        double permille = Math.min(MOST_PERMILLE, 1000 * late.overLimit());
 
         double counted = Math.min(permille, Math.max(MOST_PASSING_PERMILLE, lastingPermille));
         lastingPermille = Math.min(permille, lastPermille);
