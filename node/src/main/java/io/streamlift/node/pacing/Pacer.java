@@ -256,8 +256,12 @@ public final class Pacer {
                 dueGiantBytes += copy.due() ? ofGiant : 0;
             }
         }
-        longWork.weight = anyIsBusy ? MOST_LONG_WEIGHT : Math.clamp(
-                longBytes / Math.max(1, outlook.streamsLeft() * START_COST), LEAST_LONG_WEIGHT, MOST_LONG_WEIGHT);
+        longWork.weight = anyIsBusy
+                ? MOST_LONG_WEIGHT
+                : Math.clamp(
+                        longBytes / Math.max(1, outlook.streamsLeft() * START_COST),
+                        LEAST_LONG_WEIGHT,
+                        MOST_LONG_WEIGHT);
         double floor = outlook.usual().millisLeft() == 0
                 ? FLOOR
                 : Math.clamp(usual.rate(giantBytes), LEAST_WAVE_FLOOR, MOST_WAVE_FLOOR);

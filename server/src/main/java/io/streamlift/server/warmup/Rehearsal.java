@@ -26,12 +26,6 @@ import java.util.stream.IntStream;
  */
 public final class Rehearsal {
     private static final int STREAMS = 120;
-
-    /** The optimizing compiler takes up a method after some thousands of calls, and a wave makes only hundreds a second. */
-    private static final int IDLE_STREAMS = 6_000;
-
-    private static final int IDLE_STREAMS_PER_STEP = 8;
-    private static final Selection IN_USE = Selection.ofPrefix("rehearsal/");
     private static final int STEP_MILLIS = 4;
 
     /** In the rehearsal's own time. A bug must not keep a core busy for good. */
@@ -62,10 +56,10 @@ public final class Rehearsal {
         Rehearsal rehearsal = new Rehearsal(giveWay);
         rehearsal.begin();
         rehearsal.wave(WaveSpec.of(Selection.EVERYTHING, 3));
-        rehearsal.wave(WaveSpec.of(IN_USE, 3).withOnto(List.of("c", "d", "e")));
+        rehearsal.wave(WaveSpec.of(Selection.EVERYTHING, 3).withOnto(List.of("c", "d", "e")));
         rehearsal.failOver("c");
-        rehearsal.wave(WaveSpec.of(IN_USE, 1).withOnto(List.of("a", "b")));
-        rehearsal.wave(WaveSpec.of(IN_USE, 3).withOnto(List.of("c", "d", "e")));
+        rehearsal.wave(WaveSpec.of(Selection.EVERYTHING, 1).withOnto(List.of("a", "b")));
+        rehearsal.wave(WaveSpec.of(Selection.EVERYTHING, 3).withOnto(List.of("c", "d", "e")));
         return rehearsal.metrics();
     }
 
@@ -78,14 +72,8 @@ public final class Rehearsal {
                 client.subscribe(streams.get(number));
             }
         }
-        for (int number = 0; number < IDLE_STREAMS; number++) {
-            client.append(StreamName.of("idle/" + number), Request.ANY_POSITION, number % 4 * 300);
-            if (number % IDLE_STREAMS_PER_STEP == 0) {
-                idle();
-            }
-        }
-        // Long enough for all of that to be sealed, and to count as idle.
-        repeatFor(21_000, this::idle);
+        // Long enough for all of that to be sealed.
+        repeatFor(11_000, this::idle);
     }
 
     private void wave(WaveSpec spec) {
