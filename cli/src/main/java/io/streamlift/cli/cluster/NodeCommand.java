@@ -1,6 +1,7 @@
 package io.streamlift.cli.cluster;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.streamlift.cli.rebuild.InventoryCommand;
 import io.streamlift.cli.serve.RunNodeCommand;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.RegistrySession;
@@ -39,7 +40,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "node",
         header = "Run a storage node, or look after the cluster's.",
-        subcommands = {RunNodeCommand.class, MaintenanceCommand.class})
+        subcommands = {RunNodeCommand.class, MaintenanceCommand.class, InventoryCommand.class})
 public final class NodeCommand {
     /** How long a drain's watch goes on while the node frees no copy. */
     private static final Duration FREEING_PATIENCE = Duration.ofMillis(3 * Limits.LEFT_COPY_MILLIS);
@@ -70,6 +71,7 @@ public final class NodeCommand {
             String state,
             boolean draining,
             long maintenanceSecondsLeft,
+            boolean demoted,
             boolean proven,
             String readiness,
             String address,
@@ -90,6 +92,7 @@ public final class NodeCommand {
                     Output.word(info.state()),
                     node.draining(),
                     maintenance.secondsLeft(info.id()),
+                    maintenance.demoted().contains(info.id()),
                     node.proven(),
                     Output.word(node.readiness()),
                     info.address(),
@@ -107,6 +110,7 @@ public final class NodeCommand {
                     + (maintenanceSecondsLeft > 0
                             ? ", in maintenance for " + Output.duration(maintenanceSecondsLeft)
                             : "")
+                    + (demoted ? ", demoted" : "")
                     + (state.equals("up") && !readiness.equals("ready") ? ", " + readiness : "");
             return List.of(
                     id,

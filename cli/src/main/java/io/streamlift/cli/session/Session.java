@@ -2,12 +2,16 @@ package io.streamlift.cli.session;
 
 import io.streamlift.client.BlockingClient;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.registry.WaveStatus;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 
 /** One command's connection to a cluster. Every call waits for its answer. */
 public record Session(StreamliftClient client, Changes changes) implements AutoCloseable {
@@ -36,6 +40,16 @@ public record Session(StreamliftClient client, Changes changes) implements AutoC
 
     public ClusterStatus status() {
         return BlockingClient.await(client.admin().status());
+    }
+
+    /** The cluster's id, and those that it had before its registry was rebuilt. */
+    public Set<UUID> clusterIds() {
+        Set<UUID> ids = new HashSet<>(Set.of(BlockingClient.await(client.view()).cluster()));
+        if (BlockingClient.await(client.admin().versions()).cluster() >= ClusterVersion.FOURTH) {
+            ids.addAll(ask(new AdminRequest.GetLineage(), RegistryReply.Lineage.class)
+                    .formerClusters());
+        }
+        return ids;
     }
 
     @Override

@@ -98,9 +98,13 @@ final class Attempts {
         }
     }
 
-    /** Has late acknowledgements count for all the appends that are about to be withdrawn. */
-    void abandonAll() {
-        sent.forEach(this::abandon);
+    /** Has late acknowledgements count for the matching appends, which are about to be withdrawn. */
+    void abandonAll(Predicate<Call> test) {
+        sent.forEach((id, call) -> {
+            if (test.test(call)) {
+                abandon(id, call);
+            }
+        });
     }
 
     /** The connection has gone, so no late answer will come. */

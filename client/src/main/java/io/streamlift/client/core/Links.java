@@ -20,6 +20,7 @@ final class Links {
     private static final int LOSSES_TO_DOUBT_VIEW = 3;
 
     final Incidents incidents = new Incidents();
+    final StandIns standIns = new StandIns(this);
 
     private final Transport transport;
     private final Dispatcher dispatcher;
@@ -165,7 +166,7 @@ final class Links {
         return link == null ? 0 : link.roundTripMillis();
     }
 
-    private NodeList likelyMembersOf(StreamCall call) {
+    NodeList likelyMembersOf(StreamCall call) {
         NodeList quorum = call.route.quorum();
         // A stream that had one copy may have been given more, most likely on its slot.
         return quorum.size() > 1 ? quorum : requireNonNull(view).slotOf(call.stream);
@@ -262,7 +263,8 @@ final class Links {
         List.copyOf(all).forEach(link -> link.cut(reason));
     }
 
-    private @Nullable Link existing(int node) {
+    @Nullable
+    Link existing(int node) {
         return node < byNode.length ? byNode[node] : null;
     }
 

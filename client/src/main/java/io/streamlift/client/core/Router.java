@@ -10,7 +10,7 @@ import io.streamlift.protocol.stream.StreamName;
  * Decides which node a stream's call goes to next. In order: the leader last heard of, or else the slot's home; the
  * other members of the quorum, or else of the slot; one node from outside, which will ask the registry unless the stream
  * has moved there; and round again. While nobody can say where the stream is, the first round takes in every node. Any choice but the first insists. A leader that was passed over is asked again
- * whenever another member names it.
+ * whenever another member names it. One that is late or demoted comes after its {@linkplain StandIns stand-in}.
  */
 final class Router {
     /** One redirect is usual, and a second follows a move. More look like a circle. */
@@ -70,6 +70,10 @@ final class Router {
         }
         boolean hasTurn = call.vouchedFor || !call.tried.contains(first);
         call.vouchedFor = false;
+        int standIn = hasTurn && usable ? links.standIns.choose(first, call) : NodeList.NOBODY;
+        if (standIn != NodeList.NOBODY) {
+            return standIn;
+        }
         if (hasTurn && usable) {
             // The nodes that were only asked in passing keep their turn to create it.
             call.tried = call.awaitsCreation ? NodeList.EMPTY : call.tried;
@@ -128,6 +132,7 @@ final class Router {
         // Only a fresh voice can send the call back, so two nodes that name each other cannot hold it for ever.
         boolean secondOpinion = from != call.route.leader() && !call.tried.contains(from);
         call.route = Route.of(record, redirect.leader());
+        call.toldOfLeader |= !record.exists() || record.quorum().contains(from);
         call.awaitsCreation = !record.exists() && (redirect.leader() == from || call.awaitsCreation);
         if (newer) {
             call.tried = NodeList.EMPTY;
@@ -160,6 +165,7 @@ final class Router {
 
     /** Notes where a tail's stream is, and who served a call that had to insist, so that the next goes straight there. */
     void served(StreamCall call, int node, Response response) {
+        links.standIns.served(call, node);
         call.foundUnavailable = false;
         call.unlocated = false;
         if (response instanceof Response.Subscribed subscribed) {
@@ -185,7 +191,9 @@ final class Router {
         if (cached != null && cached.epoch() > route.epoch()) {
             return;
         }
-        if (route.leader() == links.homeOf(stream)) {
+        // A stream that only a demoted home can serve is remembered, or each call would look for a stand-in.
+        if (route.leader() == links.homeOf(stream)
+                && !(links.standIns.isDemoted(route.leader()) && !route.mayHaveOtherMajority())) {
             cache.remove(stream);
         } else {
             cache.put(stream, route);

@@ -24,6 +24,7 @@ public final class Leaders {
     private final List<Leader> toReview = new ArrayList<>();
     public final RowLeaders rows;
     public final Handovers handovers;
+    private final DemotedRows demotedRows;
     final LocalNode node;
     final LeadershipCheck leadershipCheck;
 
@@ -31,6 +32,7 @@ public final class Leaders {
         this.shard = shard;
         rows = new RowLeaders(shard, this);
         handovers = new Handovers(shard);
+        demotedRows = new DemotedRows(shard, this);
         node = new ShardNode(shard.replication);
         leadershipCheck = new LeadershipCheck(shard);
     }
@@ -62,7 +64,7 @@ public final class Leaders {
         Ballot last = replica.state().promised();
         return of(replica) == null
                 && last.node() != NodeList.NOBODY
-                && !shard.peers.isInBoot(last.node(), last.boot())
+                && (!shard.peers.isInBoot(last.node(), last.boot()) || shard.peers.health.isSilent(last.node()))
                 && shard.membership.requiredPeers(replica.state()).isEmpty()
                 && canReachMajority(replica.record());
     }
@@ -215,6 +217,7 @@ public final class Leaders {
 
     public void tick() {
         handovers.tick();
+        demotedRows.tick();
         rows.tick();
         long now = shard.nowMillis();
         for (Leader leader = tickQueue.nextDue(now); leader != null; leader = tickQueue.nextDue(now)) {

@@ -6,6 +6,7 @@ import io.streamlift.node.dedup.RecentIds;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replication.LeaderTerm;
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,16 @@ final class Requests {
 
     void redirectAll(int successor) {
         appends.redirectAll(successor);
+        redirectReadsAndTails(successor);
+    }
+
+    /** Has the clients look for another leader, while this one goes on committing what it has written. */
+    void sendAway() {
+        appends.sendAway();
+        redirectReadsAndTails(NodeList.NOBODY);
+    }
+
+    private void redirectReadsAndTails(int successor) {
         reads.takeAll().forEach(call -> call.redirect(replica.record(), successor));
         if (tails != null) {
             tails.redirectAll(successor);

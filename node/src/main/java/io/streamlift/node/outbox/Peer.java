@@ -1,6 +1,7 @@
 package io.streamlift.node.outbox;
 
 import io.streamlift.node.peer.Connectivity;
+import io.streamlift.protocol.Patience;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.Fitness;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +15,11 @@ final class Peer implements PacketLossDetector.Link {
     final PeerOutbox.Pending pending;
     int boot;
     boolean down;
+    boolean silent;
     boolean everAnswered;
     boolean shunned;
     boolean full;
+    boolean demoted;
     boolean dropsEvents;
     boolean missedEvents;
     boolean reachesRegistry;
@@ -25,7 +28,12 @@ final class Peer implements PacketLossDetector.Link {
     Fitness fitness = Fitness.FIT;
     Connectivity connectivity = Connectivity.UNKNOWN;
     final Stalls stalls = new Stalls();
+    final Patience patience = new Patience(FailureDetector.SILENT_AFTER_MILLIS);
     long watchedUntil;
+
+    /** When its last frame came, and its last pong. */
+    long frameAt;
+
     long heardAt;
     long pingedAt = -FailureDetector.PING_MILLIS;
     long paddedAt;

@@ -8,6 +8,8 @@ final class DeadlineRate {
     /** The average cost of a stream is of about this many. */
     private static final double MEMORY_STREAMS = 20_000;
 
+    private static final double ASSUMED_SHORT_SHARE = 0.5;
+
     private double streamsPerSecond;
     private long millisLeft;
     private double streams = 1;
@@ -36,6 +38,20 @@ final class DeadlineRate {
     }
 
     double rate(double giantBytesLeft) {
-        return millisLeft == 0 ? 0 : streamsPerSecond * cost / streams + giantBytesLeft * 1e3 / millisLeft;
+        return rate(giantBytesLeft, 0);
+    }
+
+    /**
+     * The same, without taking a wave's first streams for typical. Those are the busy ones, which are also the longest, and their average
+     * would have the wave hurry just when its code is cold. If the others are as long, the rate rises as they are met.
+     */
+    double cautiousRate(double giantBytesLeft) {
+        return rate(giantBytesLeft, ASSUMED_SHORT_SHARE * streamsPerSecond * (double) millisLeft / 1e3);
+    }
+
+    private double rate(double giantBytesLeft, double assumedShort) {
+        double weight = Math.min(MEMORY_STREAMS, assumedShort);
+        double averageCost = (cost + weight * Pacer.START_COST) / (streams + weight);
+        return millisLeft == 0 ? 0 : streamsPerSecond * averageCost + giantBytesLeft * 1e3 / millisLeft;
     }
 }

@@ -43,9 +43,10 @@ public final class Pacer {
 
     private static final double MOST_WAVE_FLOOR = 24 << 20;
 
-    /** A wave aims to end this long before its floor would end it. Once that is nearer than the second time, it aims for that. */
+    /** A wave aims to end this long before its floor would end it, which is after 105 s unless it is large. */
     private static final double AIM_EARLIER_MILLIS = 120_000;
 
+    /** What is left after that is aimed at so short a time that only the whole margin limits it. */
     private static final double LEAST_AIM_MILLIS = 4_000;
 
     private static final long PAUSE_MILLIS = 8;
@@ -75,6 +76,7 @@ public final class Pacer {
     /**
      * A copy of {@code totalBytes} in all, of which about {@code leftBytes} remain.
      *
+     * @param begun rises with the time at which it began
      * @param busy whether its stream is being appended to
      * @param urgent whether it restores a replica
      * @param due whether it has a deadline
@@ -85,6 +87,7 @@ public final class Pacer {
             int node,
             long totalBytes,
             long leftBytes,
+            long begun,
             boolean busy,
             boolean urgent,
             boolean due,
@@ -143,10 +146,17 @@ public final class Pacer {
         caps = budgets.caps;
     }
 
-    /** Grants the copy some bytes when there is budget, and charges them. Each copy asks again when it has used them, and goes to the back. */
+    /**
+     * Grants the copy some bytes when there is budget, and charges them. Each copy asks again when it has used them, and goes to the back.
+     * But of the long copies to one node, those of busy streams go first, and then the oldest. That node then spills much of a few
+     * streams, in tables that its merges need not write again. See journal/long-copies.md.
+     */
     public void admitCopy(Supplier<Copy> latest, IntConsumer granted) {
         Copy copy = latest.get();
-        shareOf(copy).begun.add(copy.demand(), ++sequence, new Grant(copy, latest, granted));
+        Share share = shareOf(copy);
+        boolean isLong = share.equals(longWork) || share.equals(longRepairs);
+        long rank = !isLong ? Long.MAX_VALUE : copy.busy() ? 0 : copy.begun();
+        share.begun.add(copy.demand(), ++sequence, rank, new Grant(copy, latest, granted));
         schedule();
     }
 
@@ -262,11 +272,12 @@ public final class Pacer {
                         longBytes / Math.max(1, outlook.streamsLeft() * START_COST),
                         LEAST_LONG_WEIGHT,
                         MOST_LONG_WEIGHT);
+        double usualRate = usual.cautiousRate(giantBytes);
         double floor = outlook.usual().millisLeft() == 0
                 ? FLOOR
-                : Math.clamp(usual.rate(giantBytes), LEAST_WAVE_FLOOR, MOST_WAVE_FLOOR);
+                : Math.clamp(usualRate, LEAST_WAVE_FLOOR, MOST_WAVE_FLOOR);
         pace.setOwnFloor(floor);
-        pace.setAim(aim(usual.rate(giantBytes)));
+        pace.setAim(aim(usualRate));
         // A deadline overrides feedback, but nothing is gained by flooding a node that is slow.
         budgets.setRates(isSlow() ? 2 * TRICKLE : pace.ownRate(), isSlow() ? 0 : deadline.rate(dueGiantBytes));
         stats.set(Stat.COPY_BUDGET_BYTES_PER_SECOND, (long) budgets.totalRate());

@@ -29,6 +29,7 @@ class NodeFuzzTest {
                                 4,
                                 7,
                                 Fitness.BUSY,
+                                true,
                                 5,
                                 true,
                                 true,

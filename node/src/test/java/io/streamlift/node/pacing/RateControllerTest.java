@@ -130,6 +130,33 @@ class RateControllerTest {
         assertThat(run(5, true, _ -> 2).getLast()).isGreaterThan(10 * RateController.FLOOR);
     }
 
+    @Test
+    void itSpendsTheMarginOnlyToReachItsAim() {
+        DoubleUnaryOperator loaded = rate -> 2 + random.nextDouble() + rate / (10 * MIB);
+        pace.setAim(2 * 8 * MIB);
+        run(60, false, loaded);
+        run(20, true, loaded);
+
+        assertThat(run(120, true, loaded)).allMatch(rate -> rate >= 8 * MIB && rate < 10 * MIB);
+    }
+
+    @Test
+    void itPassesItsAimIfNobodyNotices() {
+        pace.setAim(2 * 8 * MIB);
+        run(60, false, _ -> 2);
+
+        assertThat(run(10, true, _ -> 2).getLast()).isGreaterThan(80 * MIB);
+    }
+
+    @Test
+    void itFallsShortOfAnAimThatWouldBreakTheLimit() {
+        DoubleUnaryOperator loaded = rate -> 2 + random.nextDouble() + rate / (10 * MIB);
+        pace.setAim(2 * 100 * MIB);
+        run(60, false, loaded);
+
+        assertThat(run(120, true, loaded)).allMatch(rate -> rate < 35 * MIB);
+    }
+
     /** Returns the rate after each tick. {@code flushMillis} is given the rate of work. */
     private List<Double> run(int seconds, boolean working, DoubleUnaryOperator flushMillis) {
         List<Double> rates = new ArrayList<>();

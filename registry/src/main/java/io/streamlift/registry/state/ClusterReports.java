@@ -112,13 +112,18 @@ final class ClusterReports {
     }
 
     RegistryReply listMaintenance() {
-        return new RegistryReply.Maintenance(nodes.all().stream()
-                .filter(NodeEntry::isInMaintenance)
-                .collect(Collectors.toMap(
-                        node -> (long) node.id(),
-                        node -> Math.max(1, node.maintenanceUntilMillis - tables.globals.nowMillis),
-                        (one, _) -> one,
-                        TreeMap::new)));
+        return new RegistryReply.Maintenance(
+                nodes.all().stream()
+                        .filter(NodeEntry::isInMaintenance)
+                        .collect(Collectors.toMap(
+                                node -> (long) node.id(),
+                                node -> Math.max(1, node.maintenanceUntilMillis - tables.globals.nowMillis),
+                                (one, _) -> one,
+                                TreeMap::new)),
+                NodeList.of(nodes.all().stream()
+                        .filter(node -> node.isUp() && node.health.demoted())
+                        .mapToInt(NodeEntry::id)
+                        .toArray()));
     }
 
     RegistryReply requireReady(int node) {

@@ -255,6 +255,8 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
             to.writeNumberProperty(
                     "maintenance_seconds_left",
                     maintenance.secondsLeft(node.info().id()));
+            to.writeBooleanProperty(
+                    "demoted", maintenance.demoted().contains(node.info().id()));
             writeVersions(
                     node.info().state() == NodeInfo.State.RETIRED
                             ? null

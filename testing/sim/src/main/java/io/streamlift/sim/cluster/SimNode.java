@@ -173,6 +173,20 @@ public final class SimNode implements CopyHolder {
         }
     }
 
+    /** See {@link SimProcess#stutter}. It lasts until {@link #stopStuttering}, or the end of the process. */
+    public void stutter(Duration stop, double share) {
+        if (life != null) {
+            world.note(this, "is stopped " + Math.round(100 * share) + "% of the time, for " + stop.toMillis() + " ms");
+            life.process.stutter(stop, share);
+        }
+    }
+
+    public void stopStuttering() {
+        if (life != null) {
+            life.process.stopStuttering();
+        }
+    }
+
     public void resume() {
         if (life != null && life.process.isPaused()) {
             world.note(this, "resumes");
@@ -353,6 +367,7 @@ public final class SimNode implements CopyHolder {
                 0,
                 1,
                 Fitness.FIT,
+                false,
                 0,
                 false,
                 true,
@@ -532,6 +547,11 @@ public final class SimNode implements CopyHolder {
     /** A machine with power refuses connections that nothing accepts; one without is silent. */
     boolean isPowered() {
         return powered;
+    }
+
+    /** No disk had heard of its id when the registry was lost, so the new one gives that out again. */
+    void forgetId() {
+        id = 0;
     }
 
     void wasGivenId(int given) {

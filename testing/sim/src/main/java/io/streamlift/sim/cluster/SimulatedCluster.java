@@ -160,7 +160,7 @@ public final class SimulatedCluster {
 
     /** The machine that has, or once had, this id. */
     public SimNode machineOf(int id) {
-        return node(requireNonNull(registry.view().node(id)).address());
+        return node(registry.addressOf(id));
     }
 
     /** Adds a client with a temper of its own: some give up early, and some remember few routes. */
@@ -309,6 +309,7 @@ public final class SimulatedCluster {
         registry.answerLate(0);
         for (SimNode node : nodes()) {
             node.disk().recover();
+            node.stopStuttering();
             node.endpoint().to(registry.endpoint()).mend();
             registry.endpoint().to(node.endpoint()).mend();
         }

@@ -83,6 +83,18 @@ class FalseVouchTest {
         assertThat(cluster.registry().toDrop(c.id())).isEmpty();
     }
 
+    /** Repair would grow the stream back onto the drained node, and the drain could then never end. */
+    @Test
+    void aDrainIsRefusedIfItLeavesTooFewNodesForTheFactorThatIsOwed() {
+        vouchFalsely(Absence.CRASHED, LOST);
+        stream.appendAndAwaitAck("later");
+        assertThat(stream.quorum()).hasSize(2);
+
+        RegistryReply reply = cluster.registry().administer(new AdminRequest.Drain(new UUID(0, 1), "b", 0));
+
+        assertThat(reply).isInstanceOf(RegistryReply.Rejected.class).asString().contains("higher factor");
+    }
+
     @Test
     void itSavesALongTailWhole() {
         List<String> many = numbered("x".repeat(20_000), 40);
@@ -142,7 +154,8 @@ class FalseVouchTest {
         stream.appendAndAwaitAck("y".repeat(40_000));
         cluster.runFor(ofSeconds(40));
         for (SimNode member : List.of(a, b)) {
-            for (int flips = 0; flips < 100 && member.canRead(stream, 1); flips++) {
+            // The first event too, or one could mend that from the other wherever a flip happened to hit it.
+            for (int flips = 0; flips < 100 && (member.canRead(stream, 0) || member.canRead(stream, 1)); flips++) {
                 member.rotHistory();
             }
         }
