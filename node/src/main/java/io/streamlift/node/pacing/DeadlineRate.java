@@ -8,8 +8,6 @@ final class DeadlineRate {
     /** The average cost of a stream is of about this many. */
     private static final double MEMORY_STREAMS = 20_000;
 
-    private static final double ASSUMED_SHORT_SHARE = 0.5;
-
     private double streamsPerSecond;
     private long millisLeft;
     private double streams = 1;
@@ -43,15 +41,17 @@ final class DeadlineRate {
 
     /**
      * The same, without taking a wave's first streams for typical. Those are the busy ones, which are also the longest, and their average
-     * would have the wave hurry just when its code is cold. If the others are as long, the rate rises as they are met.
+     * would have the wave hurry just when its code is cold. So the average begins with many short ones, which are all gone
+     * after the first fifth.
      */
     double cautiousRate(double giantBytesLeft) {
-        return rate(giantBytesLeft, ASSUMED_SHORT_SHARE * streamsPerSecond * (double) millisLeft / 1e3);
+        double streamsLeft = streamsPerSecond * (double) millisLeft / 1e3;
+        double assumedShort = Math.min(MEMORY_STREAMS, streamsLeft / 2) - 2 * streams;
+        return rate(giantBytesLeft, Math.max(0, assumedShort));
     }
 
     private double rate(double giantBytesLeft, double assumedShort) {
-        double weight = Math.min(MEMORY_STREAMS, assumedShort);
-        double averageCost = (cost + weight * Pacer.START_COST) / (streams + weight);
+        double averageCost = (cost + assumedShort * Pacer.START_COST) / (streams + assumedShort);
         return millisLeft == 0 ? 0 : streamsPerSecond * averageCost + giantBytesLeft * 1e3 / millisLeft;
     }
 }
