@@ -273,9 +273,8 @@ public final class Pacer {
                         LEAST_LONG_WEIGHT,
                         MOST_LONG_WEIGHT);
         double usualRate = usual.cautiousRate(giantBytes);
-        double floor = outlook.usual().millisLeft() == 0
-                ? FLOOR
-                : Math.clamp(usualRate, LEAST_WAVE_FLOOR, MOST_WAVE_FLOOR);
+        double floor =
+                outlook.usual().millisLeft() == 0 ? FLOOR : Math.clamp(usualRate, LEAST_WAVE_FLOOR, MOST_WAVE_FLOOR);
         pace.setOwnFloor(floor);
         pace.setAim(aim(usualRate));
         // A deadline overrides feedback, but nothing is gained by flooding a node that is slow.

@@ -1,0 +1,63 @@
+# What a wave costs appends
+
+**Problem.** At a twentieth of Hearthline, a wave took the append p99 from 5.5 to 11, where the limit is 2 more than B, the p99 after the wave. Nobody knew what held the slow appends. Times are in ms.
+
+## How we looked
+
+Every process wrote a trace into a mapped file, on one clock: each append at the load generator and at its leader, each long turn of a loop, each flush of a journal, and each other operation on a file.
+Appends were joined by stream and position. The collector's and the compilers' logs were laid beside them. The code is in [variants/wave-probes.patch](variants/wave-probes.patch).
+
+The runs were of `hearthline.json --scale 0.05 --connections 256 --drop-caches` on a quiet 32-core machine. Except in the last section, they had the full traffic but only three or four tenths of the streams, so a wave took 30 to 45 s.
+A short wave overstates the harm of its first seconds. Each row is one run, unless it says otherwise.
+
+These are the means of the appends between the 98th and the 99.9th percentile, for streams that are not hot, before any change. The host stole 0.1%, and the load's lag p99 was 1.3.
+
+| | the load's lag | to the leader | loading | until the flush begins | the flush | back to the loop | witnesses or followers | to the client |
+|---|---|---|---|---|---|---|---|---|
+| In the wave | 0.6 | 2.4 | 0.1 | 1.5 | 1.3 | 0.8 | 2.6 | 1.0 |
+| After it | 0.8 | 0.7 | 0.0 | 1.3 | 1.3 | 0.2 | 0.8 | 0.5 |
+
+**The added time is spent waiting for loops**, at each of the turns that an append passes. The flush took no longer, and no append to speak of waited for a load or an election. A node's own timing misses the way in and the way out, which are about half of it.
+The loops were 50 to 60% busy with no wave, and those of the hot streams 80%. A third of their time went into `send`.
+
+## The causes
+
+**1. The spacing of turns.** The wave's compilers, registry and storage threads took the machine from about 46% busy to 54 or more. `Linger` turned that into up to a millisecond between turns, with a dozen cores idle.
+These variants took turns, 310 ms each, at an even 2,400 streams a second, in two runs. The wave's first 4 s are left out.
+
+| | p50 in the wave | p99 in it | B |
+|---|---|---|---|
+| As it was | 4.0; 3.8 | 10; 9.7 | 8.7; 5.1 |
+| No spacing | 2.7; 2.6 | 44; 6.7 | 5.4; 5.7 |
+| That, with deliveries 4 ms apart | 2.6; 2.6 | 8.1; 7.4 | 5.0; 5.3 |
+| That, with moves and seals in slices a quarter as large | 2.7; 2.6 | 8.9; 7.8 | 5.8; 4.7 |
+| Turns 0.2 ms apart, and deliveries 4 | 2.9; 2.8 | 8.5; 9.8 | 6.2; 4.5 |
+
+The 44 is one stall that fell into that variant's turns. **Chosen:** the spacing on a large machine now stays near nothing until few cores are idle, as the chance of a queue does. Machines of up to four cores are unchanged. What it costs a crowded machine of 8 to 32 cores in processor time was not measured.
+
+**2. Cold code.** At that even pace the p99 of each 3 s fell from 60, 27 and 11 to about 6 after half a minute, beside a B of 4.8. So warm code keeps the limit at that pace. In a wave's first 9 s an old node threw away compiled code 110 times, and compiled 280 methods.
+The warm-up could also be late: it counted the idle share of the three cores that a local node is told of, and so waited while ten were idle. It now counts the machine's. That was not timed by itself.
+
+**3. An uneven pace.** By feedback the wave sat near 700 streams a second for 12 s, and then ran at 4,400. Once busy streams went first, their length was also taken for that of all streams, and the pace reached 6,400 to 7,800. We infer that from the rates, which match the floor's upper bound.
+A node now aims to end in 105 s, and passes that pace only while its waits have risen by under a third of the margin. It no longer takes the first streams for typical. Long copies of busy streams go before other work.
+
+**4. The collector.** For 15 ms after a cycle's mark or relocation begins, a leader's appends had a median of 7 and a p99 of 16 to 28. That is 1% of the time in a wave, and 0.6% after it. Without the appends near any node's cycle, the wave's p99 was 0.5 to 0.9 lower. Nothing was changed.
+
+**5. The shared disk.** With the data in memory, the wave's p99 was 7.1 and B was 3.5, against 9.8 and 5.4. So the disk raises both, and explains under a millisecond of the gap.
+
+## What did not pay
+
+| | |
+|---|---|
+| No speculation in the compiler (`PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0`) | Code was thrown away 8 times instead of 110, and the compiler did a third less. The first 3 s still had a p99 of 12 to 20. The runs without it were disturbed, and its cost at saturation is unknown, so it was not taken. It is the best lead that is left. |
+| That, and earlier compiling | No change could be seen. |
+| [A rehearsal with 6,000 more streams](variants/rehearsing-idle-streams.patch) | It took 13 s of a core, and the wave compiled only a little less. |
+| A heap of 2.4 GB | It halved the cycles, for 1.5 GB a node. |
+| Deliveries 4 or 8 ms apart; finer slices; flushes 0 or 1 ms apart | Each was within the noise. |
+| Answering clients before delivering to tails | It was in the second series of runs, but was never timed by itself, and was taken out. |
+| Only the quick compiler | The wave's p99 was 26. |
+
+## Wrong guesses
+
+- **That the bursts of 64 moves made the long turns.** The spacing did: a loop that has waited has more to do.
+- **That a hot stream's 16 packets in each turn were the harm.** Holding them back changed nothing.
