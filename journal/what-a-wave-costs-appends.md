@@ -7,7 +7,7 @@
 Every process wrote a trace into a mapped file, on one clock: each append at the load generator and at its leader, each long turn of a loop, each flush of a journal, and each other operation on a file.
 Appends were joined by stream and position. The collector's and the compilers' logs were laid beside them. The code is in [variants/wave-probes.patch](variants/wave-probes.patch).
 
-The runs were of `hearthline.json --scale 0.05 --connections 256 --drop-caches` on a quiet 32-core machine. Except in the last section, they had the full traffic but only three or four tenths of the streams, so a wave took 30 to 45 s.
+The runs were of `hearthline.json --scale 0.05 --connections 256 --drop-caches` on a quiet 32-core machine. They had the full traffic but only three or four tenths of the streams, so a wave took 30 to 45 s.
 A short wave overstates the harm of its first seconds. Each row is one run, unless it says otherwise.
 
 These are the means of the appends between the 98th and the 99.9th percentile, for streams that are not hot, before any change. The host stole 0.1%, and the load's lag p99 was 1.3.
