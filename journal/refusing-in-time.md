@@ -64,6 +64,9 @@ The slowest delivery took 9.4 s before and 11.8 s after, of which the tails were
 
 4,000 seeds of the drill on slow disks alone, each on a new cluster, all passed. Before the fixes, seed 549 of those failed.
 
+Seed 622826 of the whole simulator then failed the drill in a third way. The window for a slow disk may fall below 32 on a node with many connections, and idle ones counted too. A few hundred of those left a light writer a window of a few appends, so its queue really grew.
+The floor now goes by the connections that have lately had an append open.
+
 ## Not measured
 
 `bench overload` and `bench storm --strict` were not run on a quiet machine, so a refusal's p99 of 250 ms is shown only with a scripted node. Nor was the calm path timed.

@@ -86,6 +86,7 @@ public final class AdmissionControl {
     private int lateRequests;
     private long mostUnreadNanos;
     private int connections;
+    private int writers;
 
     /** What all the connections of one token, or of one address, have open. */
     static final class Account {
@@ -205,13 +206,20 @@ public final class AdmissionControl {
         return busiestConnection();
     }
 
+    /** How many connections have an append open. */
+    public int writers() {
+        return writers;
+    }
+
     private int busiestConnection() {
         return openCalls == 0 ? 0 : busiestConnection;
     }
 
     private void weigh(Caller caller, Request.Routed request, int sign) {
         if (request instanceof Request.Append append) {
+            writers -= Integer.signum(caller.appendWeight);
             caller.appendWeight += sign * Response.Window.weightOf(append.events());
+            writers += Integer.signum(caller.appendWeight);
             busiestConnection = Math.max(busiestIsTaken ? 0 : busiestConnection, caller.appendWeight);
             busiestIsTaken = false;
         }

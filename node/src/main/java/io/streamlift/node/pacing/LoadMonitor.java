@@ -57,6 +57,9 @@ public final class LoadMonitor {
 
     private static final long BETWEEN_FAILOVERS_MILLIS = 10_000;
 
+    /** Writers are remembered for about this long. None has an append open while leaders have resigned. */
+    private static final double WRITERS_MILLIS = 10_000;
+
     private static final long LATE_MILLIS = 100;
 
     /** One stall counts for no more than this, however long it was. It makes the shard busy, and it takes three to be slow. */
@@ -111,8 +114,7 @@ public final class LoadMonitor {
     /** The same for its {@code AdmissionControl}. */
     volatile boolean keepsUp;
 
-    /** The least window that still lets all connections together keep the loop busy. */
-    private int crowdFloor = Response.Window.LEAST;
+    private double latelyWriters;
 
     private int lateTicks;
     private int unreadTicks;
@@ -150,8 +152,15 @@ public final class LoadMonitor {
         }
     }
 
-    void judgeDisk(DiskWindow.Sample sample, int shards) {
-        forDisk.tick(sample, shards, crowdFloor);
+    /** Only connections that append can fill a disk, so idle ones do not lower the floor of its window. */
+    void judgeDisk(DiskWindow.Sample sample, int shards, int writers) {
+        latelyWriters = Math.max(writers, latelyWriters * StrictMath.exp(-sample.elapsedMillis() / WRITERS_MILLIS));
+        forDisk.tick(sample, shards, floorFor((int) latelyWriters));
+    }
+
+    /** The least window that still lets so many connections together keep the node busy. */
+    private static int floorFor(int connections) {
+        return Math.clamp(CROWD / Math.max(1, connections), 1, Response.Window.LEAST);
     }
 
     void noteLostPeer() {
@@ -205,12 +214,11 @@ public final class LoadMonitor {
         if (sample.refused() && !failingOver) {
             factor = Math.min(factor, CUT_FOR_REFUSALS);
         }
-        crowdFloor = Math.clamp(CROWD / Math.max(1, sample.input().connections()), 1, Response.Window.LEAST);
         double floor = Math.min(window, Response.Window.LEAST);
         if (hasQueueInSockets(sample.input())) {
             // Many connections can keep such a queue standing with the least window each, until every request is stale.
             factor = DEEPEST_CUT;
-            floor = Math.min(floor, crowdFloor);
+            floor = Math.min(floor, floorFor(sample.input().connections()));
             sinceCrowdedMillis = floor < Response.Window.LEAST ? 0 : sinceCrowdedMillis;
         }
         window = Math.clamp(window * factor, floor, Response.Window.MOST);

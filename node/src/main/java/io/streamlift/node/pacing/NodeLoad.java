@@ -44,8 +44,8 @@ public final class NodeLoad {
     }
 
     /** Takes effect at the next {@link #tick}. */
-    public void judgeDisk(int shard, DiskWindow.Sample sample) {
-        shards.get(shard).judgeDisk(sample, shards.size());
+    public void judgeDisk(int shard, DiskWindow.Sample sample, int writers) {
+        shards.get(shard).judgeDisk(sample, shards.size(), writers);
     }
 
     /** The shard is about to take a peer's streams over. */

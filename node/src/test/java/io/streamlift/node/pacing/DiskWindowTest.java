@@ -80,7 +80,8 @@ class DiskWindowTest {
             monitor.judgeDisk(
                     new DiskWindow.Sample(
                             TICK_MILLIS, waitMillis, lastWaitMillis, latencyMillis, backlogBytes, busiest),
-                    1);
+                    1,
+                    connections);
             var input = new LoadMonitor.Input(1, 0, 0, connections);
             monitor.tick(new LoadMonitor.Sample(TICK_MILLIS, 0, waitMillis, mostOpen, false, false, input));
         }

@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks that are slow to flush, and are offered little, store every append. */
 class SlowFlushesTest {
@@ -42,9 +44,16 @@ class SlowFlushesTest {
         cluster.healAndVerify();
     }
 
-    @Test
-    void smallAppendsBehindAFewLargeOnesAreNotTakenForOverload() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 300})
+    void smallAppendsBehindAFewLargeOnesAreNotTakenForOverload(int idleConnections) {
         stream.moveAndAwaitSettled("a", "b", "c");
+        for (int i = 0; i < idleConnections; i++) {
+            cluster.nodes()
+                    .forEach(node -> node.door()
+                            .connect(_ -> {})
+                            .accept(List.of(new Request.Read(1, stream.name(), 0, false, 0, 1, false))));
+        }
         stream.appendAndAwaitAck("before");
         cluster.nodes().forEach(node -> node.disk().slowTo(ofMillis(150), ofMillis(300)));
         List<CompletableFuture<SimClient.Outcome>> outcomes = new ArrayList<>();
