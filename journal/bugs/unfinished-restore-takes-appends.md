@@ -32,4 +32,4 @@ No stream may freeze. A restore that meets damage lowers the cuts to the stream'
 
 **Found in the fix.** An outside test showed that no status named such a stream, and that the hints led to the reset, which gave its events up without a word. `stream info` and the restore's last line now say so, and the reset names such a stream and leaves it, unless it has `--give-up-restore`.
 
-**What remains.** The registry does not know where a stream ends, so an unfinished one is not counted as waiting. A stream that the restore has yet to create takes appends, and has its cut at 0. After a complete salvage it at first had none, so a bare position resumed there in another history. That restore now marks its prefix until it has ended. The mark is apart from a backup's, since ending it must not end that of an earlier restore, and it spares the streams that the restore creates itself. Creating all streams first would only have narrowed the gap. A restore with `--as` is not guarded, and has no subscribers. Nor is a later generation on a stream that the new cluster has recovered by force and not reset; tails go by that recovery's lower cut.
+**What remains.** The registry does not know where a stream ends, so an unfinished one is not counted as waiting. A stream that the restore has yet to create takes appends, and has its cut at 0. After a complete salvage it at first had none, so a bare position resumed there in another history. That restore now marks its prefix until it has ended. The mark is apart from a backup's, since ending it must not end that of an earlier restore, and it spares the streams that the restore creates itself. Creating all streams first would only have narrowed the gap. An outside test then filled a saved stream before the restore began. The restore named it and left it, with no cut, so such a stream now gets one at 0. The price is that a restore into the wrong live cluster has those streams' bare tails told "lost" until the reset. A restore with `--as` is not guarded, and has no subscribers. Nor is a later generation on a stream that the new cluster has recovered by force and not reset; tails go by that recovery's lower cut.

@@ -84,6 +84,13 @@ final class RestoreCuts {
         record(last -> last.isUnfinishedAt(end) ? last.givenUpAt(end) : last);
     }
 
+    /** The restore has failed. If applications here made the stream, none of its events are those that the old cluster's subscribers had. */
+    void leaveUnrestored() {
+        if (existed && isOfAnotherCluster() && endBefore > 0) {
+            record(last -> last.epoch() == 0 ? ForcedRecovery.UNSAVED : last);
+        }
+    }
+
     /** The stream has all the saved events. Returns the ids of gone events that the record has no room for. */
     GoneIds finish() {
         // Under a prefix that an earlier restore has marked, even a stream that brings no recovery is created with a

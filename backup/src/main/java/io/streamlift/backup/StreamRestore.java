@@ -66,6 +66,15 @@ final class StreamRestore {
 
     /** Returns the ids of gone events that the record has no room for. */
     GoneIds run(SavedEvents events) {
+        try {
+            return restore(events);
+        } catch (BackupException e) {
+            cuts.leaveUnrestored();
+            throw e;
+        }
+    }
+
+    private GoneIds restore(SavedEvents events) {
         if (existed) {
             requireSameRecord();
             cuts.begin();

@@ -94,6 +94,20 @@ class KilledRestoreTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"backup", "salvage"})
+    void aStreamThatAnApplicationFilledFirstKeepsItsEventsAndTakesNoBarePosition(String name) throws Exception {
+        Path backup = copyOf(name);
+        try (TestCluster fresh = new TestCluster("filled-before-" + name, 1)) {
+            fill(fresh, "s", 5, 20);
+
+            fresh.cli("backup restore " + backup).failedSaying("it has other events from position 0 on");
+
+            assertThat(resume(fresh, "3")).isEqualTo("410");
+            assertThat(appendInHaste(fresh)).isEqualTo(new AppendResult.Appended(5, 6));
+        }
+    }
+
     @Test
     void aResetGivesItUpAtItsRealEndOnlyIfToldTo() throws Exception {
         try (TestCluster fresh = new TestCluster("killed-restore-reset", 1)) {
