@@ -36,6 +36,22 @@ final class DeadlineRate {
     }
 
     double rate(double giantBytesLeft) {
-        return millisLeft == 0 ? 0 : streamsPerSecond * cost / streams + giantBytesLeft * 1e3 / millisLeft;
+        return rate(giantBytesLeft, 0);
+    }
+
+    /**
+     * The same, without taking a wave's first streams for typical. Those are the busy ones, which are also the longest, and their average
+     * would have the wave hurry just when its code is cold. So the average begins with many short ones, which are all gone
+     * after the first fifth.
+     */
+    double cautiousRate(double giantBytesLeft) {
+        double streamsLeft = streamsPerSecond * (double) millisLeft / 1e3;
+        double assumedShort = Math.min(MEMORY_STREAMS, streamsLeft / 2) - 2 * streams;
+        return rate(giantBytesLeft, Math.max(0, assumedShort));
+    }
+
+    private double rate(double giantBytesLeft, double assumedShort) {
+        double averageCost = (cost + assumedShort * Pacer.START_COST) / (streams + assumedShort);
+        return millisLeft == 0 ? 0 : streamsPerSecond * averageCost + giantBytesLeft * 1e3 / millisLeft;
     }
 }
