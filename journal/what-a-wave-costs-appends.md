@@ -7,7 +7,7 @@
 Every process wrote a trace into a mapped file, on one clock: each append at the load generator and at its leader, each long turn of a loop, each flush of a journal, and each other operation on a file.
 Appends were joined by stream and position. The collector's and the compilers' logs were laid beside them. The code is in [variants/wave-probes.patch](variants/wave-probes.patch).
 
-The runs were of `hearthline.json --scale 0.05 --connections 256 --drop-caches` on a quiet 32-core machine. They had the full traffic but only three or four tenths of the streams, so a wave took 30 to 45 s.
+The runs were of `hearthline.json --scale 0.05 --connections 256 --drop-caches` on a quiet 32-core machine. Except under "What it gave", they had the full traffic but only three or four tenths of the streams, so a wave took 30 to 45 s.
 A short wave overstates the harm of its first seconds. Each row is one run, unless it says otherwise.
 
 These are the means of the appends between the 98th and the 99.9th percentile, for streams that are not hot, before any change. The host stole 0.1%, and the load's lag p99 was 1.3.
@@ -44,6 +44,22 @@ A node now aims to end in 105 s, and passes that pace only while its waits have 
 **4. The collector.** For 15 ms after a cycle's mark or relocation begins, a leader's appends had a median of 7 and a p99 of 16 to 28. That is 1% of the time in a wave, and 0.6% after it. Without the appends near any node's cycle, the wave's p99 was 0.5 to 0.9 lower. Nothing was changed.
 
 **5. The shared disk.** With the data in memory, the wave's p99 was 7.1 and B was 3.5, against 9.8 and 5.4. So the disk raises both, and explains under a millisecond of the gap.
+
+## What it gave
+
+**The target is missed.** These two runs had all the streams, and phases of 26, 8, 122 and 16 s. The probes were on. At most 0.2% was stolen, the load's lag p99 was 1.2 and 1.3, nothing failed, and every check held.
+They were not run in turn with an older commit, and include that day's changes to the journal, the sockets and the order of streams. Earlier runs of 8f5231ee had a p99 of 10.4 to 11.0.
+
+| the wave, s | p50 in it | p99 | the hot streams' p99 | p99.9 | B | limits missed, of 37 |
+|---|---|---|---|---|---|---|
+| 110 | 2.7 | 8.5 | 8.7; 9.5 | 20 | 5.4 | 6 |
+| 99 | 2.7 | 10.2 | 11.3; 11.1 | 38 | 4.8 | 6 |
+
+- **The pacer still does not keep its limit, and its pace is not even.** Hardly any stream was promoted in the first 25 s, while the busy and long ones were copied. The aim then rose to make that up, and the wave ran at 4,000 to 5,200 streams a second with a p99 of 8 to 12. At 2,400 and warm, the p99 was 5.7 to 7.5.
+  An estimate of the bytes that are left, which the registry does not give, would let the aim be even. The margin of 1.5 ms inside a node is also about twice what the limit allows there.
+- Giving long copies the most weight did not bring the hot streams early: the one that changed its leader did so after 64 and 71 s.
+- Each run had one or two stalls of 55 to 170 ms. One was in a node, 3 s into the wave. The other began in the load generator. Neither was traced further.
+- Disks held to 125 MiB/s, `bench` and a wave of 90 s were not run.
 
 ## What did not pay
 
