@@ -57,7 +57,7 @@ They were not run in turn with an older commit, and include that day's changes t
 
 - **The pacer still does not keep its limit, and its pace is not even.** Hardly any stream was promoted in the first 25 s, while the busy and long ones were copied. The aim then rose to make that up, and the wave ran at 4,000 to 5,200 streams a second with a p99 of 8 to 12. At 2,400 and warm, the p99 was 5.7 to 7.5.
   An estimate of the bytes that are left, which the registry does not give, would let the aim be even. The margin of 1.5 ms inside a node is also about twice what the limit allows there.
-- Giving long copies the most weight did not bring the hot streams early: the one that changed its leader did so after 64 and 71 s.
+- Giving long copies the most weight did not bring the hot streams early: the one that changed its leader did so after 64 and 71 s. Since it also held the short streams back for those 25 s, that weight was taken out again.
 - Each run had one or two stalls of 55 to 170 ms. One was in a node, 3 s into the wave. The other began in the load generator. Neither was traced further.
 - Disks held to 125 MiB/s, `bench` and a wave of 90 s were not run.
 

@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
  * {@link RateController} says how much the shard can bear, {@link Budgets} whether there is room, and this class what goes next.
  *
  * <p>Repairs go before everything else: first those of busy streams, then those of short ones. The rest of the budget is divided
- * between long copies and other work by what each has left, so that they end together. But long copies of busy streams go
- * first, since they carry most of the appends, and grow while they wait.
+ * between long copies and other work by what each has left, so that they end together.
  *
  * <p>Starts are charged one at a time. A batch that overdrew the budget would leave a long copy one grant for each batch, whatever its share.
  */
@@ -254,24 +253,18 @@ public final class Pacer {
         }
         spent = 0;
         double longBytes = 0;
-        boolean anyIsBusy = false;
         double giantBytes = 0;
         double dueGiantBytes = 0;
         for (Step step : longWork.begun.steps().toList()) {
             if (step instanceof Grant(Copy copy, var _, var _)) {
                 longBytes += (double) copy.leftBytes();
-                anyIsBusy |= copy.busy();
                 double ofGiant = copy.totalBytes() >= DeadlineRate.GIANT_BYTES ? (double) copy.leftBytes() : 0;
                 giantBytes += ofGiant;
                 dueGiantBytes += copy.due() ? ofGiant : 0;
             }
         }
-        longWork.weight = anyIsBusy
-                ? MOST_LONG_WEIGHT
-                : Math.clamp(
-                        longBytes / Math.max(1, outlook.streamsLeft() * START_COST),
-                        LEAST_LONG_WEIGHT,
-                        MOST_LONG_WEIGHT);
+        longWork.weight = Math.clamp(
+                longBytes / Math.max(1, outlook.streamsLeft() * START_COST), LEAST_LONG_WEIGHT, MOST_LONG_WEIGHT);
         double usualRate = usual.cautiousRate(giantBytes);
         double floor =
                 outlook.usual().millisLeft() == 0 ? FLOOR : Math.clamp(usualRate, LEAST_WAVE_FLOOR, MOST_WAVE_FLOOR);
