@@ -89,6 +89,14 @@ public final class SimRebuild {
                 without.add(inventory.head().node());
             }
         });
+        if (!without.isEmpty()) {
+            // That export is fresh, so it may name a node that no inventory knows of.
+            Set<Integer> more = plan(withWhatOnlyTheyKnew(export, inventories, without), without)
+                    .obstacles()
+                    .keySet();
+            more.forEach(id -> requireCause(id, inventories));
+            without.addAll(more);
+        }
         RebuildPlan plan =
                 plan(without.isEmpty() ? export : withWhatOnlyTheyKnew(export, inventories, without), without);
         registry.rebuild(plan);
