@@ -1,5 +1,7 @@
 # Stragglers, and who sends to whom
 
+**A wave could freeze.** Two seeds in 5,500 had a wave that never ended. Giving a straggler's streams back left their route's turn at the pacer. A pause then cancelled that turn, but forgot it only for routes that still had streams, so the route never asked again. A pause now forgets every turn that it cancels.
+
 ## The problem
 
 At full size, the last 4% of a wave onto 20 new nodes took 40% of its time. One of those nodes had lost 35% of its processor time to its host.

@@ -105,12 +105,10 @@ public final class MoveScheduler {
     /** Forgets the job's moves that have not begun. */
     public void cancelWaiting(Job job) {
         shard.pacer.cancelStarts(job.id());
+        // A route may have had a turn though nothing waits in it. A repair's turn stands, and finds nothing to start.
+        awaitingPacer.removeIf(route -> route.cappedBy() == job.id());
         for (Route route : List.copyOf(queues.keySet())) {
             if (route.urgent() ? job.kind() == Job.Kind.REPAIR : route.cappedBy() == job.id()) {
-                // A repair's turn at the pacer stands, and finds nothing to start.
-                if (!route.urgent()) {
-                    awaitingPacer.remove(route);
-                }
                 release(route);
             }
         }

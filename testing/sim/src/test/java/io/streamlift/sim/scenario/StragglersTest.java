@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.sim.cluster.Hardware;
@@ -13,6 +14,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A wave onto new nodes, some of which are stopped for a third of the time. A node's name begins with its zone. */
 class StragglersTest {
@@ -32,6 +35,29 @@ class StragglersTest {
     @Test
     void soDoesOneThatIsLostAgainAndAgain() {
         assertThat(shareOfA1(ofSeconds(1), "a1")).isLessThan(0.3);
+    }
+
+    /** The pause may come just after the streams that waited for the straggler have been given back. */
+    @ParameterizedTest
+    @ValueSource(ints = {300, 500, 700, 900, 1_100})
+    void aWaveThatIsPausedBesideAStragglerEndsOnceItIsResumed(int pauseAfterMillis) {
+        cluster.runFor(ofSeconds(2));
+        IntStream.range(0, 20).forEach(number -> cluster.stream("s/" + number).appendAndAwaitAck("first"));
+        cluster.addNode("a1", Hardware.ordinary("a", 1)).start();
+        cluster.addNode("b1", Hardware.ordinary("b", 1)).start();
+        cluster.runFor(ofSeconds(28));
+        cluster.node("a1").stutter(ofMillis(8), 1 / 3.0);
+        cluster.runFor(ofSeconds(12));
+        long wave = cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 3).withCap(100));
+        cluster.runFor(ofMillis(pauseAfterMillis));
+
+        cluster.registry().administer(new AdminRequest.PauseWave(wave));
+        cluster.runFor(ofSeconds(2));
+        cluster.registry().administer(new AdminRequest.SetWaveCap(wave, 0));
+        cluster.registry().administer(new AdminRequest.ResumeWave(wave));
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(cluster.wave(wave).hasEnded()).isTrue();
     }
 
     /** Without a fault it would be half. */
