@@ -1,7 +1,7 @@
 """The registry is lost under load and in the midst of waves, and is rebuilt from the nodes as the manual says."""
-import asyncio, shutil, subprocess
+import shutil
 from asyncio import gather, sleep
-from busy import busy_aside, come_to_rest, drivers
+from busy import busy_aside, come_to_rest
 from cluster import now
 from episodes import episode
 
@@ -23,7 +23,7 @@ async def empty_registry(o):
     await gather(*(member.serving() for member in o.c.members))
 
 
-async def lose_and_rebuild(first, o, how):
+async def lose_and_rebuild(o, how):
     c, export = o.c, f"{o.c.dir}/registry.export"
     exported = o.random.random() < 0.6 and (await c.command("registry", "export", export))[0] == 0
     await sleep(o.random.uniform(3, 8))
@@ -47,7 +47,7 @@ async def lose_and_rebuild(first, o, how):
 async def rebuild_in_mid_wave(first, how):
     async with busy_aside(first) as o:
         load = o.load
-        if not await lose_and_rebuild(first, o, how):
+        if not await lose_and_rebuild(o, how):
             return
         for task in list(load.tasks):
             task.cancel()
