@@ -30,7 +30,7 @@ class LateCopyRecoveryTest {
         }
     }
 
-    /** On a slow machine the witnesses may already have swapped the events for a position. */
+    /** On a slow machine the witnesses may already have swapped both events for a position, or just the first. */
     @Test
     void atFactorOneTheWitnessesMakeItWholeOrShowThatItIsOld() throws Exception {
         try (TestCluster cluster = new TestCluster("late-copy-alone", 3)) {
@@ -40,11 +40,17 @@ class LateCopyRecoveryTest {
                     cluster.json("stream recover written" + options).get("note").asString();
             if (note.contains("given up")) {
                 assertThat(note).contains("is older than");
-                cluster.cli("stream recover empty" + options).failedSaying("--allow-empty");
             } else {
                 assertThat(cluster.readAll("written")).hasSize(2);
-                cluster.cli("stream recover empty" + options).succeeded();
+            }
+            Cli recovery = cluster.cli("stream recover empty" + options);
+            if (recovery.exitCode() == 0) {
                 assertThat(cluster.readAll("empty")).hasSize(1);
+            } else {
+                recovery.failedSaying("--allow-empty");
+                assertThat(note)
+                        .as("the witnesses cannot have had all that was lost")
+                        .contains("given up");
             }
         }
     }
