@@ -39,7 +39,10 @@ class LateCopyRecoveryTest {
             String note =
                     cluster.json("stream recover written" + options).get("note").asString();
             if (note.contains("given up")) {
-                assertThat(note).contains("is older than");
+                assertThat(note)
+                        .contains(
+                                "is older than",
+                                "from position " + cluster.readAll("written").size() + " on");
             } else {
                 assertThat(cluster.readAll("written")).hasSize(2);
             }

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The operator's {@code registry export}, {@code node inventory} and {@code registry rebuild}, with the real reader, merge and commands.
- * It requires that no sound directory is refused, and that each is refused which another shows to be old. It excuses nothing.
+ * It requires that no sound directory is refused, and that each is refused which another shows to be old. A node with no inventory counts as a lost disk.
  */
 public final class SimRebuild {
     /** What {@code registry export} has written. */
