@@ -61,6 +61,20 @@ They were not run in turn with an older commit, and include that day's changes t
 - Each run had one or two stalls of 55 to 170 ms. One was in a node, 3 s into the wave. The other began in the load generator. Neither was traced further.
 - Disks held to 125 MiB/s, `bench` and a wave of 90 s were not run.
 
+## In turn with the release
+
+After that weight was taken out, the merged code ran three times in turn with 8f5231ee. [The figures](../docs/performance.md#a-twentieth-of-hearthline) show **no gain at the p99, and a loss beyond it**: 29.1, 13.2 and 9.3 against 9.6, 9.1 and 11.3, with a p99.9 of 131, 68 and 21 against 16 to 19. The waves were also 40% longer, B was 0.8 higher, and an append cost 7% more. Only the median fell. The host stole 3.6% in the worst run, but nothing in the second.
+
+So the gain of the spacing, which was measured within one run, did not survive the merge, or was paid for in stalls. The stalls of 55 to 170 ms above were a warning that we did not follow up. Nobody has isolated the cause. Many changes lie between the two commits, and these could each stall appends:
+
+- Active streams are moved first, while the code is cold, and each such move holds up live appends.
+- Each node now saves its age clock every 5 s, which is one more flush of the shared disk.
+- A shared socket is not read while it waits for a mark.
+- A pause of 200 ms now begins takeovers, and a busy node may be demoted.
+- Erasure, the feed's hooks and the new admission were never timed on this workload.
+
+The next step is to trace the stalls with the probes, or to halve the range of commits.
+
 ## What did not pay
 
 | | |
