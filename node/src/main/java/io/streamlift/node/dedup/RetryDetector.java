@@ -73,6 +73,13 @@ public final class RetryDetector {
         return null;
     }
 
+    /** Begins to gather them before the log is sure to stay as it is. Ids that were gathered early are too dear to risk. */
+    public void loadAhead(Consumer<String> failed) {
+        if (ids == null && early == null) {
+            var _ = load(failed);
+        }
+    }
+
     /** Loading may take longer than an append waits, and must go on for the sake of its retry. */
     public boolean isLoading() {
         return loader != null;

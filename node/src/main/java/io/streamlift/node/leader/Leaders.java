@@ -24,6 +24,7 @@ public final class Leaders {
     private final List<Leader> toReview = new ArrayList<>();
     public final RowLeaders rows;
     public final Handovers handovers;
+    public final PreVoteResponder preVotes;
     private final DemotedRows demotedRows;
     final LocalNode node;
     final LeadershipCheck leadershipCheck;
@@ -32,6 +33,7 @@ public final class Leaders {
         this.shard = shard;
         rows = new RowLeaders(shard, this);
         handovers = new Handovers(shard);
+        preVotes = new PreVoteResponder(shard, this);
         demotedRows = new DemotedRows(shard, this);
         node = new ShardNode(shard.replication);
         leadershipCheck = new LeadershipCheck(shard);
@@ -148,33 +150,6 @@ public final class Leaders {
         }
     }
 
-    public void canvassed(Replica replica, int candidate) {
-        Leader leader = current(replica);
-        if (leader != null) {
-            handovers.ifSlow(leader);
-            leader = of(replica);
-        }
-        int last = replica.state().promised().node();
-        int live = NodeList.NOBODY;
-        if (leader != null && leader.isLeaderOrCandidate()) {
-            live = shard.self();
-            // The candidate has evidently missed something.
-            leader.confirm();
-        } else if (last != shard.self()
-                && last != candidate
-                && replica.record().quorum().contains(last)
-                && shard.peers.isInBoot(last, replica.state().promised().boot())
-                && !shard.peers.health.shouldRelieve(last, candidate)) {
-            // A slow leader may take seconds just to load the replica, so a fit candidate need not hear from it.
-            live = last;
-        }
-        shard.send(
-                candidate,
-                replica,
-                new StreamMessage.PreVoteResponse(
-                        live, replica.state().promised(), shard.membership.requiredPeers(replica.state())));
-    }
-
     /**
      * Gets done what an unsettled replica is owed, by leading if nobody else is likely to.
      *
@@ -218,8 +193,13 @@ public final class Leaders {
     public void tick() {
         handovers.tick();
         demotedRows.tick();
+        preVotes.tick();
         rows.tick();
         long now = shard.nowMillis();
+        if (shard.peers.health.hasJustMissedAPeer()) {
+            // Those that this has cut off must send their clients away.
+            tickQueue.makeAllDue(now);
+        }
         for (Leader leader = tickQueue.nextDue(now); leader != null; leader = tickQueue.nextDue(now)) {
             if (leader.isOver() || !leader.tick()) {
                 leader.onAgenda.unlist();

@@ -116,7 +116,7 @@ final class LeadershipCheck {
         }
         long sinceMillis = shard.nowMillis() - leader.confirmedMillis();
         if (sinceMillis > (steady ? CONFIRM_MILLIS : TROUBLED_CONFIRM_MILLIS)
-                || !quorum.majority(node -> shard.peers.isAlive(node) && !shard.peers.health.isSilent(node))) {
+                || !quorum.majority(node -> !shard.peers.health.isMissed(node))) {
             leader.confirm();
         }
     }

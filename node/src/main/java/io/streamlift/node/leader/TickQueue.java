@@ -45,6 +45,12 @@ final class TickQueue {
         ends.previous = entry;
     }
 
+    void makeAllDue(long nowMillis) {
+        for (Entry entry = ends.next; !entry.equals(ends); entry = entry.next) {
+            entry.dueMillis = nowMillis;
+        }
+    }
+
     /** The first leader if it is due, listed again for its next tick. */
     @Nullable
     Leader nextDue(long nowMillis) {

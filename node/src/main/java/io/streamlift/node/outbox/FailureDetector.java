@@ -10,7 +10,7 @@ import io.streamlift.node.stats.Stats;
  * down from a broken connection or unanswered pings until the next pong. A pong proves both directions of the link.
  *
  * <p>Long before that it is <em>silent</em>: it has sent no frame for about 200 ms, and has owed a pong for the last half of them.
- * That takes no more pings, and permits only takeovers. {@link PeerHealth} judges the peers that are not down.
+ * That takes next to no more pings, and permits only takeovers. {@link PeerHealth} judges the peers that are not down.
  */
 final class FailureDetector {
     static final long PING_MILLIS = 150;
@@ -42,7 +42,6 @@ final class FailureDetector {
     private final int shard;
     private long timeQuestion;
     private long returns;
-    private long stallEndedAt;
 
     FailureDetector(PeerTable table, PeerOutbox outbox, Membership membership, Turn turn, Stats stats, int shard) {
         this.table = table;
@@ -93,19 +92,24 @@ final class FailureDetector {
         if (waitedMillis > 0 && peer.everAnswered && !peer.down) {
             peer.patience.heardAfter(waitedMillis);
             if (waitedMillis >= SILENT_AFTER_MILLIS) {
-                doubtSilences();
+                doubtSilencesLike(peer);
             }
         }
         peer.frameAt = table.awakeMillis;
         peer.silent = false;
     }
 
-    /** One link has come back from a stall. If that was the network's, the others are about to, so their silence counts afresh. */
-    private void doubtSilences() {
+    /**
+     * One link has come back from a stall. If that was the network's, the others are about to, so their silence counts afresh.
+     * One that fell quiet well before has a cause of its own, and the stall may come from taking over its streams.
+     */
+    private void doubtSilencesLike(Peer stalled) {
         for (Peer peer : table.all()) {
-            peer.silent = false;
+            if (peer.frameAt >= stalled.frameAt - PING_MILLIS) {
+                peer.silent = false;
+                peer.doubtedAt = table.awakeMillis;
+            }
         }
-        stallEndedAt = table.awakeMillis;
     }
 
     void pong(int node, PeerMessage.Pong pong) {
@@ -153,7 +157,8 @@ final class FailureDetector {
     private void listen(Peer peer, long elapsedMillis) {
         peer.patience.tick(elapsedMillis);
         long silentMillis = Math.min(
-                owedMillis(peer), table.awakeMillis - Math.max(peer.frameAt + QUIET_BEFORE_PING_MILLIS, stallEndedAt));
+                owedMillis(peer),
+                table.awakeMillis - Math.max(peer.frameAt + QUIET_BEFORE_PING_MILLIS, peer.doubtedAt));
         peer.silent = silentMillis >= peer.patience.millis()
                 && peer.everAnswered
                 && !peer.down
@@ -164,6 +169,11 @@ final class FailureDetector {
         return peer.unansweredSince < 0 ? 0 : table.awakeMillis - peer.unansweredSince;
     }
 
+    /** The ping that shows a silence then leaves in time, whenever the last one did. An idle link gets no more pings by this. */
+    private boolean hasFallenQuiet(Peer peer) {
+        return peer.wasBusy && peer.unansweredSince < 0 && table.awakeMillis - peer.frameAt >= QUIET_BEFORE_PING_MILLIS;
+    }
+
     private void ping(Peer peer) {
         if (peer.down || owedMillis(peer) >= Stalls.LEAST_MILLIS) {
             peer.stalls.stalled(table.awakeMillis);
@@ -171,8 +181,9 @@ final class FailureDetector {
         if (owedMillis(peer) >= DOWN_AFTER_MILLIS) {
             lose(peer);
         }
-        if (table.awakeMillis - peer.pingedAt >= PING_MILLIS) {
+        if (table.awakeMillis - peer.pingedAt >= PING_MILLIS || hasFallenQuiet(peer)) {
             peer.pingedAt = table.awakeMillis;
+            peer.wasBusy = false;
             if (peer.unansweredSince < 0) {
                 peer.unansweredSince = table.awakeMillis;
             }

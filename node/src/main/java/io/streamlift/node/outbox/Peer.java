@@ -16,6 +16,7 @@ final class Peer implements PacketLossDetector.Link {
     int boot;
     boolean down;
     boolean silent;
+    boolean wasSilent;
     boolean everAnswered;
     boolean shunned;
     boolean full;
@@ -35,8 +36,13 @@ final class Peer implements PacketLossDetector.Link {
     long frameAt;
 
     long heardAt;
+
+    /** Whether it has spoken of a stream since it was last pinged. */
+    boolean wasBusy;
+
     long pingedAt = -FailureDetector.PING_MILLIS;
     long paddedAt;
+    long doubtedAt;
     long unansweredSince = -1;
     long echoedMillis = Long.MIN_VALUE;
 

@@ -35,6 +35,8 @@ public final class PeerHealth {
     /** As of the last tick. It spares each append a look at its peers. */
     private boolean anySilent;
 
+    private boolean justMissedAPeer;
+
     PeerHealth(Peers peers, PeerTable table, Membership membership, NodeLoad load, Host host, Stats stats, int shard) {
         this.peers = peers;
         this.table = table;
@@ -60,8 +62,11 @@ public final class PeerHealth {
     /** Judges this node by comparing it with its peers. They hear of the outcome in its frames. */
     void tick(long elapsedMillis) {
         anySilent = false;
+        justMissedAPeer = false;
         for (Peer peer : table.all()) {
             anySilent |= peer.silent;
+            justMissedAPeer |= peer.silent && !peer.wasSilent;
+            peer.wasSilent = peer.silent;
             if (peer.everAnswered && isFreshlyMissed(peer)) {
                 load.noteLostPeer(shard);
             }
@@ -136,6 +141,16 @@ public final class PeerHealth {
     /** Whether the node has been quiet for long enough to be taken over, though it is not yet down. */
     public boolean isSilent(int node) {
         return anySilent && node != membership.self() && table.get(node).silent;
+    }
+
+    /** Whether the node is silent or down. */
+    public boolean isMissed(int node) {
+        return !peers.isAlive(node) || isSilent(node);
+    }
+
+    /** Whether some peer fell silent at the last tick. */
+    public boolean hasJustMissedAPeer() {
+        return justMissedAPeer;
     }
 
     /**

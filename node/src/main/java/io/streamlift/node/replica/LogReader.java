@@ -43,6 +43,9 @@ public final class LogReader {
     /** Twice what those take, since a page ends only with a chunk. */
     private static final int ID_PAGE_BYTES = 512 << 10;
 
+    /** What an id takes that has a chunk to itself. */
+    private static final int LONE_ID_BYTES = 128;
+
     /** So many readings begin at known damage before one begins at the start, and more for a long history. */
     private static final int MIN_SHORTCUTS = 16;
 
@@ -153,10 +156,13 @@ public final class LogReader {
      */
     public void ids(
             Replica replica, long end, long sinceMillis, BooleanSupplier stillWanted, Consumer<List<SealedIds>> done) {
+        // A failover asks for the ids of thousands of short streams at once.
+        int bytes = (int)
+                Math.min(ID_PAGE_BYTES, LONE_ID_BYTES * replica.log().last().position());
         Runnable read = () -> {
-            forIds.reserve(ID_PAGE_BYTES);
+            forIds.reserve(bytes);
             storage.readIds(replica.stream(), replica.log().floor(), end, sinceMillis, IDS_PER_PAGE, page -> {
-                forIds.settle(ID_PAGE_BYTES, 0);
+                forIds.settle(bytes, 0);
                 done.accept(page);
             });
         };

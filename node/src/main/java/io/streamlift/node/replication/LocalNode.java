@@ -23,9 +23,6 @@ public interface LocalNode {
 
     boolean isAlive(int node);
 
-    /** Whether the node has been quiet for long enough to be taken over, though it counts as alive. */
-    boolean isSilent(int node);
-
     /** Whether the node has answered a ping that left after that time, so that what was sent then is lost if it is unanswered. */
     boolean hasEchoed(int node, long sentMillis);
 

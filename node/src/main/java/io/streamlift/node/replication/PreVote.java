@@ -70,20 +70,8 @@ public final class PreVote {
                 && replica.record().quorum().count(this::shouldAskAgain) > 0) {
             ask();
         } else {
-            replica.record().quorum().stream().filter(this::namedASilentLeader).forEach(this::askAfresh);
             decide();
         }
-    }
-
-    /** Such a member is about to notice the silence too. It has answered, so another question stands in no queue. */
-    private boolean namedASilentLeader(int node) {
-        int named = opinions.getOrDefault(node, NodeList.NOBODY);
-        return named != NodeList.NOBODY && local.isSilent(named);
-    }
-
-    private void askAfresh(int node) {
-        opinions.remove(node);
-        local.send(node, replica, new StreamMessage.PreVoteRequest());
     }
 
     /** Whether a majority sees no leader, and yet the members in reach could not elect this one. */

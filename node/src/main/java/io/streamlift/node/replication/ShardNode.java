@@ -46,11 +46,6 @@ public record ShardNode(ReplicationContext shard) implements FollowerNode {
     }
 
     @Override
-    public boolean isSilent(int node) {
-        return shard.peers.health.isSilent(node);
-    }
-
-    @Override
     public boolean hasEchoed(int node, long sentMillis) {
         return shard.peers.hasEchoed(node, sentMillis);
     }

@@ -10,22 +10,21 @@ import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 
 /**
  * Resumed subscriptions that have nothing to deliver, and whose streams have lost their leaders. Opening one takes an election.
  * After a failover there are tens of thousands, and the few whose streams are in use must not queue behind the rest.
  *
  * <p>So they are held here. Any sign of life from a stream opens its tails at once, since a new leader needs a majority and so
- * speaks to this member. This member may lack the last events that the old leader committed, so it soon asks the other members
- * whether they have more, which needs no flush. The rest are opened in the background, and all within seconds, in case that
+ * speaks to this member. This member may lack the last events that the old leader committed, so it asks the other members
+ * whether they have more, and again when one returns. That needs no flush. The rest are opened in the background, and all within seconds, in case that
  * question or its answer was lost (P7).
  */
 final class IdleTails implements Subscription.Source {
@@ -37,8 +36,8 @@ final class IdleTails implements Subscription.Source {
 
     private static final int LEAST_PER_TICK = 16;
 
-    /** By then the other members have been asked. */
-    private static final long ASKED_MILLIS = 2_000;
+    /** An event that this member lacks waits for its stream's question. */
+    private static final int TICKS_TO_ASK = 6;
 
     private static final int LEAST_QUESTIONS_PER_TICK = 256;
 
@@ -52,6 +51,11 @@ final class IdleTails implements Subscription.Source {
 
     /** Those of them that the other members have yet to be asked about. */
     private final LinkedHashMap<StreamName, Held> unasked = new LinkedHashMap<>();
+
+    /** The members that could not be asked, since they were silent or down. */
+    private NodeList missed = NodeList.EMPTY;
+
+    private int questionsPerTick = LEAST_QUESTIONS_PER_TICK;
 
     /** {@code open} takes a request as if its client had just sent it, and ahead of other subscriptions. */
     IdleTails(ShardContext shard, BiConsumer<Caller, Request.Subscribe> open) {
@@ -95,25 +99,41 @@ final class IdleTails implements Subscription.Source {
     }
 
     void tick() {
-        spread(unasked, ASKED_MILLIS, LEAST_QUESTIONS_PER_TICK, this::ask);
-        spread(held, MOST_WAIT_MILLIS, LEAST_PER_TICK, this::wake);
+        askAgainIfAMemberIsBack();
+        if (!unasked.isEmpty()) {
+            questionsPerTick = Math.max(questionsPerTick, unasked.size() / TICKS_TO_ASK);
+            for (int left = questionsPerTick; left > 0 && !unasked.isEmpty(); left--) {
+                ask(unasked.firstEntry().getKey());
+            }
+        } else {
+            questionsPerTick = LEAST_QUESTIONS_PER_TICK;
+        }
+        openInTheBackground();
     }
 
-    /** Spreads a queue over the time that its youngest has left, and takes all that are due. {@code take} must remove the stream. */
-    private void spread(
-            SequencedMap<StreamName, Held> queue, long dueMillis, int leastPerTick, Consumer<StreamName> take) {
-        if (queue.isEmpty()) {
+    /** An old leader that returns may commit with the other member before it has found this one again. */
+    private void askAgainIfAMemberIsBack() {
+        NodeList still = held.isEmpty() ? NodeList.EMPTY : missed.filter(shard.peers.health::isMissed);
+        if (still.size() < missed.size()) {
+            unasked.putAll(held);
+        }
+        missed = still;
+    }
+
+    /** Spreads the streams over the time that the youngest has left, and takes all that are due. */
+    private void openInTheBackground() {
+        if (held.isEmpty()) {
             return;
         }
         long now = shard.nowMillis();
-        long leftMillis = queue.lastEntry().getValue().sinceMillis() + dueMillis - now;
-        long share = Math.max(leastPerTick, queue.size() * Shard.TICK_MILLIS / Math.max(1, leftMillis));
-        for (int taken = 0; !queue.isEmpty(); taken++) {
-            long waitedMillis = now - queue.firstEntry().getValue().sinceMillis();
-            if (waitedMillis < (taken < share ? LEAST_WAIT_MILLIS : dueMillis)) {
+        long leftMillis = held.lastEntry().getValue().sinceMillis() + MOST_WAIT_MILLIS - now;
+        long share = Math.max(LEAST_PER_TICK, held.size() * Shard.TICK_MILLIS / Math.max(1, leftMillis));
+        for (int taken = 0; !held.isEmpty(); taken++) {
+            long waitedMillis = now - held.firstEntry().getValue().sinceMillis();
+            if (waitedMillis < (taken < share ? LEAST_WAIT_MILLIS : MOST_WAIT_MILLIS)) {
                 return;
             }
-            take.accept(queue.firstEntry().getKey());
+            wake(held.firstEntry().getKey());
         }
     }
 
@@ -121,9 +141,15 @@ final class IdleTails implements Subscription.Source {
         Held about = requireNonNull(unasked.remove(stream));
         StreamMessage question =
                 new StreamMessage(stream, about.record(), new StreamMessage.AskBeyond(about.position()));
-        about.record().quorum().stream()
-                .filter(node -> node != shard.self() && shard.peers.isAlive(node))
-                .forEach(node -> shard.peers.send(node, question));
+        NodeList quorum = about.record().quorum();
+        for (int i = 0; i < quorum.size(); i++) {
+            int node = quorum.get(i);
+            if (!shard.peers.health.isMissed(node) && node != shard.self()) {
+                shard.peers.send(node, question);
+            } else if (node != shard.self() && !missed.contains(node)) {
+                missed = missed.union(NodeList.of(node));
+            }
+        }
     }
 
     @Override

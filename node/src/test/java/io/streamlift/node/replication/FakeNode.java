@@ -70,11 +70,6 @@ final class FakeNode implements FollowerNode {
     }
 
     @Override
-    public boolean isSilent(int node) {
-        return false;
-    }
-
-    @Override
     public boolean hasEchoed(int node, long sentMillis) {
         return echoed;
     }
