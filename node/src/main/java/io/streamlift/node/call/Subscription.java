@@ -58,10 +58,6 @@ public final class Subscription extends Call {
         }
     }
 
-    public Caller caller() {
-        return caller;
-    }
-
     /** Gives an open subscription to another source, which goes on where the last one was. */
     public void moveTo(Source by) {
         source = by;

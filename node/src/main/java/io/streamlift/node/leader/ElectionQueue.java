@@ -9,18 +9,15 @@ import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /**
  * Bounds the elections that clients cause on one shard. After a failover thousands of streams want one at once. Begun
- * together, they would all finish late or time out, and would hold up the streams that have a leader.
+ * together, they would all finish with the last, and would hold up the streams that have a leader. So a few begin in each turn.
  *
- * <p>Streams beyond the bound wait in order, those with an append ahead of those with only reads and tails. The bound
- * decides when an election begins, and never its outcome. See journal/bugs/eager-callers-stall-a-failover.md.
+ * <p>The others wait, those with an append ahead of those with only reads and tails. The queue decides when an election
+ * begins, and never its outcome. See journal/bugs/eager-callers-stall-a-failover.md and journal/where-a-failover-goes.md.
  */
 public final class ElectionQueue {
     /** On a busy loop an election takes 0.1 s, so 512 held a failover up. See journal/failover-at-the-peak.md. */
@@ -28,6 +25,14 @@ public final class ElectionQueue {
 
     /** Reads and tails leave the rest of the room to appends. */
     private static final int MAX_ELECTIONS_FOR_READERS = 256;
+
+    /** A takeover passes through the loop six times, so each must be short. These take about two milliseconds in all. */
+    private static final int LEAST_STARTS_PER_TURN = 32;
+
+    /** More begin where turns are long for other reasons, so that elections get about half of a busy loop. */
+    private static final int STARTS_PER_MILLI = 8;
+
+    private static final int MOST_STARTS_PER_TURN = 512;
 
     /** An election takes up room for no longer than this, so that streams which cannot elect do not block those that can. */
     private static final long ROOM_MILLIS = 500;
@@ -43,9 +48,11 @@ public final class ElectionQueue {
     private final Leaders leaders;
     private final Consumer<Call> route;
     private final ArrayDeque<Running> running = new ArrayDeque<>();
-    private final SequencedMap<StreamName, List<Call>> writers = new LinkedHashMap<>();
-    private final SequencedMap<StreamName, List<Call>> readers = new LinkedHashMap<>();
+    private final WaitingStreams writers = new WaitingStreams();
+    private final WaitingStreams readers = new WaitingStreams();
     private int waitingCalls;
+    private int startsLeft = LEAST_STARTS_PER_TURN;
+    private long admittedMillis;
 
     /** Set while a stream has its turn. Its first call may be a read, though an append behind that has earned the turn. */
     private boolean admitting;
@@ -60,11 +67,7 @@ public final class ElectionQueue {
 
     /** Stands for election on behalf of the call, now or in its turn. */
     public void volunteer(Replica replica, Call call) {
-        int most = admitting || isWriter(call) ? MAX_ELECTIONS : MAX_ELECTIONS_FOR_READERS;
-        if (waitingCalls == 0 && running.size() >= most) {
-            forgetEnded();
-        }
-        if (running.size() >= most) {
+        if (!admitting && !takeRoom(isWriter(call) ? MAX_ELECTIONS : MAX_ELECTIONS_FOR_READERS)) {
             enqueue(call);
             return;
         }
@@ -85,7 +88,7 @@ public final class ElectionQueue {
     }
 
     public boolean hasCallsFor(StreamName stream) {
-        return waitingCalls > 0 && (writers.containsKey(stream) || readers.containsKey(stream));
+        return waitingCalls > 0 && (writers.contains(stream) || readers.contains(stream));
     }
 
     public int waitingCalls() {
@@ -94,8 +97,9 @@ public final class ElectionQueue {
 
     public void tick() {
         forgetEnded();
-        refuseOverdue(writers);
-        refuseOverdue(readers);
+        long now = shard.nowMillis();
+        writers.removeIf(call -> refuseIfOverdue(call, now));
+        readers.removeIf(call -> refuseIfOverdue(call, now));
         admit();
     }
 
@@ -106,18 +110,27 @@ public final class ElectionQueue {
         waitingCalls = 0;
     }
 
+    private boolean takeRoom(int most) {
+        if (waitingCalls == 0 && running.size() >= most) {
+            forgetEnded();
+        }
+        boolean hasRoom = running.size() < most && startsLeft > 0 && writers.isEmpty();
+        startsLeft -= hasRoom ? 1 : 0;
+        shard.turn.open();
+        return hasRoom;
+    }
+
     private void enqueue(Call call) {
         if (waitingCalls == MAX_WAITING_CALLS) {
             refuse(call);
             return;
         }
         StreamName stream = call.request().stream();
-        if (isWriter(call) && readers.containsKey(stream)) {
-            writers.put(stream, readers.remove(stream));
+        if (isWriter(call)) {
+            readers.remove(stream).forEach(writers::add);
         }
-        (isWriter(call) || writers.containsKey(stream) ? writers : readers)
-                .computeIfAbsent(stream, _ -> new ArrayList<>(1))
-                .add(call);
+        (isWriter(call) || writers.contains(stream) ? writers : readers).add(call);
+        admittedMillis = waitingCalls == 0 ? shard.nowMillis() : admittedMillis;
         waitingCalls++;
         shard.stats.count(Stat.ELECTION_WAITS);
         if (isWriter(call)) {
@@ -126,19 +139,30 @@ public final class ElectionQueue {
         }
     }
 
+    /** Follows each turn of the loop. */
     private void admit() {
-        if (waitingCalls > 0) {
+        if (waitingCalls == 0) {
+            startsLeft = LEAST_STARTS_PER_TURN;
+            return;
+        }
+        long now = shard.nowMillis();
+        startsLeft = Math.clamp((now - admittedMillis) * STARTS_PER_MILLI, LEAST_STARTS_PER_TURN, MOST_STARTS_PER_TURN);
+        admittedMillis = now;
+        if (running.size() >= (readers.isEmpty() ? MAX_ELECTIONS : MAX_ELECTIONS_FOR_READERS)) {
             forgetEnded();
-            admitting = true;
-            admit(writers, MAX_ELECTIONS);
-            admit(readers, MAX_ELECTIONS_FOR_READERS);
-            admitting = false;
+        }
+        admitting = true;
+        admit(writers, MAX_ELECTIONS);
+        admit(readers, MAX_ELECTIONS_FOR_READERS);
+        admitting = false;
+        if (startsLeft == 0) {
+            shard.turn.open();
         }
     }
 
-    private void admit(SequencedMap<StreamName, List<Call>> queue, int most) {
-        while (!queue.isEmpty() && running.size() < most) {
-            List<Call> calls = queue.pollFirstEntry().getValue();
+    private void admit(WaitingStreams queue, int most) {
+        for (; !queue.isEmpty() && running.size() < most && startsLeft > 0; startsLeft--) {
+            List<Call> calls = queue.removeNext();
             waitingCalls -= calls.size();
             for (Call call : calls) {
                 if (call instanceof Subscription tail && tail.isEnded()) {
@@ -148,14 +172,6 @@ public final class ElectionQueue {
                 }
             }
         }
-    }
-
-    private void refuseOverdue(SequencedMap<StreamName, List<Call>> queue) {
-        long now = shard.nowMillis();
-        queue.values().removeIf(calls -> {
-            calls.removeIf(call -> refuseIfOverdue(call, now));
-            return calls.isEmpty();
-        });
     }
 
     private boolean refuseIfOverdue(Call call, long nowMillis) {
