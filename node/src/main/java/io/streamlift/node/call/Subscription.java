@@ -135,14 +135,14 @@ public final class Subscription extends Call {
         return from == position;
     }
 
-    /** The request that opens a held subscription, under the same id . */
+    /** The request that opens a held subscription, under the same id. It no longer insists, since the stream may have a leader by now. */
     public Request.Subscribe resumption() {
         Request.Subscribe asked = (Request.Subscribe) request();
         return new Request.Subscribe(
                 id(),
                 asked.stream(),
                 asked.epoch(),
-                asked.insist(),
+                false,
                 from,
                 asked.creditBytes(),
                 asked.create(),

@@ -71,6 +71,12 @@ public final class Leaders {
                 && canReachMajority(replica.record());
     }
 
+    /** Whether the stream has a leader that may commit without a word to that member. */
+    public boolean mayGrowUnseenBy(Replica replica, int member) {
+        boolean wouldTell = replica.state().promised().node() == shard.self() && shard.peers.takesEvents(member);
+        return !wouldTell && !isOrphaned(replica);
+    }
+
     /** Where a client should go: to the likely leader, or if that is not fit, to a member that is. */
     public int leaderForClients(Replica replica) {
         int likely = likelyLeader(replica);

@@ -1,5 +1,7 @@
 package io.streamlift.node.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import io.streamlift.node.call.Call;
 import io.streamlift.node.call.Caller;
 import io.streamlift.protocol.stream.StreamName;
@@ -51,7 +53,7 @@ final class WaitingStreams {
         if (streams.size() == 1) {
             byCaller.remove(first);
         }
-        return streams.remove(stream);
+        return requireNonNull(streams.remove(stream));
     }
 
     void removeIf(Predicate<Call> test) {

@@ -39,6 +39,9 @@ final class IdleTails implements Subscription.Source {
     /** An event that this member lacks waits for its stream's question. */
     private static final int TICKS_TO_ASK = 6;
 
+    /** By then a member that has answered this node's ping has had the answer to one of its own. */
+    private static final int TICKS_TO_BE_FOUND = 4;
+
     private static final int LEAST_QUESTIONS_PER_TICK = 256;
 
     private record Held(long sinceMillis, StreamRecord record, long position, Set<Subscription> tails) {}
@@ -49,12 +52,14 @@ final class IdleTails implements Subscription.Source {
     /** The longest waiting first. */
     private final LinkedHashMap<StreamName, Held> held = new LinkedHashMap<>();
 
-    /** Those of them that the other members have yet to be asked about. */
-    private final LinkedHashMap<StreamName, Held> unasked = new LinkedHashMap<>();
+    /** The members that have yet to be asked about them. */
+    private final LinkedHashMap<StreamName, NodeList> unasked = new LinkedHashMap<>();
 
     /** The members that could not be asked, since they were silent or down. */
     private NodeList missed = NodeList.EMPTY;
 
+    private NodeList returned = NodeList.EMPTY;
+    private int ticksUntilFound;
     private int questionsPerTick = LEAST_QUESTIONS_PER_TICK;
 
     /** {@code open} takes a request as if its client had just sent it, and ahead of other subscriptions. */
@@ -77,7 +82,7 @@ final class IdleTails implements Subscription.Source {
                     replica.log().last().position(),
                     LinkedHashSet.newLinkedHashSet(1));
             held.put(replica.stream(), same);
-            unasked.put(replica.stream(), same);
+            unasked.put(replica.stream(), replica.record().quorum());
         }
         same.tails().add(tail);
         tail.hold(this);
@@ -115,9 +120,19 @@ final class IdleTails implements Subscription.Source {
     private void askAgainIfAMemberIsBack() {
         NodeList still = held.isEmpty() ? NodeList.EMPTY : missed.filter(shard.peers.health::isMissed);
         if (still.size() < missed.size()) {
-            unasked.putAll(held);
+            returned = returned.union(missed.filter(node -> !still.contains(node)));
+            ticksUntilFound = TICKS_TO_BE_FOUND;
         }
         missed = still;
+        if (!returned.isEmpty() && --ticksUntilFound == 0) {
+            held.forEach((stream, each) -> {
+                NodeList members = each.record().quorum().filter(returned::contains);
+                if (!members.isEmpty()) {
+                    unasked.merge(stream, members, NodeList::union);
+                }
+            });
+            returned = NodeList.EMPTY;
+        }
     }
 
     /** Spreads the streams over the time that the youngest has left, and takes all that are due. */
@@ -138,12 +153,12 @@ final class IdleTails implements Subscription.Source {
     }
 
     private void ask(StreamName stream) {
-        Held about = requireNonNull(unasked.remove(stream));
+        NodeList members = requireNonNull(unasked.remove(stream));
+        Held about = requireNonNull(held.get(stream));
         StreamMessage question =
                 new StreamMessage(stream, about.record(), new StreamMessage.AskBeyond(about.position()));
-        NodeList quorum = about.record().quorum();
-        for (int i = 0; i < quorum.size(); i++) {
-            int node = quorum.get(i);
+        for (int i = 0; i < members.size(); i++) {
+            int node = members.get(i);
             if (!shard.peers.health.isMissed(node) && node != shard.self()) {
                 shard.peers.send(node, question);
             } else if (node != shard.self() && !missed.contains(node)) {

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.stream.StreamName;
@@ -15,6 +16,8 @@ import io.streamlift.sim.world.Wire;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a failover, tails that have nothing to deliver wait for their elections, and no event waits with them. */
 class IdleTailsTest {
@@ -101,6 +104,38 @@ class IdleTailsTest {
         toOther.mend();
 
         cluster.runFor(ofMillis(8_100));
+
+        assertThat(tails.getLast().nextPosition()).isEqualTo(2);
+        cluster.healAndVerify();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEventThatOnlyTheOtherMemberHasIsDeliveredWithinHalfASecond(boolean afterTheLeadersReturn) {
+        SimStream stream = streams.getLast();
+        SimNode leader = cluster.node("a");
+        SimNode holder = cluster.machineOf(stream.record().quorum().get(1));
+        SimNode other = cluster.machineOf(stream.record().quorum().get(2));
+        cluster.cut(leader.endpoint(), holder.endpoint());
+        if (afterTheLeadersReturn) {
+            cluster.cut(leader.endpoint(), other.endpoint());
+            cluster.runFor(ofMillis(1_000));
+            leader.endpoint().to(other.endpoint()).mend();
+            other.endpoint().to(leader.endpoint()).mend();
+            cluster.runFor(ofMillis(200));
+        } else {
+            leader.endpoint().to(cluster.client().endpoint()).cut(Wire.Cut.DROPS);
+        }
+
+        assertThat(cluster.await(leader.door().append(stream, stream.prepare(1, "second"), false)))
+                .isInstanceOf(Response.Appended.class);
+        if (afterTheLeadersReturn) {
+            leader.endpoint().to(holder.endpoint()).mend();
+            holder.endpoint().to(leader.endpoint()).mend();
+        } else {
+            leader.kill();
+        }
+        cluster.runFor(ofMillis(500));
 
         assertThat(tails.getLast().nextPosition()).isEqualTo(2);
         cluster.healAndVerify();

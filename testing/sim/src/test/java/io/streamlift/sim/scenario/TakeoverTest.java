@@ -46,8 +46,8 @@ class TakeoverTest {
     }
 
     @Test
-    void aPausedLeaderCostsAnAppendUnder400Milliseconds() {
-        assertThat(slowestAppendsAfter(scene -> scene.leader.pause())).allMatch(millis -> millis < 400);
+    void aPausedLeaderCostsAnAppendUnderAQuarterOfASecond() {
+        assertThat(slowestAppendsAfter(scene -> scene.leader.pause())).allMatch(millis -> millis < 250);
     }
 
     @Test
@@ -59,7 +59,7 @@ class TakeoverTest {
                         }
                     }
                 }))
-                .allMatch(millis -> millis < 400);
+                .allMatch(millis -> millis < 250);
     }
 
     @Test
