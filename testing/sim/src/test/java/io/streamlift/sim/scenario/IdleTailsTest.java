@@ -119,7 +119,7 @@ class IdleTailsTest {
         cluster.cut(leader.endpoint(), holder.endpoint());
         if (afterTheLeadersReturn) {
             cluster.cut(leader.endpoint(), other.endpoint());
-            cluster.runFor(ofMillis(1_000));
+            cluster.runFor(ofSeconds(1));
             leader.endpoint().to(other.endpoint()).mend();
             other.endpoint().to(leader.endpoint()).mend();
             cluster.runFor(ofMillis(200));
