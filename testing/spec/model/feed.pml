@@ -1,5 +1,5 @@
 /*
- * The feed of one stream, through failovers, a move, crashes, a lost disk and a forced recovery.
+ * The feed of one stream, through failovers, a move, crashes, a lost disk, a forced recovery and a false vouch.
  *
  * Replication is taken as proven by stream.pml: an election, a promotion and the copy of a log are one step each.
  * Every step of the feed is separate, and a notice or a confirmation can be held up for any time, or lost.
@@ -11,7 +11,7 @@
  *   no debt   By then no replica owes a notice.
  *   no flood  No notice names the history from before the feed began.
  *
- * Not modelled: timers, notices of truncations, leases, vouches, the worker's memory of repeats, and the time in which the feed is
+ * Not modelled: timers, notices of truncations, leases, the worker's memory of repeats, and the time in which the feed is
  * being turned on. The partition is an ordinary stream that does not fail.
  */
 
@@ -36,6 +36,9 @@
 #endif
 #ifndef CUTS         /* The recovery meets damage, and keeps only what the survivor knew to be committed. */
 #define CUTS 0
+#endif
+#ifndef VOUCHES      /* A false vouch: the stream goes on with the log of one member, and no record says that events were lost. */
+#define VOUCHES 0
 #endif
 #ifndef LOSSES       /* A collector forgets a notice, or a confirmation. */
 #define LOSSES 0
@@ -68,6 +71,7 @@
 #define CHOSEN_COPY_ASKS  14  /* A copy that a recovery has read asks the registry for the outcome, which nobody tells it. */
 #define RECOVERY_IS_OWED  15  /* A recovery is a debt, even if no event is. */
 #define READS_TO_THE_END  16  /* After the notice of a recovery, a worker reads up to the stream's present end. */
+#define SAME_BALLOT       17  /* A confirmation counts only in a log that ends in the ballot of the one that gave its notice. */
 
 #define N 4
 #define NOBODY 9
@@ -93,7 +97,7 @@ bool learnt = true, newsOwed;
 byte cut;
 
 /* A collector's notice, and the nodes that it has yet to confirm it to. */
-typedef Held { bool busy, stored, recovers; byte from, to, line, tell };
+typedef Held { bool busy, stored, recovers; byte from, to, line, under, tell };
 Held held[COLLECTORS];
 chan partition = [2] of { byte, byte, byte, bool };
 
@@ -101,7 +105,7 @@ chan partition = [2] of { byte, byte, byte, bool };
 byte delivered = 1, parkedFrom, parkedTo, parkedLine;
 bool parked, parkedRecovers, toldOfRecovery;
 
-byte appends, crashes, deaths, recoveries, losses, parks;
+byte appends, crashes, deaths, recoveries, vouches, losses, parks;
 hidden byte i, best;
 
 #define member(n) (has(quorum | next, n) && has(alive, n))
@@ -174,12 +178,12 @@ inline deliver(from, to, line, recovers) {
   :: else
   fi;
   printf("> the worker reads %d up to %d\n", from, to);
-  assert(line != lineage || (delivered & below(from)) == below(from));   /* order */
+  assert(line != lineage || vouches > 0 || (delivered & below(from)) == below(from));   /* order */
   delivered = delivered | (below(min(to, truth)) & ~below(from))
 }
 
 inline forget(c) {
-  held[c].busy = false; held[c].stored = false; held[c].recovers = false; held[c].from = 0; held[c].to = 0; held[c].line = 0; held[c].tell = 0
+  held[c].busy = false; held[c].stored = false; held[c].recovers = false; held[c].from = 0; held[c].to = 0; held[c].line = 0; held[c].under = 0; held[c].tell = 0
 }
 
 inline told(c, n) {
@@ -196,13 +200,14 @@ inline told(c, n) {
   :: d_step { mayTell(c, n) -> printf("> %d is told of %d\n", n, held[c].to); \
        if \
        :: member(n) && announced[n] != ABSENT && (held[c].line == lineage || !RULE(STALE_IS_IGNORED)) -> \
-          announced[n] = max(announced[n], min(held[c].to, last[n])); newsOwed = newsOwed && held[c].line != lineage \
+          announced[n] = max(announced[n], (held[c].under == ballot[n] || !RULE(SAME_BALLOT) -> min(held[c].to, last[n]) : 0)); \
+          newsOwed = newsOwed && held[c].line != lineage \
        :: else \
        fi; told(c, n) } \
   :: d_step { mayTell(c, n) && losses < LOSSES -> losses++; printf("> the confirmation to %d is lost\n", n); told(c, n) }
 
 #define COLLECT(c) \
-  :: d_step { !held[c].busy && offered -> offered = false; held[c].busy = true; held[c].line = lineage; \
+  :: d_step { !held[c].busy && offered -> offered = false; held[c].busy = true; held[c].line = lineage; held[c].under = ballot[leader]; \
        held[c].recovers = newsOwed; held[c].from = (newsOwed -> min(noted(leader), cut) : noted(leader)); \
        held[c].tell = (quorum | next) & alive; \
        held[c].to = max(held[c].from, (RULE(ONLY_COMMITTED) -> committed[leader] : last[leader])); \
@@ -238,6 +243,11 @@ inline told(c, n) {
        last[n] = (CUTS -> cut : last[n]); \
        begin(n, committed[n]); \
        if :: RULE(RECOVERY_LOWERS) -> announced[n] = min(announced[n], committed[n]); journalled[n] = announced[n] :: else fi; \
+       for (i : 0 .. N - 1) { if :: i != n -> leave(i) :: else fi } \
+       quorum = 1 << n; depose() } \
+  :: d_step { has(quorum & alive, n) && next == 0 && last[n] < truth && ballot[n] == term && vouches < VOUCHES -> vouches++; moved = true; \
+       printf("> a false vouch keeps the log of %d, up to %d\n", n, last[n]); \
+       truth = last[n]; delivered = delivered & below(truth); \
        for (i : 0 .. N - 1) { if :: i != n -> leave(i) :: else fi } \
        quorum = 1 << n; depose() }
 

@@ -2,15 +2,12 @@ package io.streamlift.feed.core;
 
 import io.streamlift.protocol.feed.Notice;
 import io.streamlift.protocol.stream.StreamName;
-import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a group has yet to be told of one stream: all its notices so far, merged, less what has been handled. The order of telling is a
  * recovery, a truncation, and then the events.
  *
- * <p>A notice of positions that have been handled is nearly always a repeat. But after a false vouch they hold other events, so it is
- * dropped only once the stream has shown the last handled event again.
+ * <p>A notice of positions that have been handled is nearly always a repeat, but see {@link Repeats}.
  */
 final class Backlog {
     /** No less than its numbers take in a checkpoint. */
@@ -26,10 +23,7 @@ final class Backlog {
     private long next;
     private long end;
 
-    /** That of the event before {@code next}, if it was handled. */
-    private @Nullable UUID lastId;
-
-    /** Where the notices begin that wait for a look at that event. */
+    /** Where the notices begin that name positions which have been handled. */
     private long doubtedFrom = NONE;
 
     /** When the oldest notice that is not wholly handled was stored. */
@@ -65,7 +59,6 @@ final class Backlog {
             next = Math.min(next, notice.from());
             end = notice.toExclusive();
             recentEnd = end;
-            lastId = null;
         }
         end = Math.max(end, notice.toExclusive());
         if (notice.truncates() && notice.firstKept() > firstKept) {
@@ -110,17 +103,22 @@ final class Backlog {
         return oldestMillis;
     }
 
-    int sizeBytes() {
+    static int sizeBytes(StreamName stream) {
         return stream.utf8().length + NUMBER_BYTES;
     }
 
-    /** A read that began after the doubted notices had come found this id before {@link #next}, or no event. */
-    void sawLast(@Nullable UUID id) {
-        if (id == null || !id.equals(lastId)) {
-            end = end <= next ? recentEnd : end;
-            next = Math.min(next, doubtedFrom);
-            lastId = null;
-        }
+    /** Takes the notices of handled positions for repeats, and returns them as one. */
+    Notice skipRepeat() {
+        Notice repeat = new Notice(
+                stream, recoveryEpoch, Notice.NO_CUT, firstKept, false, doubtedFrom, Math.min(next, recentEnd));
+        doubtedFrom = NONE;
+        return repeat;
+    }
+
+    /** Takes them for news of other events, in a history that may be shorter. */
+    void goBack() {
+        end = end <= next ? recentEnd : end;
+        next = Math.min(next, doubtedFrom);
         doubtedFrom = NONE;
     }
 
@@ -140,11 +138,10 @@ final class Backlog {
         }
     }
 
-    /** The events up to that position have been handled, in the history that {@code told} names. The id is that of the last, unless it had gone. */
-    void reached(Notice told, long position, @Nullable UUID id) {
+    /** The events up to that position have been handled, in the history that {@code told} names. */
+    void reached(Notice told, long position) {
         if (told.recoveryEpoch() == recoveryEpoch) {
             next = position;
-            lastId = id;
             oldestMillis = position >= told.toExclusive() ? laterMillis : oldestMillis;
         }
     }

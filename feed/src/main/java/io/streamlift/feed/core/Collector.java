@@ -35,7 +35,7 @@ public final class Collector {
 
     private static final class Source {
         final int node;
-        final Map<StreamName, Notice> toConfirm = new LinkedHashMap<>();
+        final Map<StreamName, Notice.Confirmation> toConfirm = new LinkedHashMap<>();
         boolean asked;
         int unstored;
 
@@ -136,7 +136,7 @@ public final class Collector {
             return;
         }
         source.asked = true;
-        List<Notice> confirmed = List.copyOf(source.toConfirm.values());
+        List<Notice.Confirmation> confirmed = List.copyOf(source.toConfirm.values());
         source.toConfirm.clear();
         driver.client()
                 .askNode(
@@ -185,16 +185,16 @@ public final class Collector {
         offer.nodes().stream().forEach(node -> {
             Source source = sources.get(node);
             if (source != null && source.toConfirm.size() < Request.Collect.MAX_CONFIRMED) {
-                source.toConfirm.merge(offer.notice().stream(), offer.notice(), Collector::later);
+                source.toConfirm.merge(offer.notice().stream(), offer.confirmation(), Collector::later);
             }
         });
     }
 
-    private static Notice later(Notice one, Notice other) {
+    private static Notice.Confirmation later(Notice.Confirmation waiting, Notice.Confirmation newer) {
         int order = Comparator.comparingInt(Notice::recoveryEpoch)
                 .thenComparingLong(Notice::toExclusive)
                 .thenComparingLong(Notice::firstKept)
-                .compare(one, other);
-        return order >= 0 ? one : other;
+                .compare(waiting.notice(), newer.notice());
+        return order > 0 ? waiting : newer;
     }
 }

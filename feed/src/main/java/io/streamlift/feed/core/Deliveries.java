@@ -12,8 +12,8 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Turns the notices of one partition into items. Each stream has one {@link Backlog}, and one step under way at a time, so its items come
@@ -42,6 +42,7 @@ final class Deliveries {
     /** The streams that were finished last, by which repeated notices are dropped. */
     private final Map<StreamName, Backlog> remembered = new LinkedHashMap<>();
 
+    private final Repeats repeats;
     private final ArrayDeque<Backlog> ready = new ArrayDeque<>();
     private final ArrayDeque<Parked> parked = new ArrayDeque<>();
     private int unfinishedBytes;
@@ -54,7 +55,8 @@ final class Deliveries {
     private boolean starting;
     private boolean stopped;
 
-    Deliveries(Driver driver, Handler handler, int maxSteps, Runnable roomMade) {
+    Deliveries(Driver driver, Handler handler, VouchWatch vouches, int maxSteps, Runnable roomMade) {
+        repeats = new Repeats(vouches);
         this.maxSteps = maxSteps;
         this.driver = driver;
         this.handler = handler;
@@ -62,7 +64,7 @@ final class Deliveries {
     }
 
     boolean hasRoom() {
-        return unfinishedBytes < MAX_UNFINISHED_BYTES;
+        return unfinishedBytes + repeats.sizeBytes() < MAX_UNFINISHED_BYTES;
     }
 
     /** {@link #startSteps} must follow. */
@@ -72,14 +74,15 @@ final class Deliveries {
             backlog = remembered.remove(notice.stream());
             backlog = backlog == null ? new Backlog(notice) : backlog;
             unfinished.put(notice.stream(), backlog);
-            unfinishedBytes += backlog.sizeBytes();
+            unfinishedBytes += Backlog.sizeBytes(backlog.stream);
             ready.add(backlog);
         }
         backlog.add(notice, storedMillis);
     }
 
     List<Notice> unfinished() {
-        return unfinished.values().stream().map(Backlog::rest).toList();
+        return Stream.concat(unfinished.values().stream().map(Backlog::rest), repeats.notices())
+                .toList();
     }
 
     long oldestMillis() {
@@ -87,6 +90,11 @@ final class Deliveries {
                 .mapToLong(Backlog::oldestMillis)
                 .min()
                 .orElse(Long.MAX_VALUE);
+    }
+
+    /** {@link #startSteps} must follow. */
+    void settleRepeats() {
+        repeats.settle(this::add);
     }
 
     /** Hands over nothing more. What the handler already has still counts once it is handled. */
@@ -122,7 +130,7 @@ final class Deliveries {
 
     private void finish(Backlog backlog) {
         unfinished.remove(backlog.stream);
-        unfinishedBytes -= backlog.sizeBytes();
+        unfinishedBytes -= Backlog.sizeBytes(backlog.stream);
         backlog.finished();
         remembered.put(backlog.stream, backlog);
         if (remembered.size() > (long) REMEMBERED_PER_STEP * maxSteps) {
@@ -160,7 +168,7 @@ final class Deliveries {
             } else if (rest.truncates()) {
                 tellTruncation(rest.firstKept());
             } else if (rest.from() < backlog.next()) {
-                checkRepeat(backlog.next() - 1);
+                takeRepeat();
             } else {
                 read(rest.from(), (int) Math.min(rest.toExclusive() - rest.from(), READ_EVENTS), false, this::tell);
             }
@@ -186,19 +194,13 @@ final class Deliveries {
             });
         }
 
-        private void checkRepeat(long lastHandled) {
-            read(lastHandled, 1, false, page -> {
-                boolean found = page.events().count() > 0 && page.firstPosition() == lastHandled;
-                backlog.sawLast(
-                        found
-                                ? page.events()
-                                        .toEvents(lastHandled)
-                                        .get(0)
-                                        .event()
-                                        .id()
-                                : null);
-                end(false);
-            });
+        private void takeRepeat() {
+            if (repeats.areLikely()) {
+                repeats.hold(backlog.skipRepeat(), backlog.oldestMillis());
+            } else {
+                backlog.goBack();
+            }
+            end(false);
         }
 
         private void tellRecovery(long streamEnd) {
@@ -217,12 +219,11 @@ final class Deliveries {
             long first = page.events().count() == 0 ? rest.toExclusive() : page.firstPosition();
             if (first > rest.from()) {
                 long goneBelow = Math.min(first, rest.toExclusive());
-                hand(new FeedItem.Skipped(name, rest.from(), goneBelow), () -> backlog.reached(rest, goneBelow, null));
+                hand(new FeedItem.Skipped(name, rest.from(), goneBelow), () -> backlog.reached(rest, goneBelow));
             } else {
                 List<StoredEvent> events = page.events().toEvents(first);
                 long end = first + events.size();
-                UUID lastId = events.get(events.size() - 1).event().id();
-                hand(new FeedItem.Events(name, events), () -> backlog.reached(rest, end, lastId));
+                hand(new FeedItem.Events(name, events), () -> backlog.reached(rest, end));
             }
         }
 

@@ -45,11 +45,11 @@ public final class GroupWorker {
     private final long self;
     private final int vouchesAtStart;
     private final List<Share> shares;
+    private final VouchWatch vouches = new VouchWatch();
     private final ArrayDeque<Runnable> afterClosing = new ArrayDeque<>();
     private int releasing;
     private long balanceDueMillis;
     private long settingDueMillis = Long.MIN_VALUE;
-    private int vouches;
     private boolean exists;
     private boolean stopped;
 
@@ -97,7 +97,9 @@ public final class GroupWorker {
         }
         if (!stopped && driver.nowMillis() >= settingDueMillis) {
             settingDueMillis = driver.nowMillis() + SETTING_CHECK_MILLIS;
-            driver.client().administer(new AdminRequest.GetFeed(), TIMEOUT_MILLIS, this::takeSetting);
+            long question = vouches.ask();
+            driver.client()
+                    .administer(new AdminRequest.GetFeed(), TIMEOUT_MILLIS, answer -> takeSetting(question, answer));
         }
     }
 
@@ -126,11 +128,12 @@ public final class GroupWorker {
         }
     }
 
-    private void takeSetting(Response answer) {
+    private void takeSetting(long question, Response answer) {
+        vouches.ended(question);
         if (answer instanceof Response.Administered administered
                 && administered.reply() instanceof RegistryReply.Feed present) {
             if (present.setting().id() == feed.id()) {
-                vouches = Math.max(vouches, present.vouches());
+                vouches.answered(question, present.vouches());
             } else {
                 handler.failed(new Response.Failure(0, ErrorCode.DELETED, "the feed has been disabled"));
             }
@@ -175,7 +178,7 @@ public final class GroupWorker {
             }
             if (reader != null) {
                 if (index == 0) {
-                    reader.noteVouches(vouches);
+                    reader.noteVouches(vouches.count());
                 }
                 reader.tick();
             } else if (lease.isNew() && existed) {
@@ -217,7 +220,7 @@ public final class GroupWorker {
             GroupCheckpoint checkpoint = decode(bytes);
             if (checkpoint != null) {
                 int maxSteps = Math.max(1, group.window() / feed.partitions());
-                reader = new PartitionReader(driver, feed, index, checkpoint, maxSteps, handler);
+                reader = new PartitionReader(driver, feed, index, checkpoint, vouches, maxSteps, handler);
             }
         }
 

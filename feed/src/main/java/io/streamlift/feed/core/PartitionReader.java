@@ -47,7 +47,13 @@ final class PartitionReader {
     private record Arrival(long position, @Nullable StoredEvent event, int creditBytes) {}
 
     PartitionReader(
-            Driver driver, FeedSetting feed, int index, GroupCheckpoint checkpoint, int maxSteps, Handler handler) {
+            Driver driver,
+            FeedSetting feed,
+            int index,
+            GroupCheckpoint checkpoint,
+            VouchWatch vouches,
+            int maxSteps,
+            Handler handler) {
         this.driver = driver;
         this.index = index;
         this.handler = handler;
@@ -56,7 +62,7 @@ final class PartitionReader {
         prefixUtf8 = prefix.getBytes(StandardCharsets.UTF_8);
         cursor = checkpoint.cursor();
         toldVouches = checkpoint.vouches();
-        deliveries = new Deliveries(driver, handler, maxSteps, this::takeIn);
+        deliveries = new Deliveries(driver, handler, vouches, maxSteps, this::takeIn);
         checkpoint.unfinished().forEach(notice -> deliveries.add(notice, checkpoint.oldestMillis()));
     }
 
@@ -90,6 +96,7 @@ final class PartitionReader {
                             TAIL_TIMEOUT_MILLIS,
                             this::heard);
         }
+        deliveries.settleRepeats();
         takeIn();
     }
 

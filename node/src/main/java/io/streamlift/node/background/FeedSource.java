@@ -2,6 +2,7 @@ package io.streamlift.node.background;
 
 import io.streamlift.node.leader.Leaders;
 import io.streamlift.node.log.Announced;
+import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.row.RowTable;
@@ -47,12 +48,12 @@ public final class FeedSource {
     }
 
     /** Takes the confirmations, and then gives up to so many notices. A collector of another feed gets none. */
-    public List<Notice.Offer> collect(long feed, List<Notice> confirmed, int most) {
+    public List<Notice.Offer> collect(long feed, List<Notice.Confirmation> confirmed, int most) {
         if (!isCurrent(feed)) {
             return List.of();
         }
         collectedMillis = shard.nowMillis();
-        confirmed.forEach(notice -> confirm(feed, notice));
+        confirmed.forEach(confirmation -> confirm(feed, confirmation));
         for (StreamName stream : shard.feedOutbox.take(most - ready.size() - loading)) {
             prepare(feed, stream);
         }
@@ -102,14 +103,15 @@ public final class FeedSource {
                 && !shard.membership.view().needsRecovery(record);
     }
 
-    private void confirm(long feed, Notice notice) {
-        int row = shard.rows.peek(notice.stream());
+    private void confirm(long feed, Notice.Confirmation confirmation) {
+        StreamName stream = confirmation.notice().stream();
+        int row = shard.rows.peek(stream);
         if (row != RowTable.NONE) {
-            shard.rows.confirm(row, notice);
-        } else if (shard.cache.peek(notice.stream()) != null || !shard.cache.isSwamped()) {
-            shard.cache.with(notice.stream(), replica -> {
+            shard.rows.confirm(row, confirmation);
+        } else if (shard.cache.peek(stream) != null || !shard.cache.isSwamped()) {
+            shard.cache.with(stream, replica -> {
                 if (isCurrent(feed)) {
-                    shard.replicas.confirm(replica, notice);
+                    shard.replicas.confirm(replica, confirmation);
                 }
             });
         }
@@ -119,7 +121,8 @@ public final class FeedSource {
         int row = shard.rows.peek(stream);
         Notice ofRow = row == RowTable.NONE ? null : shard.rows.noticeOf(row, stream);
         if (ofRow != null) {
-            ready.add(new Notice.Offer(ofRow, shard.rows.group(row).record().nodes()));
+            addOffer(
+                    ofRow, shard.rows.group(row).ballot(), shard.rows.group(row).record());
             return;
         }
         loading++;
@@ -129,10 +132,16 @@ public final class FeedSource {
             StreamRecord record = state.record();
             if (isCurrent(feed) && record.quorum().contains(shard.self()) && !state.hasLeft()) {
                 long committed = state.certainlyCommitted().position();
-                ready.add(new Notice.Offer(
-                        Announced.of(state, feed).noticeOf(stream, record, committed), record.nodes()));
+                addOffer(
+                        Announced.of(state, feed).noticeOf(stream, record, committed),
+                        state.log().last().ballot(),
+                        record);
             }
         });
+    }
+
+    private void addOffer(Notice notice, Ballot lastBallot, StreamRecord record) {
+        ready.add(new Notice.Offer(new Notice.Confirmation(notice, Announced.fingerprint(lastBallot)), record.nodes()));
     }
 
     private boolean isCurrent(long feed) {

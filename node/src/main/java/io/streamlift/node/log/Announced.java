@@ -20,6 +20,8 @@ import io.streamlift.protocol.wire.WireWriter;
 public record Announced(long feed, int recoveryEpoch, long firstKept, long position, boolean awaitsRecovery) {
     public static final Announced NONE = new Announced(0, 0, 0, 0);
 
+    private static final long LARGE_ODD_NUMBER = 0x9E3779B97F4A7C15L;
+
     public Announced(long feed, int recoveryEpoch, long firstKept, long position) {
         this(feed, recoveryEpoch, firstKept, position, false);
     }
@@ -40,6 +42,21 @@ public record Announced(long feed, int recoveryEpoch, long firstKept, long posit
                         record.recovery().epoch(),
                         Notice.firstKeptOf(record),
                         state.certainlyCommitted().position());
+    }
+
+    /** What stands for the ballot in a {@link Notice.Confirmation}. */
+    public static long fingerprint(Ballot ballot) {
+        long hash = 2L * ballot.epoch() + (ballot.joint() ? 1 : 0);
+        hash = hash * LARGE_ODD_NUMBER + ballot.term();
+        hash = hash * LARGE_ODD_NUMBER + ballot.node();
+        return hash * LARGE_ODD_NUMBER + ballot.boot();
+    }
+
+    /** How much of a log that ends so the partition has been told of. Of a log that ends in another ballot, the confirmation says nothing. */
+    public static long confirmedEnd(Notice.Confirmation confirmation, Ballot lastBallot, long end) {
+        return confirmation.ballot() == fingerprint(lastBallot)
+                ? Math.min(confirmation.notice().toExclusive(), end)
+                : 0;
     }
 
     public static Announced read(WireReader in) {

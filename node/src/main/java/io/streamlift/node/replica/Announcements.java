@@ -67,14 +67,16 @@ final class Announcements {
     }
 
     /** What the replica has announced, now that the partition has the notice. */
-    Announced confirmed(ReplicaState state, Notice notice) {
+    Announced confirmed(ReplicaState state, Notice.Confirmation confirmation) {
+        Notice notice = confirmation.notice();
         Announced announced = state.announced();
         boolean sameHistory =
                 notice.recoveryEpoch() == state.record().recovery().epoch();
         if (announced.feed() != membership.feed().id() || !sameHistory) {
             return announced;
         }
-        long position = Math.min(notice.toExclusive(), state.log().last().position());
+        Point last = state.log().last();
+        long position = Announced.confirmedEnd(confirmation, last.ballot(), last.position());
         return announced
                 .max(new Announced(announced.feed(), notice.recoveryEpoch(), notice.firstKept(), position))
                 .awaitingRecovery(

@@ -1,5 +1,6 @@
 package io.streamlift.node.replica;
 
+import io.streamlift.node.log.Announced;
 import io.streamlift.node.log.Births;
 import io.streamlift.node.log.Change;
 import io.streamlift.node.log.Group;
@@ -139,11 +140,12 @@ public final class Rows {
     }
 
     /** As {@link Replicas#confirm}. */
-    public void confirm(int row, Notice notice) {
-        long position = Math.min(notice.toExclusive(), end(row));
+    public void confirm(int row, Notice.Confirmation confirmation) {
+        long position = Announced.confirmedEnd(confirmation, group(row).ballot(), end(row));
         if (hasAnnounced(row)
                 && position > table.announced.get(row)
-                && notice.recoveryEpoch() == group(row).record().recovery().epoch()) {
+                && confirmation.notice().recoveryEpoch()
+                        == group(row).record().recovery().epoch()) {
             table.announced.set(row, position);
             shard.sealer.changed(row, 0);
         }

@@ -15,8 +15,8 @@ public final class FeedCollection {
 
     /** It is called on the first loop, and answers there. */
     public static void answer(Shards shards, Request.Collect request, Consumer<Response> answer) {
-        Map<Integer, List<Notice>> confirmed =
-                request.confirmed().stream().collect(Collectors.groupingBy(notice -> shards.indexOf(notice.stream())));
+        Map<Integer, List<Notice.Confirmation>> confirmed = request.confirmed().stream()
+                .collect(Collectors.groupingBy(each -> shards.indexOf(each.notice().stream())));
         int most = Response.Collected.MAX_OFFERS / shards.count();
         List<Notice.Offer> all = new ArrayList<>();
         shards.ask(

@@ -307,7 +307,7 @@ public sealed interface Request {
      * @param feed the id of the feed that it collects for
      * @param confirmed notices that their partitions have stored
      */
-    record Collect(long id, long feed, List<Notice> confirmed) implements Request {
+    record Collect(long id, long feed, List<Notice.Confirmation> confirmed) implements Request {
         public static final int MAX_CONFIRMED = 16_384;
     }
 

@@ -153,7 +153,7 @@ final class RequestCodec {
         } else if (request instanceof Request.Collect collect) {
             writeHead(COLLECT, collect, out);
             out.varint(collect.feed());
-            out.list(collect.confirmed(), Notice::write);
+            out.list(collect.confirmed(), Notice.Confirmation::write);
         } else if (request instanceof Request.Credit credit) {
             writeHead(CREDIT, credit, out);
             out.varint(credit.bytes());
@@ -208,7 +208,7 @@ final class RequestCodec {
             case SYNC_TOKENS -> new Request.SyncTokens(id, in.varint(), in.varlong(), in.varint());
             case ASK_WIPED -> new Request.AskWiped(id, in.varlong());
             case ASK_VERSION -> new Request.AskVersion(id);
-            case COLLECT -> new Request.Collect(id, in.varlong(), in.list(Notice::read));
+            case COLLECT -> new Request.Collect(id, in.varlong(), in.list(Notice.Confirmation::read));
             case PING -> new Request.Ping(id);
             case DEADLINE -> new Request.Deadline(in.varlong());
             case FETCH_VIEW_SINCE -> new Request.FetchView(id, in.varlong());

@@ -32,14 +32,35 @@ public record Notice(
     private static final int HAS_CUT = 1;
     private static final int TRUNCATES = 2;
 
-    /** A notice as a node hands it out, with the nodes that are to be told once it is stored. */
-    public record Offer(Notice notice, NodeList nodes) {
-        public static Offer read(WireReader in) {
-            return new Offer(Notice.read(in), NodeList.read(in));
+    /**
+     * A notice that its partition has stored.
+     *
+     * @param ballot stands for the ballot that ends the log from which the notice was made. Its positions mean the same events only in a
+     *     log that ends in the same ballot, since a false vouch gives positions to other events
+     */
+    public record Confirmation(Notice notice, long ballot) {
+        public static Confirmation read(WireReader in) {
+            return new Confirmation(Notice.read(in), in.fixed64());
         }
 
         public void write(WireWriter out) {
             notice.write(out);
+            out.fixed64(ballot);
+        }
+    }
+
+    /** A notice as a node hands it out: what is to be confirmed once it is stored, and to which nodes. */
+    public record Offer(Confirmation confirmation, NodeList nodes) {
+        public static Offer read(WireReader in) {
+            return new Offer(Confirmation.read(in), NodeList.read(in));
+        }
+
+        public Notice notice() {
+            return confirmation.notice();
+        }
+
+        public void write(WireWriter out) {
+            confirmation.write(out);
             nodes.write(out);
         }
     }

@@ -10,6 +10,7 @@ import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.feed.FeedSetting;
+import io.streamlift.protocol.feed.Notice;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.StreamName;
@@ -204,7 +205,9 @@ public final class SimFeed {
         } else if (request instanceof Request.Collect collect
                 && response instanceof Response.Collected collected
                 && collect.feed() == setting.id()) {
-            collect.confirmed().forEach(notice -> announced(notice.stream(), notice.toExclusive(), "a confirmation"));
+            collect.confirmed().stream()
+                    .map(Notice.Confirmation::notice)
+                    .forEach(notice -> announced(notice.stream(), notice.toExclusive(), "a confirmation"));
             collected
                     .offers()
                     .forEach(offer ->
