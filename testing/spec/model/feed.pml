@@ -64,7 +64,7 @@
 #define SWEEP_BY_MAJORITY  7  /* The sweep attends to a debt although a member is down. */
 #define NUDGE_IS_ANSWERED  8  /* A leader that is nudged offers a notice, even an empty one. */
 #define RECOVERY_LOWERS    9  /* A recovery lowers that position to its cut. */
-#define STALE_IS_IGNORED  10  /* A confirmation from before a recovery is ignored. */
+#define STALE_IS_IGNORED  10  /* A confirmation from before a recovery is ignored. SAME_BALLOT would catch it too, so both are left out. */
 #define PARKED_IS_SAVED   11  /* A group's checkpoint has the parked streams. */
 #define PARKED_HOLDS_BACK 12  /* Later notices of a parked stream wait with it. */
 #define OWES_UNCOMMITTED  13  /* A debt reaches to the end of the log, and not to the commit point. */
@@ -200,7 +200,7 @@ inline told(c, n) {
   :: d_step { mayTell(c, n) -> printf("> %d is told of %d\n", n, held[c].to); \
        if \
        :: member(n) && announced[n] != ABSENT && (held[c].line == lineage || !RULE(STALE_IS_IGNORED)) -> \
-          announced[n] = max(announced[n], (held[c].under == ballot[n] || !RULE(SAME_BALLOT) -> min(held[c].to, last[n]) : 0)); \
+          announced[n] = max(announced[n], (held[c].under == ballot[n] || !RULE(SAME_BALLOT) || !RULE(STALE_IS_IGNORED) -> min(held[c].to, last[n]) : 0)); \
           newsOwed = newsOwed && held[c].line != lineage \
        :: else \
        fi; told(c, n) } \

@@ -37,7 +37,9 @@ public final class CollectorHost {
             StreamliftClient client = newClient.get();
             Running started = new Running(client, new Ticker(client), new CompletableFuture<>());
             ClientHooks.onCore(
-                    client, core -> started.collector().complete(new Collector(Ticker.driverOf(core), present)));
+                    client,
+                    core -> started.collector()
+                            .complete(new Collector(started.ticker().driverOf(core), present)));
             started.ticker()
                     .every(Driver.TICK_MILLIS, () -> started.collector().join().tick());
             running = started;

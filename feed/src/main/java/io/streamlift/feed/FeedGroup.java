@@ -7,6 +7,7 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.feed.core.GroupWorker;
 import io.streamlift.feed.core.LeaseEvent;
+import io.streamlift.feed.core.Room;
 import io.streamlift.feed.item.FeedItem;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
@@ -95,13 +96,13 @@ public final class FeedGroup {
 
     /** The same, but an item is handled when its stage completes. Meanwhile the handler is given items of other streams. */
     public FeedWorker startAsync(Function<FeedItem, ? extends CompletionStage<?>> handler) {
-        return BlockingClient.await(activeFeed(client).thenCompose(feed -> join(feed, handler)));
+        return BlockingClient.await(activeFeed(client).thenCompose(feed -> join(feed, Room.AMPLE, handler)));
     }
 
     /** As {@link #startAsync}, but it does not block. It is for a caller that has just asked the registry for the feed. */
     public CompletableFuture<FeedWorker> join(
-            RegistryReply.Feed feed, Function<FeedItem, ? extends CompletionStage<?>> handler) {
-        return FeedWorker.start(client, requireActive(feed), group, handler);
+            RegistryReply.Feed feed, Room room, Function<FeedItem, ? extends CompletionStage<?>> handler) {
+        return FeedWorker.start(client, requireActive(feed), group, room, handler);
     }
 
     /** Empty if there is no such group. */

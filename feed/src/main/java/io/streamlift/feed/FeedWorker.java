@@ -7,6 +7,7 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.feed.core.Driver;
 import io.streamlift.feed.core.GroupWorker;
 import io.streamlift.feed.core.Handler;
+import io.streamlift.feed.core.Room;
 import io.streamlift.feed.item.FeedItem;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
@@ -52,12 +53,18 @@ public final class FeedWorker implements AutoCloseable {
             StreamliftClient client,
             RegistryReply.Feed feed,
             GroupWorker.Group group,
+            Room room,
             Function<FeedItem, ? extends CompletionStage<?>> handler) {
         FeedWorker worker = new FeedWorker(client, handler);
         ClientHooks.onCore(
                 client,
                 core -> worker.core = new GroupWorker(
-                        Ticker.driverOf(core), feed.setting(), feed.vouches(), group, worker.new Bridge()));
+                        worker.ticker.driverOf(core),
+                        feed.setting(),
+                        feed.vouches(),
+                        group,
+                        room,
+                        worker.new Bridge()));
         worker.ticker.every(
                 Driver.TICK_MILLIS, () -> requireNonNull(worker.core).tick());
         return worker.groupExists

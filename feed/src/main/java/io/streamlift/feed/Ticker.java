@@ -5,16 +5,18 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.core.ClientCore;
 import io.streamlift.feed.core.Driver;
 import java.security.SecureRandom;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Gives a core its ticks, on the I/O thread of its client. */
 final class Ticker {
-    private final ScheduledExecutorService timer =
-            Executors.newSingleThreadScheduledExecutor(daemons("streamlift-feed-timer"));
+    /** Once it has stopped, it drops what it is given. */
+    private final ScheduledExecutorService timer = new ScheduledThreadPoolExecutor(
+            1, daemons("streamlift-feed-timer"), new ThreadPoolExecutor.DiscardPolicy());
 
     private final StreamliftClient client;
 
@@ -30,8 +32,14 @@ final class Ticker {
         };
     }
 
-    static Driver driverOf(ClientCore core) {
-        return new Driver(core, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()), new SecureRandom());
+    Driver driverOf(ClientCore core) {
+        return new Driver(
+                core, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()), new SecureRandom(), this::after);
+    }
+
+    private void after(long millis, Runnable task) {
+        var unused =
+                timer.schedule(() -> ClientHooks.onCore(client, core -> task.run()), millis, TimeUnit.MILLISECONDS);
     }
 
     /** A tick is left out while the last has yet to run. */

@@ -13,6 +13,9 @@ final class Backlog {
     /** No less than its numbers take in a checkpoint. */
     private static final int NUMBER_BYTES = 32;
 
+    /** With its name's object and its entries in a map and a queue, where references take eight bytes. */
+    private static final int OBJECT_BYTES = 280;
+
     private static final long NONE = Long.MAX_VALUE;
 
     final StreamName stream;
@@ -103,7 +106,12 @@ final class Backlog {
         return oldestMillis;
     }
 
-    static int sizeBytes(StreamName stream) {
+    /** That includes its part of two checkpoints, the last one and the next. */
+    static long heapBytes(StreamName stream) {
+        return OBJECT_BYTES + stream.utf8().length + 2L * checkpointBytes(stream);
+    }
+
+    static int checkpointBytes(StreamName stream) {
         return stream.utf8().length + NUMBER_BYTES;
     }
 

@@ -25,7 +25,8 @@ import java.util.stream.IntStream;
  * lease only saves work.
  */
 public final class Collector {
-    private static final long PERIOD_MILLIS = 250;
+    static final long PERIOD_MILLIS = 250;
+
     private static final long VIEW_PERIOD_MILLIS = 2_000;
     private static final long NODE_TIMEOUT_MILLIS = 2_000;
     private static final long APPEND_TIMEOUT_MILLIS = 10_000;

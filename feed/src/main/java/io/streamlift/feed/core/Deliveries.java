@@ -14,20 +14,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the notices of one partition into items. Each stream has one {@link Backlog}, and one step under way at a time, so its items come
  * in order. A stream whose read fails is parked: it is tried again each second, apart from the others, and its later notices wait with it.
  */
-final class Deliveries {
+final class Deliveries implements Pacer.Queue {
     private static final int MAX_STEPS_OF_PARKED = 8;
     private static final long PARKED_MILLIS = 1_000;
     private static final long READ_TIMEOUT_MILLIS = 3_000;
     private static final int READ_EVENTS = 1_000;
     private static final int READ_BYTES = 64 << 10;
-
-    /** All that is unfinished goes into each checkpoint, which is one event. */
-    private static final int MAX_UNFINISHED_BYTES = 512 << 10;
 
     private static final int REMEMBERED_PER_STEP = 128;
 
@@ -36,6 +34,8 @@ final class Deliveries {
     private final Driver driver;
     private final Handler handler;
     private final int maxSteps;
+    private final Pacer pacer;
+    private final Tally tally;
     private final Runnable roomMade;
     private final Map<StreamName, Backlog> unfinished = new LinkedHashMap<>();
 
@@ -45,7 +45,6 @@ final class Deliveries {
     private final Repeats repeats;
     private final ArrayDeque<Backlog> ready = new ArrayDeque<>();
     private final ArrayDeque<Parked> parked = new ArrayDeque<>();
-    private int unfinishedBytes;
     private int steps;
 
     /** The size of the largest recent page, which fades. One event can make a page far larger than was asked for. */
@@ -55,29 +54,40 @@ final class Deliveries {
     private boolean starting;
     private boolean stopped;
 
-    Deliveries(Driver driver, Handler handler, VouchWatch vouches, int maxSteps, Runnable roomMade) {
-        repeats = new Repeats(vouches);
-        this.maxSteps = maxSteps;
-        this.driver = driver;
-        this.handler = handler;
+    Deliveries(WorkerContext worker, Runnable roomMade) {
+        driver = worker.driver();
+        handler = worker.handler();
+        maxSteps = worker.maxSteps();
+        pacer = worker.pacer();
+        tally = new Tally(worker.memory(), worker.feed().partitions());
+        repeats = new Repeats(worker.vouches(), tally);
         this.roomMade = roomMade;
     }
 
-    boolean hasRoom() {
-        return unfinishedBytes + repeats.sizeBytes() < MAX_UNFINISHED_BYTES;
+    boolean isIdle() {
+        return unfinished.isEmpty();
     }
 
-    /** {@link #startSteps} must follow. */
-    void add(Notice notice, long storedMillis) {
+    boolean hasRoom() {
+        return tally.hasRoomForStream();
+    }
+
+    /** {@link #startSteps} must follow. The delay is for a stream that has nothing else to be done. */
+    void add(Notice notice, long storedMillis, long delayMillis) {
         Backlog backlog = unfinished.get(notice.stream());
         if (backlog == null) {
-            backlog = remembered.remove(notice.stream());
+            backlog = forget(notice.stream());
             backlog = backlog == null ? new Backlog(notice) : backlog;
-            unfinished.put(notice.stream(), backlog);
-            unfinishedBytes += Backlog.sizeBytes(backlog.stream);
-            ready.add(backlog);
+            unfinished.put(backlog.stream, backlog);
+            tally.addUnfinished(backlog.stream, 1);
+            pacer.add(this, backlog, delayMillis);
         }
         backlog.add(notice, storedMillis);
+    }
+
+    @Override
+    public void makeReady(Backlog backlog) {
+        ready.add(backlog);
     }
 
     List<Notice> unfinished() {
@@ -94,27 +104,36 @@ final class Deliveries {
 
     /** {@link #startSteps} must follow. */
     void settleRepeats() {
-        repeats.settle(this::add);
+        repeats.settle((notice, storedMillis) -> add(notice, storedMillis, 0));
+    }
+
+    /** Makes room, at the price of some repeats. */
+    void forgetFinished() {
+        remembered.keySet().forEach(stream -> tally.addRemembered(stream, -1));
+        remembered.clear();
     }
 
     /** Hands over nothing more. What the handler already has still counts once it is handled. */
     void stop() {
         stopped = true;
+        tally.close();
     }
 
-    void startSteps() {
+    @Override
+    public void startSteps() {
         // A step may end at once, and so come back here.
         if (starting) {
             return;
         }
         starting = true;
         while (!stopped) {
-            if (steps < allowedSteps() && !ready.isEmpty()) {
+            if (steps < allowedSteps() && !ready.isEmpty() && tally.hasRoomForStep(likelyPageBytes())) {
                 steps++;
                 new Step(ready.remove(), false).begin();
             } else if (stepsOfParked < Math.min(allowedSteps(), MAX_STEPS_OF_PARKED)
                     && !parked.isEmpty()
-                    && parked.element().dueMillis() <= driver.nowMillis()) {
+                    && parked.element().dueMillis() <= driver.nowMillis()
+                    && tally.hasRoomForStep(likelyPageBytes())) {
                 stepsOfParked++;
                 new Step(parked.remove().backlog(), true).begin();
             } else {
@@ -125,18 +144,31 @@ final class Deliveries {
     }
 
     private long allowedSteps() {
-        return Math.max(1, (long) maxSteps * READ_BYTES / Math.max(pageBytes, READ_BYTES));
+        return Math.max(1, (long) maxSteps * READ_BYTES / likelyPageBytes());
+    }
+
+    private long likelyPageBytes() {
+        return Math.max(pageBytes, READ_BYTES);
     }
 
     private void finish(Backlog backlog) {
         unfinished.remove(backlog.stream);
-        unfinishedBytes -= Backlog.sizeBytes(backlog.stream);
+        tally.addUnfinished(backlog.stream, -1);
         backlog.finished();
         remembered.put(backlog.stream, backlog);
+        tally.addRemembered(backlog.stream, 1);
         if (remembered.size() > (long) REMEMBERED_PER_STEP * maxSteps) {
-            remembered.remove(remembered.keySet().iterator().next());
+            var unused = forget(remembered.keySet().iterator().next());
         }
         roomMade.run();
+    }
+
+    private @Nullable Backlog forget(StreamName stream) {
+        Backlog forgotten = remembered.remove(stream);
+        if (forgotten != null) {
+            tally.addRemembered(stream, -1);
+        }
+        return forgotten;
     }
 
     /** Hands over the next item of one stream. */
@@ -145,12 +177,14 @@ final class Deliveries {
         private final boolean wasParked;
         private final Notice rest;
         private final String name;
+        private final long heldBytes = likelyPageBytes();
 
         Step(Backlog backlog, boolean wasParked) {
             this.backlog = backlog;
             this.wasParked = wasParked;
             rest = backlog.beginStep();
             name = backlog.stream.toString();
+            tally.addStep(heldBytes, 1);
         }
 
         void begin() {
@@ -195,7 +229,7 @@ final class Deliveries {
         }
 
         private void takeRepeat() {
-            if (repeats.areLikely()) {
+            if (repeats.takesMore()) {
                 repeats.hold(backlog.skipRepeat(), backlog.oldestMillis());
             } else {
                 backlog.goBack();
@@ -237,6 +271,7 @@ final class Deliveries {
         }
 
         private void end(boolean failed) {
+            tally.addStep(heldBytes, -1);
             if (wasParked) {
                 stepsOfParked--;
             } else {

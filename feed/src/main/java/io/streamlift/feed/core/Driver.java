@@ -7,9 +7,14 @@ import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** What a collector or a worker needs of whoever runs it. */
-public record Driver(ClientCore client, LongSupplier clockMillis, RandomGenerator random) {
+public record Driver(ClientCore client, LongSupplier clockMillis, RandomGenerator random, Timer timer) {
     /** How often the owner must call a collector's or a worker's {@code tick}. */
     public static final long TICK_MILLIS = 50;
+
+    /** Runs tasks later, on the client's thread. */
+    public interface Timer {
+        void after(long millis, Runnable task);
+    }
 
     long nowMillis() {
         return clockMillis.getAsLong();

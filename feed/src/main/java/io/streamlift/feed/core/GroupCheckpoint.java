@@ -41,6 +41,13 @@ public record GroupCheckpoint(String prefix, long cursor, List<Notice> unfinishe
         return position >= 0 && position <= Limits.MAX_POSITION;
     }
 
+    /** What a worker needs in order to go on from it. */
+    long heapBytes() {
+        return unfinished.stream()
+                .mapToLong(rest -> Backlog.heapBytes(rest.stream()))
+                .sum();
+    }
+
     byte[] encode() {
         WireWriter out = new WireWriter();
         out.string(prefix);

@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -45,6 +46,8 @@ public final class GroupWorker {
     private final long self;
     private final int vouchesAtStart;
     private final List<Share> shares;
+    private final WorkerMemory memory;
+    private final WorkerContext context;
     private final VouchWatch vouches = new VouchWatch();
     private final ArrayDeque<Runnable> afterClosing = new ArrayDeque<>();
     private int releasing;
@@ -54,7 +57,7 @@ public final class GroupWorker {
     private boolean stopped;
 
     /** A group that this worker makes is not told of the first {@code vouchesSoFar}, unless it begins from the start. */
-    public GroupWorker(Driver driver, FeedSetting feed, int vouchesSoFar, Group group, Handler application) {
+    public GroupWorker(Driver driver, FeedSetting feed, int vouchesSoFar, Group group, Room room, Handler application) {
         vouchesAtStart = group.fromStart() ? 0 : vouchesSoFar;
         this.driver = driver;
         this.feed = feed;
@@ -78,12 +81,26 @@ public final class GroupWorker {
                 }
             }
         };
+        memory = new WorkerMemory(room);
+        int maxSteps = Math.max(1, group.window() / feed.partitions());
+        context = new WorkerContext(driver, feed, handler, maxSteps, vouches, new Pacer(driver), memory);
         self = driver.newOwner();
         shares = IntStream.range(0, feed.partitions()).mapToObj(Share::new).toList();
         balanceDueMillis = driver.nowMillis() + BALANCE_MILLIS;
     }
 
+    /** The memory that a worker of that feed may use without asking its {@link Room}. */
+    public static long leastBytes(FeedSetting feed) {
+        return WorkerMemory.FIRST_BYTES + feed.partitions() * PartitionReader.maxArrivedBytes(feed);
+    }
+
     public void tick() {
+        if (memory.tick()) {
+            shares.stream()
+                    .map(share -> share.reader)
+                    .filter(Objects::nonNull)
+                    .forEach(PartitionReader::forgetFinished);
+        }
         for (int i = 0; i < shares.size() && !stopped; i++) {
             shares.get(i).tick();
         }
@@ -103,9 +120,11 @@ public final class GroupWorker {
         }
     }
 
-    /** How many partitions it follows now. */
+    /** How many partitions it holds now. */
     public int partitionsHeld() {
-        return (int) shares.stream().filter(share -> share.reader != null).count();
+        return (int) shares.stream()
+                .filter(share -> share.reader != null || share.awaitedBytes > 0)
+                .count();
     }
 
     /** Hands over nothing more, and makes one attempt to save each checkpoint and free each lease. */
@@ -165,6 +184,12 @@ public final class GroupWorker {
         private boolean seekingStart;
         private boolean existed;
 
+        /** While it holds the lease, and has no room yet to go on from its checkpoint: how much that needs. */
+        private long awaitedBytes;
+
+        /** How much of the lease's checkpoint is counted here. A reader counts its own. */
+        private int countedBytes;
+
         Share(int index) {
             this.index = index;
             lease = new Lease(driver, feed.groupLease(group.name(), index), self, this);
@@ -172,6 +197,10 @@ public final class GroupWorker {
 
         void tick() {
             lease.tick();
+            countCheckpoint();
+            if (awaitedBytes > 0) {
+                beginIfRoom();
+            }
             if (lease.exists() && !existed) {
                 existed = true;
                 var unused = decode(lease.lastCheckpoint());
@@ -219,9 +248,36 @@ public final class GroupWorker {
         public void acquired(byte[] bytes) {
             GroupCheckpoint checkpoint = decode(bytes);
             if (checkpoint != null) {
-                int maxSteps = Math.max(1, group.window() / feed.partitions());
-                reader = new PartitionReader(driver, feed, index, checkpoint, vouches, maxSteps, handler);
+                awaitedBytes = checkpoint.heapBytes();
+                beginIfRoom();
             }
+        }
+
+        /** The worker's other partitions make room as they go on. If none has anything to do, it overdraws. */
+        private void beginIfRoom() {
+            if (awaitedBytes == 0
+                    || memory.hasRoomFor(awaitedBytes)
+                    || shares.stream().noneMatch(Share::isAtWork)) {
+                awaitedBytes = 0;
+                reader = new PartitionReader(context, index, GroupCheckpoint.decode(lease.lastCheckpoint()));
+            }
+        }
+
+        private boolean isAtWork() {
+            return reader != null && !reader.isIdle();
+        }
+
+        private void countCheckpoint() {
+            int bytes = reader == null ? lease.lastCheckpoint().length : 0;
+            if (bytes > Tally.maxCheckpointBytes(feed.partitions())) {
+                refuse("has a checkpoint that is larger than a worker would save");
+            }
+            memory.add(bytes - countedBytes);
+            countedBytes = bytes;
+        }
+
+        private void refuse(String problem) {
+            handler.failed(new Response.Failure(0, ErrorCode.INVALID, "the group '" + group.name() + "' " + problem));
         }
 
         /** Null if the worker has failed over it. */
@@ -236,7 +292,7 @@ public final class GroupWorker {
             } catch (MalformedException e) {
                 problem = "has a checkpoint that cannot be read: " + e.getMessage();
             }
-            handler.failed(new Response.Failure(0, ErrorCode.INVALID, "the group '" + group.name() + "' " + problem));
+            refuse(problem);
             return null;
         }
 
@@ -247,6 +303,7 @@ public final class GroupWorker {
 
         @Override
         public void lost() {
+            awaitedBytes = 0;
             if (reader != null) {
                 reader.stop();
                 reader = null;

@@ -14,8 +14,8 @@ public final class NoticeEvents {
     private static final String TYPE = "notices";
     private static final int FORMAT = 1;
 
-    /** A worker takes in a whole event at once, so this bounds how far it overshoots its backlog. */
-    private static final int FULL_BYTES = 32 << 10;
+    /** A worker holds a whole event of each partition. */
+    static final int FULL_BYTES = 32 << 10;
 
     private NoticeEvents() {}
 
@@ -37,14 +37,20 @@ public final class NoticeEvents {
 
     /** Throws {@link MalformedException} unless a collector wrote the event. */
     public static List<Notice> decode(Event event) {
-        WireReader in = new WireReader(event.data());
-        if (!event.type().equals(TYPE) || in.u8() != FORMAT) {
-            throw new MalformedException("an event that holds no notices of a known format");
-        }
+        WireReader in = open(event);
         List<Notice> notices = new ArrayList<>();
         while (in.hasMore()) {
             notices.add(Notice.read(in));
         }
         return notices;
+    }
+
+    /** A reader that stands at the first notice. It throws as {@link #decode} does. */
+    static WireReader open(Event event) {
+        WireReader in = new WireReader(event.data());
+        if (!event.type().equals(TYPE) || in.u8() != FORMAT) {
+            throw new MalformedException("an event that holds no notices of a known format");
+        }
+        return in;
     }
 }

@@ -9,15 +9,21 @@ import io.streamlift.protocol.feed.Notice;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.MalformedException;
+import io.streamlift.protocol.wire.WireReader;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Follows one partition for as long as a worker holds its lease. It takes in no more notices than a checkpoint has room for. */
+/** Follows one partition for as long as a worker holds its lease. It takes in no more notices than it has room for. */
 final class PartitionReader {
-    private static final int WINDOW_BYTES = 256 << 10;
+    private static final int BYTES_OF_ALL_WINDOWS = 1 << 20;
+    private static final int MAX_WINDOW_BYTES = 256 << 10;
+
+    /** The most heap that a byte of a window takes, which is when each event has one notice. */
+    private static final int HEAP_PER_WINDOW_BYTE = 6;
+
     private static final long TAIL_TIMEOUT_MILLIS = 30_000;
     private static final long REOPEN_MILLIS = 1_000;
 
@@ -27,6 +33,7 @@ final class PartitionReader {
     private final Driver driver;
     private final StreamName stream;
     private final int index;
+    private final int windowBytes;
     private final String prefix;
     private final byte[] prefixUtf8;
     private final Handler handler;
@@ -36,6 +43,10 @@ final class PartitionReader {
     private final ArrayDeque<Arrival> arrived = new ArrayDeque<>();
 
     private long cursor;
+
+    /** What is left of the event at the cursor, once a part has been taken in. */
+    private @Nullable WireReader notices;
+
     private @Nullable Tail tail;
     private long reopenMillis = Long.MIN_VALUE;
     private int toldVouches;
@@ -46,24 +57,35 @@ final class PartitionReader {
     /** With no event, it says where the tail goes on. The tail is given the credit back once the event has been taken in. */
     private record Arrival(long position, @Nullable StoredEvent event, int creditBytes) {}
 
-    PartitionReader(
-            Driver driver,
-            FeedSetting feed,
-            int index,
-            GroupCheckpoint checkpoint,
-            VouchWatch vouches,
-            int maxSteps,
-            Handler handler) {
-        this.driver = driver;
+    PartitionReader(WorkerContext worker, int index, GroupCheckpoint checkpoint) {
+        driver = worker.driver();
         this.index = index;
-        this.handler = handler;
-        stream = feed.partition(index);
+        handler = worker.handler();
+        stream = worker.feed().partition(index);
+        windowBytes = windowBytes(worker.feed());
         prefix = checkpoint.prefix();
         prefixUtf8 = prefix.getBytes(StandardCharsets.UTF_8);
         cursor = checkpoint.cursor();
         toldVouches = checkpoint.vouches();
-        deliveries = new Deliveries(driver, handler, vouches, maxSteps, this::takeIn);
-        checkpoint.unfinished().forEach(notice -> deliveries.add(notice, checkpoint.oldestMillis()));
+        deliveries = new Deliveries(worker, this::takeIn);
+        checkpoint.unfinished().forEach(notice -> deliveries.add(notice, checkpoint.oldestMillis(), 0));
+    }
+
+    /** The most that it holds of its partition's events. A delivery may overrun the window by one. */
+    static long maxArrivedBytes(FeedSetting feed) {
+        return (long) HEAP_PER_WINDOW_BYTE * windowBytes(feed) + NoticeEvents.FULL_BYTES;
+    }
+
+    private static int windowBytes(FeedSetting feed) {
+        return Math.min(MAX_WINDOW_BYTES, BYTES_OF_ALL_WINDOWS / feed.partitions());
+    }
+
+    boolean isIdle() {
+        return deliveries.isIdle();
+    }
+
+    void forgetFinished() {
+        deliveries.forgetFinished();
     }
 
     GroupCheckpoint checkpoint() {
@@ -92,7 +114,7 @@ final class PartitionReader {
                             null,
                             false,
                             0,
-                            WINDOW_BYTES,
+                            windowBytes,
                             TAIL_TIMEOUT_MILLIS,
                             this::heard);
         }
@@ -143,7 +165,7 @@ final class PartitionReader {
                     tellingOfGap = false;
                 });
             } else {
-                takeIn(arrived.remove());
+                takeIn(arrived.element());
             }
         }
         deliveries.startSteps();
@@ -151,22 +173,36 @@ final class PartitionReader {
 
     private void takeIn(Arrival arrival) {
         StoredEvent event = arrival.event();
-        if (event == null) {
-            return;
-        }
         try {
-            NoticeEvents.decode(event.event()).stream()
-                    .filter(this::isWanted)
-                    .forEach(notice -> deliveries.add(notice, event.timeMillis()));
+            if (event != null && !takeInNotices(event)) {
+                return;
+            }
         } catch (MalformedException e) {
             handler.failed(
                     new Response.Failure(0, ErrorCode.INVALID, stream + " has " + e.getMessage() + " at " + cursor));
             return;
         }
-        cursor++;
+        arrived.remove();
+        cursor += event == null ? 0 : 1;
         if (tail != null && arrival.creditBytes() > 0) {
             tail.consumed(arrival.creditBytes());
         }
+    }
+
+    /** Says whether there was room for all. A worker that has had to wait for room is behind, and so does not pace its reads. */
+    private boolean takeInNotices(StoredEvent event) {
+        boolean paced = notices == null;
+        WireReader in = notices == null ? NoticeEvents.open(event.event()) : notices;
+        while (in.hasMore() && deliveries.hasRoom()) {
+            long delayMillis =
+                    paced ? Pacer.delayMillis(in.position(), event.event().data().length) : 0;
+            Notice notice = Notice.read(in);
+            if (isWanted(notice)) {
+                deliveries.add(notice, event.timeMillis(), delayMillis);
+            }
+        }
+        notices = in.hasMore() ? in : null;
+        return notices == null;
     }
 
     private boolean isWanted(Notice notice) {

@@ -14,27 +14,28 @@ final class Repeats {
 
     private final VouchWatch vouches;
     private final ArrayDeque<Held> held = new ArrayDeque<>();
-    private int sizeBytes;
+    private final Tally tally;
 
-    Repeats(VouchWatch vouches) {
+    Repeats(VouchWatch vouches, Tally tally) {
+        this.tally = tally;
         this.vouches = vouches;
     }
 
-    /** Whether it is worth holding another. */
-    boolean areLikely() {
-        return vouches.wasLastRuledOut();
+    /** Whether another has room, and is likely to be dropped in the end. */
+    boolean takesMore() {
+        return tally.hasRoomForRepeat() && vouches.wasLastRuledOut();
     }
 
     void hold(Notice notice, long storedMillis) {
         held.add(new Held(notice, storedMillis, vouches.nextQuestion()));
-        sizeBytes += Backlog.sizeBytes(notice.stream());
+        tally.addUnfinished(notice.stream(), 1);
     }
 
     /** Drops those that have proved to be repeats, and gives back those that may be news. */
     void settle(ObjLongConsumer<Notice> giveBack) {
         while (!held.isEmpty() && vouches.hasEnded(held.element().question())) {
             Held first = held.remove();
-            sizeBytes -= Backlog.sizeBytes(first.notice().stream());
+            tally.addUnfinished(first.notice().stream(), -1);
             if (!vouches.isRuledOutAt(first.question())) {
                 giveBack.accept(first.notice(), first.storedMillis());
             }
@@ -44,9 +45,5 @@ final class Repeats {
     /** A checkpoint keeps them. */
     Stream<Notice> notices() {
         return held.stream().map(Held::notice);
-    }
-
-    int sizeBytes() {
-        return sizeBytes;
     }
 }

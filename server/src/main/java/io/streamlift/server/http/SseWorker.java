@@ -4,6 +4,8 @@ import io.netty.channel.Channel;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.feed.FeedWorker;
+import io.streamlift.feed.core.GroupWorker;
+import io.streamlift.feed.core.Room;
 import io.streamlift.feed.item.FeedItem;
 import io.streamlift.gateway.access.Caller;
 import io.streamlift.protocol.budget.Budget;
@@ -20,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * an item is handled once the caller has acknowledged its number. Its state belongs to the connection's thread.
  */
 final class SseWorker {
-    /** What a worker counts as, for the notices that it has taken in and the streams that it has yet to finish. */
-    private static final long WORKER_BYTES = 32 << 20;
-
     /** So that the texts of one worker's items take about a third of the port's memory at most. */
     private static final long MEMORY_BYTES_PER_ITEM = 256 << 10;
 
@@ -60,11 +59,13 @@ final class SseWorker {
         response.watch(asked.caller(), this::end);
         var _ = CompletableFuture.completedFuture(asked.group())
                 .thenCompose(group -> {
-                    if (ended || !place.pin(WORKER_BYTES)) {
+                    if (ended
+                            || !place.pin(
+                                    charge(GroupWorker.leastBytes(asked.feed().setting())))) {
                         throw ApiException.refused("this node runs as many workers as it has room for; try another");
                     }
                     return group.window((int) (traffic.memory.capacity() / MEMORY_BYTES_PER_ITEM))
-                            .join(asked.feed(), this::hand);
+                            .join(asked.feed(), new PinnedRoom(), this::hand);
                 })
                 .whenCompleteAsync(
                         (started, failure) -> {
@@ -172,6 +173,23 @@ final class SseWorker {
         }
         if (worker != null) {
             worker.stop();
+        }
+    }
+
+    /** The budget counts half as much again as the heap that is taken. */
+    private static long charge(long heapBytes) {
+        return heapBytes + heapBytes / 2;
+    }
+
+    private final class PinnedRoom implements Room {
+        @Override
+        public boolean take(long bytes) {
+            return place.pin(charge(bytes));
+        }
+
+        @Override
+        public void giveBack(long bytes) {
+            place.release(charge(bytes));
         }
     }
 }

@@ -16,6 +16,7 @@ import io.streamlift.protocol.wire.WireWriter;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.security.GeneralSecurityException;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -104,22 +105,25 @@ class FeedOverHttpTest {
     void aForgedCheckpointShowsNoOtherStream() {
         Token token = tokenFor("forged");
         cluster.appendToEach(List.of("secret/1"));
-        WireWriter checkpoint = new WireWriter();
-        checkpoint.string("forged/");
-        checkpoint.varint(0);
-        checkpoint.list(
-                List.of(new Notice(StreamName.of("secret/1"), 0, Notice.NO_CUT, 0, false, 0, 1)), Notice::write);
-        checkpoint.fixed64(0);
-        checkpoint.varint(0);
-        byte[] lease = new LeaseEvent(LeaseEvent.NOBODY, checkpoint.toByteArray()).encode();
-        cluster.blocking.append(
-                groups + "forged/0", List.of(new Event(UUID.randomUUID(), LeaseEvent.TYPE, new byte[0], lease, false)));
+        forgeCheckpoint("forged", List.of(new Notice(StreamName.of("secret/1"), 0, Notice.NO_CUT, 0, false, 0, 1)));
 
         HttpResponse<String> answer = send(start("forged", "forged/"), token);
 
         assertThat(answer.statusCode()).isEqualTo(400);
         assertThat(answer.body()).contains("checkpoint that cannot be read");
         assertThat(FeedGroup.of(cluster.client, "forged").delete()).isTrue();
+    }
+
+    @Test
+    void aCheckpointThatIsLargerThanAWorkerWouldSaveIsRefused() {
+        Notice notice = new Notice(StreamName.of("huge/1"), 0, Notice.NO_CUT, 0, false, 0, 1);
+        forgeCheckpoint("huge", Collections.nCopies(70_000, notice));
+
+        HttpResponse<String> answer = send(start("huge", "huge/"), tokenFor("huge"));
+
+        assertThat(answer.statusCode()).isEqualTo(400);
+        assertThat(answer.body()).contains("larger than a worker would save");
+        assertThat(FeedGroup.of(cluster.client, "huge").delete()).isTrue();
     }
 
     /** Together they are several times the memory that the port has for answers. */
@@ -168,6 +172,19 @@ class FeedOverHttpTest {
                                     .asInt()
                             == 0);
         }
+    }
+
+    private void forgeCheckpoint(String group, List<Notice> unfinished) {
+        WireWriter checkpoint = new WireWriter();
+        checkpoint.string(group + "/");
+        checkpoint.varint(0);
+        checkpoint.list(unfinished, Notice::write);
+        checkpoint.fixed64(0);
+        checkpoint.varint(0);
+        byte[] lease = new LeaseEvent(LeaseEvent.NOBODY, checkpoint.toByteArray()).encode();
+        cluster.blocking.append(
+                groups + group + "/0",
+                List.of(new Event(UUID.randomUUID(), LeaseEvent.TYPE, new byte[0], lease, false)));
     }
 
     private Token tokenFor(String group) {

@@ -4,6 +4,7 @@ import io.streamlift.feed.core.Collector;
 import io.streamlift.feed.core.Driver;
 import io.streamlift.feed.core.GroupWorker;
 import io.streamlift.feed.core.Handler;
+import io.streamlift.feed.core.Room;
 import io.streamlift.feed.item.FeedItem;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.feed.FeedSetting;
@@ -37,7 +38,7 @@ public final class FeedProcess {
     }
 
     /** Its application takes a moment over most items, and long over a few. One that dies meanwhile has not handled them. */
-    static FeedProcess worker(SimulatedCluster cluster, String name, SimFeed feed, Dice dice) {
+    static FeedProcess worker(SimulatedCluster cluster, String name, SimFeed feed, Room room, Dice dice) {
         FeedProcess process = new FeedProcess(cluster, name);
         Handler handler = new Handler() {
             @Override
@@ -69,7 +70,7 @@ public final class FeedProcess {
             }
         };
         GroupWorker worker =
-                new GroupWorker(process.client.driver(dice.anyLong()), feed.setting(), 0, SimFeed.GROUP, handler);
+                new GroupWorker(process.client.driver(dice.anyLong()), feed.setting(), 0, SimFeed.GROUP, room, handler);
         process.tick = worker::tick;
         process.close = worker::close;
         process.partitionsHeld = worker::partitionsHeld;

@@ -22,6 +22,7 @@ import io.streamlift.sim.world.Network;
 import io.streamlift.sim.world.SimProcess;
 import io.streamlift.sim.world.Violation;
 import io.streamlift.sim.world.World;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -247,7 +248,11 @@ public final class SimClient {
 
     /** For a collector or a worker, whose calls no history sees. */
     Driver driver(long seed) {
-        return new Driver(core, this::nowMillis, new SplittableRandom(seed));
+        return new Driver(
+                core,
+                this::nowMillis,
+                new SplittableRandom(seed),
+                (millis, task) -> cluster.world().after(Duration.ofMillis(millis), () -> execute(task)));
     }
 
     SimProcess process() {

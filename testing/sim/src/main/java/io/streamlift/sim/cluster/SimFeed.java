@@ -3,6 +3,7 @@ package io.streamlift.sim.cluster;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.streamlift.feed.core.GroupWorker;
 import io.streamlift.feed.core.NoticeEvents;
+import io.streamlift.feed.core.Room;
 import io.streamlift.feed.item.FeedItem;
 import io.streamlift.node.log.Announced;
 import io.streamlift.node.log.ReplicaState;
@@ -116,7 +117,12 @@ public final class SimFeed {
     /** The feed must be active. */
     @CanIgnoreReturnValue
     public FeedProcess addWorker() {
-        workers.add(FeedProcess.worker(cluster, "worker" + setting.id() + "." + ++processes, this, dice.fork()));
+        return addWorker(Room.AMPLE);
+    }
+
+    @CanIgnoreReturnValue
+    public FeedProcess addWorker(Room room) {
+        workers.add(FeedProcess.worker(cluster, "worker" + setting.id() + "." + ++processes, this, room, dice.fork()));
         return workers.getLast();
     }
 

@@ -4,6 +4,7 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.sim.cluster.FeedProcess;
 import io.streamlift.sim.cluster.SimFeed;
+import io.streamlift.sim.cluster.SimRoom;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Dice;
 import io.streamlift.sim.world.Violation;
@@ -135,7 +136,7 @@ final class Indexer {
             victim.stop();
         }
         if (ofWorker) {
-            present.addWorker();
+            present.addWorker(new SimRoom(dice.chance(0.5) ? 0 : 8 << 20));
         } else {
             present.addCollector();
         }

@@ -18,6 +18,7 @@ import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.sim.cluster.Backup;
 import io.streamlift.sim.cluster.FeedProcess;
 import io.streamlift.sim.cluster.SimFeed;
+import io.streamlift.sim.cluster.SimRoom;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.nio.charset.StandardCharsets;
@@ -354,6 +355,37 @@ class FeedTest {
     }
 
     @Test
+    void theReadsOfOneCollectionAreSpreadUntilTheNext() {
+        List<SimStream> streams = appendToMany(200);
+        SimFeed feed = start();
+        List<Long> millis = new ArrayList<>();
+        feed.onHandled(_ -> millis.add(cluster.world().nowNanos() / 1_000_000));
+
+        feed.collectors().forEach(FeedProcess::pause);
+        streams.forEach(each -> each.appendAndAwaitAck("two"));
+        feed.collectors().forEach(FeedProcess::resume);
+        cluster.runUntil(() -> millis.size() >= streams.size());
+
+        assertThat(millis.get(150) - millis.get(50)).isBetween(100L, 200L);
+    }
+
+    @Test
+    void aWorkerThatIsRefusedMemoryReadsLessAtOnceAndGivesBackWhatItTook() {
+        List<SimStream> streams = appendToMany(100);
+        SimFeed feed = start(16, ofDays(1));
+        feed.workers().removeFirst().stop();
+        streams.forEach(each -> each.appendAndAwaitAck("event"));
+        SimRoom room = new SimRoom(3 << 20);
+
+        feed.addWorker(room);
+
+        feed.requireNoDebt();
+        assertThat(delivered()).filteredOn("event"::equals).hasSameSizeAs(streams);
+        assertThat(room.refusals()).isPositive();
+        assertThat(room.takenBytes()).isLessThanOrEqualTo(1 << 20);
+    }
+
+    @Test
     void aGroupThatIsFurtherBehindThanTheFeedKeepsIsToldSo() {
         SimFeed feed = start(1, ofSeconds(20));
         feed.workers().removeFirst().stop();
@@ -401,6 +433,14 @@ class FeedTest {
 
         assertThat(cluster.registry().administer(new AdminRequest.EnableFeed(1, 1_000)))
                 .isInstanceOf(RegistryReply.Rejected.class);
+    }
+
+    private List<SimStream> appendToMany(int count) {
+        List<SimStream> streams = IntStream.range(0, count)
+                .mapToObj(i -> cluster.stream("many/" + i))
+                .toList();
+        streams.forEach(each -> each.appendAndAwaitAck("old"));
+        return streams;
     }
 
     private SimFeed start() {
