@@ -42,11 +42,17 @@ public final class Move {
     private static final String RESTARTED = "its only node restarted";
 
     private enum Phase {
-        WITNESSING,
-        SYNCING,
-        JOINT,
-        PROMOTING,
-        ABORTING
+        WITNESSING(Stat.MOVE_WITNESSING_MILLIS),
+        SYNCING(Stat.MOVE_SYNCING_MILLIS),
+        JOINT(Stat.MOVE_JOINT_MILLIS),
+        PROMOTING(Stat.MOVE_DECIDING_MILLIS),
+        ABORTING(Stat.MOVE_DECIDING_MILLIS);
+
+        final Stat timeSpent;
+
+        Phase(Stat timeSpent) {
+            this.timeSpent = timeSpent;
+        }
     }
 
     private final MoveContext shard;
@@ -71,6 +77,7 @@ public final class Move {
     private final Map<Integer, CatchUpMonitor> chases = new HashMap<>();
 
     private Phase phase = Phase.WITNESSING;
+    private long phaseSinceMillis;
 
     /** A move that only drops copies, or that ends with a single one, must not rely on one with damage that nobody has met. */
     private boolean needsVerifying;
@@ -91,6 +98,7 @@ public final class Move {
         timing = new MoveTiming(plan.quorum(), plan.next(), conditions);
         probation = new Probation(shard);
         beganMillis = shard.nowMillis();
+        phaseSinceMillis = beganMillis;
         beganPosition = replica.log().last().position();
         shelterMillis = shard.setbacks.shelterMillis(replica.stream());
         inherited = plan.factor() == 1 && !replica.isRecordFresh();
@@ -109,11 +117,11 @@ public final class Move {
         }
         // Nothing else can serve under a plan that has gone joint, and its first joint ballot had the plan witnessed.
         if (alreadyJoint && phase == Phase.WITNESSING) {
-            phase = Phase.SYNCING;
+            enter(Phase.SYNCING);
         }
         ask();
         if (joint && phase == Phase.SYNCING) {
-            phase = Phase.JOINT;
+            enter(Phase.JOINT);
             timing.wentJoint();
             jointSincePosition = replica.log().last().position();
             shard.stats.count(Stat.MOVES_JOINT);
@@ -388,8 +396,18 @@ public final class Move {
     }
 
     private void decide(Phase next, RecordChange change) {
-        phase = next;
+        enter(next);
         verdict = change;
+    }
+
+    private void enter(Phase next) {
+        countTimeInPhase();
+        phase = next;
+    }
+
+    private void countTimeInPhase() {
+        shard.stats.add(phase.timeSpent, shard.nowMillis() - phaseSinceMillis);
+        phaseSinceMillis = shard.nowMillis();
     }
 
     private void ask() {
@@ -434,7 +452,7 @@ public final class Move {
         if (phase == Phase.WITNESSING) {
             asked(done);
             if (done) {
-                phase = Phase.SYNCING;
+                enter(Phase.SYNCING);
                 changed.run();
             }
         }
@@ -442,6 +460,7 @@ public final class Move {
 
     private void answered(RecordChange change, @Nullable StreamRecord record) {
         if (record != null && record.epoch() > plan.epoch()) {
+            countTimeInPhase();
             if (change instanceof RecordChange.Promote && record.quorum().equals(plan.next())) {
                 shard.stats.count(Stat.MOVES_PROMOTED);
                 shard.setbacks.forget(replica.stream());

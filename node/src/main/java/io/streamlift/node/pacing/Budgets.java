@@ -77,6 +77,10 @@ final class Budgets {
         }
     }
 
+    boolean hasOwnRoom() {
+        return own.isOpen();
+    }
+
     boolean hasRoom(Demand demand) {
         boolean byFeedback = own.isOpen();
         boolean byRepair = demand.urgent() && repairFloor.isOpen();

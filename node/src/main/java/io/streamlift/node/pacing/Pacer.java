@@ -252,6 +252,9 @@ public final class Pacer {
             stats.count(Stat.PACER_CUTS);
         }
         spent = 0;
+        if (scheduled) {
+            stats.add(holdup(), elapsedMillis);
+        }
         double longBytes = 0;
         double giantBytes = 0;
         double dueGiantBytes = 0;
@@ -275,6 +278,14 @@ public final class Pacer {
         stats.set(Stat.COPY_BUDGET_BYTES_PER_SECOND, (long) budgets.totalRate());
         reviewCapped(longWork);
         reviewCapped(shortWork);
+    }
+
+    /** What the waiting work was held by when it was last offered a turn. */
+    private Stat holdup() {
+        if (!budgets.hasOwnRoom()) {
+            return Stat.HELD_BY_OWN_PACE_MILLIS;
+        }
+        return registry.isBackedUp(budgets.isHurried()) ? Stat.HELD_BY_REGISTRY_MILLIS : Stat.HELD_BY_TARGETS_MILLIS;
     }
 
     private double aim(double usualRate) {
