@@ -69,7 +69,7 @@ class Host:
     """A network namespace on the bridge."""
 
     def __init__(self, name, number):
-        self.name, self.ip, self.link, self.rules = name, f"10.77.0.{number}", f"v{number}", []
+        self.name, self.ip, self.link, self.rules = name, f"10.203.0.{number}", f"v{number}", []
 
     def __repr__(self):
         return self.name
@@ -369,7 +369,7 @@ class Cluster:
         await sh("mount", "-t", "tmpfs", "-o", "size=4g", "tmpfs", f"{self.dir}/disks")
         await sh("gcc", "-O2", "-shared", "-fPIC", "-o", f"{self.dir}/disks/shim.so", f"{HERE}/shim.c", "-ldl")
         if not self.beside:
-            await sh("ip", "-batch", "-", stdin="link set lo up\nlink add br0 type bridge\naddr add 10.77.0.1/24 dev br0\nlink set br0 address 02:00:00:00:00:01 up\n")
+            await sh("ip", "-batch", "-", stdin="link set lo up\nlink add br0 type bridge\naddr add 10.203.0.1/24 dev br0\nlink set br0 address 02:00:00:00:00:01 up\n")
             await sh("mount", "-t", "tmpfs", "tmpfs", "/dev/shm")
             await self.java_host.plug_in()
         await asyncio.gather(*(server.install() for server in self.servers))

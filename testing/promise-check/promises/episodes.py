@@ -402,7 +402,7 @@ async def lossy_node(o):
     async def harm(node):
         rule = o.random.choice(("numgen random mod 100 < 10", "numgen random mod 100 < 30", "meta length > 1000"))
         o.c.say(f"{node} loses packets: {rule}")
-        await node.filter(f"ip saddr != 10.77.0.1 {rule} drop")
+        await node.filter(f"ip saddr != 10.203.0.1 {rule} drop")
     await o.minority(harm)
 
 
@@ -974,7 +974,7 @@ async def waiting_streams(o):
     a, b = o.random.sample(await o.quorum(), 2)
     harms = {"killed": lambda n: n.stop(), "frozen": lambda n: sleep(0, n.signal("STOP")), "cut from its peers": lambda n: c.cut([n], o.others(n)),
              "unable to flush": lambda n: sleep(0, n.set(flush_stalls=1)), "cut from the registry": lambda n: c.cut([n], c.members),
-             "taking no connections": lambda n: n.filter(f"tcp dport {c.port} ip saddr != 10.77.0.0/30 drop")}
+             "taking no connections": lambda n: n.filter(f"tcp dport {c.port} ip saddr != 10.203.0.0/30 drop")}
     how = [o.random.choice(list(harms)), o.random.choice(list(harms))]
     await harms[how[0]](a)
     await harms[how[1]](b)

@@ -78,10 +78,10 @@ async def strange_cluster(o):
         await o.post("s", "base")
 
         def second(kind, directory, registry, seconds=20):
-            return run(launcher(), kind, "run", "--name", "n1" if kind == "node" else "r1", "--data-dir", directory, "--listen", "10.77.0.1:7900", "--insecure", "--registry", registry,
+            return run(launcher(), kind, "run", "--name", "n1" if kind == "node" else "r1", "--data-dir", directory, "--listen", "10.203.0.1:7900", "--insecure", "--registry", registry,
                        seconds=seconds, env={"STREAMLIFT_JAVA_OPTS": "-Xmx300m"})
         for server in (node, member):
-            code, text = await second(server.kind, server.data, c.addresses(c.members) if server is node else "10.77.0.1:7900")
+            code, text = await second(server.kind, server.data, c.addresses(c.members) if server is node else "10.203.0.1:7900")
             o.finding(61, code == 1 and server.running, f"a second process on {server}'s directory exited with {code}: {text[-200:]}")
         await node.stop("TERM")
         for hint in glob.glob(f"{node.data}/registry-members"):

@@ -74,7 +74,7 @@ async def deletion_is_held_up(o):
     """The network delivers it whole, on an open connection, after the caller has given up and deleted by another way."""
     c, stream, node = o.c, await o.own_stream(3, recorded=False), o.node()
     _, writer = await node.connect()
-    await node.filter(f"ip saddr 10.77.0.1 tcp sport {writer.get_extra_info('sockname')[1]} drop")
+    await node.filter(f"ip saddr 10.203.0.1 tcp sport {writer.get_extra_info('sockname')[1]} drop")
     before, limits = await kept(c, stream), path(stream, "/retention")
     writer.write(node.request("DELETE", path(stream)) + node.request("DELETE", path(stream, f"?expected_position={before['next_position']}"))
                  + node.request("PUT", limits, {"max_age_seconds": 1}) + node.request("PUT", limits, {"max_age_seconds": 1, "expected_epoch": before["epoch"]}))
@@ -230,7 +230,7 @@ async def registry_member_moves(o):
     c, member = o.c, o.random.choice(o.c.members)
     await member.stop()
     shutil.rmtree(await member.swap_disk())
-    before, member.ip = member.ip, f"10.77.0.{int(member.ip.split('.')[3]) + 20}"
+    before, member.ip = member.ip, f"10.203.0.{int(member.ip.split('.')[3]) + 20}"
     await sh(*member.enter, "ip", "-batch", "-", stdin=f"addr del {before}/24 dev eth0\naddr add {member.ip}/24 dev eth0\n")
     await o.restart(member)
     for other in o.others(member, among=c.members):

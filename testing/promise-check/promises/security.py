@@ -134,7 +134,7 @@ async def revoking_beside_an_isolated_node(o):
 async def browsers_and_plain_servers(o):
     c, node, stream = o.c, o.node(), await o.own_stream(3, recorded=False)
     for kind in ("node", "registry"):
-        for listen in (("--listen", "10.77.0.1:7900"), ("--listen", "127.0.0.1:7900", "--http", "0.0.0.0:7901")):
+        for listen in (("--listen", "10.203.0.1:7900"), ("--listen", "127.0.0.1:7900", "--http", "0.0.0.0:7901")):
             code, _ = await run(launcher(), kind, "run", "--name", "open", "--data-dir", f"{c.dir}/disks/open", "--registry", "127.0.0.1:7900", *listen, seconds=15)
             o.finding(60, code, f"a plain {kind} ran with {listen} and no --insecure")
     for foreign in ({"Origin": "http://elsewhere.example"}, {"Origin": "null"}, {"Sec-Fetch-Site": "cross-site"}):

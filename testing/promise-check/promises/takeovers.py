@@ -1,8 +1,10 @@
 """Silences of about the length after which a leader is taken over, a machine that stutters, and maintenance."""
 import re
 from asyncio import gather, sleep
+from checks import SLACK
 from cluster import now
-from episodes import episode
+from episodes import carve_out, episode
+from load import path
 
 RESTLESS_SECONDS = 25
 
@@ -54,6 +56,28 @@ async def short_cuts(o):
         await sleep(seconds)
         await o.c.heal()
     await keep_harming(o, cut, 1)
+
+
+@carve_out
+async def held_up_on_the_way(o):
+    """A cut holds an event up on its way to one member, and a wave then leaves the stream to that member."""
+    age, stream = 12, await o.own_stream(3, recorded=False)
+    await o.c.ask("PUT", path(stream, "/retention"), {"max_age_seconds": age})
+    await o.post(stream, "first")
+    leader = await o.leader_of(stream)
+    member = o.others(leader, among=await o.quorum(stream))[0]
+    await member.filter(f"ip saddr {leader.ip} drop")
+    sent = now()
+    await o.post(stream, "timed", via=[leader])
+    stored = now()
+    await sleep(1.5)
+    await o.c.heal()
+    await sleep(3)
+    await o.wave(stream.rpartition("/")[0], 1, [member])
+    await sleep(sent + age - 1 - now())
+    o.finding(51, "timed" in await o.get(stream) or now() - sent > age, f"an event of {stream} was hidden before it was {age} s old")
+    await sleep(stored + age + 1 + SLACK - now())
+    o.finding(51, "timed" not in await o.get(stream), f"an event of {stream} outlived its age by the time for which it was held up on its way to {member}")
 
 
 @episode

@@ -1,5 +1,6 @@
 package io.streamlift.sim.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +10,9 @@ import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -33,6 +37,33 @@ class ForcedWaitsTest {
 
         one.registry().start();
         requireServing(one, alone);
+    }
+
+    @Test
+    void aSlowRegistryDelaysItsAppendsButFailsNoneThoughCreationsWaitToo() {
+        var one = SimulatedCluster.of(1, "a");
+        one.client().keepToTheLeastWindow();
+        SimStream alone = one.createStreamOn("a");
+        alone.appendAndAwaitAck("first");
+        one.registry().slowBy(ofSeconds(1));
+
+        List<CompletableFuture<SimClient.Outcome>> appends = new ArrayList<>();
+        for (int round = 0; round < 200; round++) {
+            for (int number = 0; number < 12; number++) {
+                var _ = one.stream("new/" + round + "/" + number).append("first");
+            }
+            appends.add(alone.append("next " + round));
+            one.runFor(ofMillis(31));
+        }
+        one.runFor(ofSeconds(3));
+        assertThat(appends).allSatisfy(append -> assertThat(append).isCompletedWithValue(SimClient.Outcome.STORED));
+
+        one.registry().slowBy(ofSeconds(0));
+        one.runFor(ofSeconds(3));
+        var prompt = alone.append("prompt");
+        one.runFor(ofMillis(30));
+        assertThat(prompt).isCompletedWithValue(SimClient.Outcome.STORED);
+        one.healAndVerify();
     }
 
     @Test
