@@ -1,9 +1,10 @@
 """Real processes, each with a network namespace, a disk and a clock of its own, and the ways to harm them."""
-import asyncio, json, mmap, os, shutil, signal, ssl, struct, subprocess, sys, time
+import asyncio, collections, json, mmap, os, shutil, signal, ssl, struct, subprocess, sys, time
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 now = time.monotonic
 CONTROLS = ("clock_seconds", "flush_millis", "flush_stalls", "flush_fails", "undo")
+Write = collections.namedtuple("Write", "serial offset size_before length old")
 
 
 class SetUpFailed(Exception):
@@ -63,6 +64,30 @@ async def run(*words, seconds=60, env=None):
     except asyncio.TimeoutError:
         os.killpg(child.pid, signal.SIGKILL)
         return None, "timed out"
+
+
+def lose_the_last(file, writes, random):
+    """The writes from a random one on are lost whole."""
+    lost = writes[random.choice((0, 0, random.randint(0, len(writes)))):]
+    for write in reversed(lost):
+        length = min(write.size_before, os.fstat(file.fileno()).st_size)
+        os.pwrite(file.fileno(), write.old, write.offset)
+        file.truncate(length)
+    return len(lost)
+
+
+def lose_sectors(file, writes, random):
+    """Each sector loses its writes from a random one on. Where the file had grown, it then reads as zeros."""
+    sector, length = random.choice((512, 4096)), os.fstat(file.fileno()).st_size
+    first_lost = collections.defaultdict(lambda: random.choice((0, len(writes), random.randint(0, len(writes)))))
+    for index, write in reversed(list(enumerate(writes))):
+        old, end = write.old.ljust(write.length, b"\0"), write.offset + write.length
+        for number in range(write.offset // sector, -(-end // sector)):
+            start = max(write.offset, number * sector)
+            if index >= first_lost[number]:
+                os.pwrite(file.fileno(), old[start - write.offset:(number + 1) * sector - write.offset], start)
+    file.truncate(min(length, random.choice((length, random.choice(writes).size_before))))
+    return len(writes)
 
 
 class Host:
@@ -198,27 +223,23 @@ class Server(Host):
         return next((line for line in reversed(lines[-40:]) if "Stopping" in line), lines[-1] if lines else "")[:400]
 
     def lose_unflushed_writes(self, random):
-        """After a kill: takes back the writes that no flush covered, each file's from a random one on. Returns how many."""
+        """After a kill: takes back writes that no flush covered. Half the time it tears them. Returns how many it touched."""
         notes, at, pending = open(f"{self.disk}.undo", "rb").read(), 0, {}
-        while at + 40 <= len(notes):
-            serial, inode, offset, size, length = struct.unpack_from("5q", notes, at)
-            old, at = notes[at + 40:at + 40 + length], at + 40 + length
+        while at + 48 <= len(notes):
+            serial, inode, offset, size, written, length = struct.unpack_from("6q", notes, at)
+            old, at = notes[at + 48:at + 48 + length], at + 48 + length
             if offset < 0:
-                pending[inode] = [write for write in pending.get(inode, []) if write[0] > serial]
+                pending[inode] = [write for write in pending.get(inode, []) if write.serial > serial]
             elif len(old) == length:
-                pending.setdefault(inode, []).append((serial, offset, size, old))
-        lost = 0
+                pending.setdefault(inode, []).append(Write(serial, offset, size, written, old))
+        lost, take_back = 0, random.choice((lose_the_last, lose_sectors))
         self.set(undo=0)
         os.remove(f"{self.disk}.undo")
         for path in (f"{top}/{name}" for top, _, names in os.walk(self.data) for name in names):
-            writes = pending.pop(os.stat(path).st_ino, [])
-            for _, offset, size, old in reversed(writes[random.choice((0, 0, random.randint(0, len(writes)))):]):
-                with open(path, "r+b") as file:
-                    length = min(size, os.fstat(file.fileno()).st_size)
-                    file.seek(offset)
-                    file.write(old)
-                    file.truncate(length)
-                lost += 1
+            if writes := pending.pop(os.stat(path).st_ino, None):
+                with open(path, "r+b", buffering=0) as file:
+                    lost += take_back(file, writes, random)
+        self.cluster.say(f"{self}: {take_back.__name__} of {lost} writes")
         return lost
 
     async def copy_disk(self):

@@ -42,7 +42,6 @@ class ForcedWaitsTest {
     @Test
     void aSlowRegistryDelaysItsAppendsButFailsNoneThoughCreationsWaitToo() {
         var one = SimulatedCluster.of(1, "a");
-        one.client().keepToTheLeastWindow();
         SimStream alone = one.createStreamOn("a");
         alone.appendAndAwaitAck("first");
         one.registry().slowBy(ofSeconds(1));
