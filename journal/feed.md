@@ -56,8 +56,22 @@ After a false `cluster vouch` a stream goes on without acknowledged events, and 
 | Count vouches in the registry, and give the group one `Vouched` for each | Chosen. Workers already asked the registry every five seconds, and it rests on no stream's disk. |
 
 That tells, but does not deliver. My first try was to delete the worker's memory of repeats, on the guess that repeats need a fault. `aWaveWithNoFaultAnnouncesNothingAgain` refuted it: three of ten appends in a move came twice.
-So the memory stays, and keeps the id of the last event. A notice of handled positions costs one read of that event, and is dropped only if the id is the same, as with a checked position.
-A confirmation that a paused collector holds across the vouch can still hide an event. The group has then been told, which is what P10 promises. Both rules have a planted bug.
+So the memory stayed, and kept the id of the last event. A notice of handled positions cost one read of that event, and was dropped only if the id was the same. That left [two ways to hide an event](bugs/false-vouch-hides-event-from-feed.md).
+
+| for a confirmation | |
+|---|---|
+| Let it expire | A member that the vouch left out can offer a notice of the lost history at any later time. |
+| Name the count of vouches | That member learns the new count, and keeps its old log. |
+| **Name the ballot that ends the offering log** | Two logs that end in one ballot agree as far as both go. An election between a notice and its confirmation now costs one repeat. |
+
+| for a worker's repeats | |
+|---|---|
+| Keep the id at the end of every page | A client's retry can put the same id at the same position after other events. |
+| Overlap each read by one event | The same, and it doubles the bytes read. |
+| Never drop a notice | It is the simplest, but every move would repeat events. |
+| **Hold the notice until the registry has counted no vouch** | Workers already ask every five seconds, so it costs no request, and saves the read. After any vouch, a feed's groups see the repeats of moves. |
+
+The ballot makes the test of the recovery epoch redundant for positions: the model held without it. It stays, since it also guards the news of the recovery, and the model's broken run now leaves out both.
 
 ## Waves and the feed's own streams
 
@@ -87,6 +101,9 @@ The node runs the Java worker, and numbers its items. Acknowledgements are cumul
 - A group's token may write its checkpoints, and the node reads with every right. A forged checkpoint could have named any stream as unfinished.
 - The client's core kept the consent of its last call, and a worker on the gateway's client would have inherited that of a request whose sender had hung up.
 - A page has at least one event, so 512 reads could bring 512 MiB. A partition now starts with few reads, and has fewer while pages are large.
+
+A worker was first charged a flat 21 MiB. But each partition could hold 15,000 unfinished streams at about 400 bytes, and a page of 1 MiB, so 256 partitions could take over a gigabyte. A fixed split of 21 MiB would have left each of those 90 streams,
+and could not have taken over a Java worker's checkpoint. So the worker now counts what it holds, and asks the port for more. The sizes of its objects are computed from their fields, and were not measured.
 
 A group's lag is taken at its last save while that is recent. Against the present time, a group that keeps up would have shown anything from 0 to 2 s.
 

@@ -86,6 +86,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [`--expect -1` dropped the condition](expect-minus-one.md)
 - [A recovery took a damaged journal for a short one](recovery-stops-at-journal-damage.md)
 - [A recovery did not notice an erased last frame](erased-last-frame.md)
+- [A false vouch hid events from the feed](false-vouch-hides-event-from-feed.md)
 - [A recovery took a damaged state for no copy](recovery-takes-a-damaged-state-for-no-copy.md)
 - [A recovery gave up the intact events after a hole](recovery-gives-up-events-after-a-hole.md)
 - [A recovery chose a damaged survivor over a sound copy](recovery-chooses-a-damaged-survivor.md)
