@@ -37,6 +37,7 @@ import picocli.CommandLine.Option;
             StormTrials.OfRepair.class,
             StormTrials.OfStampede.class,
             BenchInterfacesCommand.class,
+            BenchTokensCommand.class,
             BenchRegistryCommand.class
         })
 public final class BenchCommand extends MeasuringCommand {

@@ -1,5 +1,6 @@
 package io.streamlift.cli.trial.interfaces;
 
+import io.streamlift.client.Credentials;
 import io.streamlift.local.LocalCluster;
 import io.streamlift.local.LocalProcess;
 import java.net.URI;
@@ -15,22 +16,30 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
+import javax.net.ssl.SSLContext;
 
 /** HTTP/1.1. It finds what it needs in the answers without parsing them, so as to leave the cores to the servers. */
 final class HttpCaller implements Api {
     private static final String POSITION = "\"position\":";
     private static final String STREAM = "{\"stream\":\"";
 
-    private final HttpClient http = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .executor(Runnable::run)
-            .build();
+    private final HttpClient http;
+    private final String token;
     private final List<String> nodes;
     private final boolean inSets;
     private final AtomicInteger turn = new AtomicInteger();
 
     /** With {@code inSets} the streams of one call are followed over one connection, and otherwise over one each. */
     HttpCaller(LocalCluster cluster, boolean inSets) {
+        this(cluster, Credentials.NONE, inSets);
+    }
+
+    HttpCaller(LocalCluster cluster, Credentials credentials, boolean inSets) {
+        HttpClient.Builder builder =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).executor(Runnable::run);
+        SSLContext tls = credentials.tls();
+        http = (tls == null ? builder : builder.sslContext(tls)).build();
+        token = credentials.token();
         nodes = cluster.nodes().stream().map(LocalProcess::http).toList();
         this.inSets = inSets;
     }
@@ -116,7 +125,8 @@ final class HttpCaller implements Api {
     }
 
     private HttpRequest.Builder request(String path) {
-        return HttpRequest.newBuilder(URI.create(nodes.get(turn.getAndIncrement() % nodes.size()) + path));
+        var request = HttpRequest.newBuilder(URI.create(nodes.get(turn.getAndIncrement() % nodes.size()) + path));
+        return token.isEmpty() ? request : request.header("authorization", "Bearer " + token);
     }
 
     private CompletableFuture<String> send(HttpRequest.Builder request) {

@@ -1,6 +1,8 @@
 package io.streamlift.cli.trial.interfaces;
 
 import io.streamlift.client.AppendResult;
+import io.streamlift.client.ClientOptions;
+import io.streamlift.client.Credentials;
 import io.streamlift.client.EventBatch;
 import io.streamlift.client.Events;
 import io.streamlift.client.StreamliftClient;
@@ -16,7 +18,11 @@ final class JavaApi implements Api {
     private final StreamliftClient client;
 
     JavaApi(LocalCluster cluster) {
-        client = StreamliftClient.connect(cluster.addresses().toArray(String[]::new))
+        this(cluster, Credentials.NONE);
+    }
+
+    JavaApi(LocalCluster cluster, Credentials credentials) {
+        client = StreamliftClient.connect(ClientOptions.of(cluster.addresses()).withCredentials(credentials))
                 .waitingForRoom();
     }
 

@@ -1,2 +1,2 @@
-/** {@code bench interfaces}: the same work through the Java client, HTTP and gRPC, with what it costs the servers. */
+/** {@code bench interfaces} and {@code bench tokens}: work through the Java client, HTTP and gRPC, with what it costs. */
 package io.streamlift.cli.trial.interfaces;
