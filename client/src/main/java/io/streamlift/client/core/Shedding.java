@@ -29,6 +29,8 @@ final class Shedding {
     /** A call that has waited for this long when an overload shows is too old for a prompt refusal, and is served if that can be soon. */
     private static final long PROMPT_MILLIS = 200;
 
+    private static final long SPARED_MILLIS = 2_000;
+
     /** A queue that is short for a moment does not end an overload. It lasts until nothing has been refused for this long. */
     private static final long RELIEF_MILLIS = 2_000;
 
@@ -103,7 +105,7 @@ final class Shedding {
     /** Whether a call that is in the queue has waited too long for an overloaded node. */
     boolean refusesWaiting(Call call, long nowMillis) {
         boolean isSpared = call.queuedMillis < overloadedSinceMillis - PROMPT_MILLIS;
-        return call.isSheddable() && nowMillis - call.queuedMillis > (isSpared ? LONG_MILLIS : 3 * WANTED_MILLIS);
+        return call.isSheddable() && nowMillis - call.queuedMillis > (isSpared ? SPARED_MILLIS : 3 * WANTED_MILLIS);
     }
 
     private boolean isStanding(long nowMillis) {
