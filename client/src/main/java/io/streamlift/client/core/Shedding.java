@@ -29,7 +29,7 @@ final class Shedding {
     /** A call that has waited for this long when an overload shows is too old for a prompt refusal, and is served if that can be soon. */
     private static final long PROMPT_MILLIS = 200;
 
-    private static final long SPARED_MILLIS = 2_000;
+    private static final long SPARED_MILLIS = 1_000;
 
     /** A queue that is short for a moment does not end an overload. It lasts until nothing has been refused for this long. */
     private static final long RELIEF_MILLIS = 2_000;
