@@ -318,7 +318,6 @@ final class BatchAppendCall implements Receiver {
     }
 
     private void fail(List<Member> appends, Problem problem) {
-        call.noteFailure(problem);
         send(
                 appends,
                 appends.stream()
@@ -326,6 +325,7 @@ final class BatchAppendCall implements Receiver {
                                 .setProblem(problem.asBatchAnswer())
                                 .build())
                         .toList());
+        call.noteFailure(problem);
     }
 
     private void send(List<Member> appends, List<BatchAnswer> answers) {

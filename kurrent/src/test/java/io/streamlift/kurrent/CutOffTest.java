@@ -106,6 +106,23 @@ class CutOffTest {
         }
     }
 
+    @Test
+    void itEndsOnlyTheCallsThatItCannotServe() throws IOException {
+        try (RawCaller caller = new RawCaller(node, cutOff)) {
+            caller.send(subscriptionTo("s"));
+            caller.sendAsSecondCall(subscriptionTo("sound"));
+            assertThat(caller.isClosedWithin(2_500)).isFalse();
+
+            settleOn(Reach.ISOLATED);
+
+            caller.awaitEndWithin(20_000);
+            assertThat(caller.wasToldToGo()).isTrue();
+            assertThat(caller.isClosedWithin(7_000)).isFalse();
+            cutHasWidened = true;
+            assertThat(caller.isClosedWithin(20_000)).isTrue();
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"MINORITY,7000,false", "ISOLATED,30000,true"})
     void itSparesALaterConnectionThatItServesInPartOnlyIfTheRestMayBeDead(Reach reach, int millis, boolean closed)

@@ -42,6 +42,7 @@ final class RawCaller implements AutoCloseable {
     private static final int RESET = 3;
     private static final int SETTINGS = 4;
     private static final int PING = 6;
+    private static final int GO_AWAY = 7;
     private static final int END_OR_ACK = 1;
     private static final int CALL = 1;
     private static final byte[] CANCEL = {0, 0, 0, 8};
@@ -64,6 +65,7 @@ final class RawCaller implements AutoCloseable {
     private final MultiThreadIoEventLoopGroup threads = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final Socket socket = new Socket();
     private final DataInputStream in;
+    private boolean toldToGo;
 
     RawCaller(ScriptedNode node) throws IOException {
         this(node, new CutOff());
@@ -119,6 +121,20 @@ final class RawCaller implements AutoCloseable {
         socket.getOutputStream().write(frames);
     }
 
+    /** Sends the frames of a call under the next stream id. */
+    void sendAsSecondCall(byte[] frames) throws IOException {
+        ByteBuffer renumbered = ByteBuffer.wrap(frames.clone());
+        for (int at = 0; at < frames.length; at += FRAME_HEADER_BYTES + (renumbered.getInt(at) >>> 8)) {
+            renumbered.putInt(at + FRAME_HEADER_BYTES - Integer.BYTES, CALL + 2);
+        }
+        send(renumbered.array());
+    }
+
+    /** Whether a GOAWAY was among the frames that have been awaited. */
+    boolean wasToldToGo() {
+        return toldToGo;
+    }
+
     /** Sends only the call's headers. */
     void open(String method) throws IOException {
         byte[] withEmptyBody = GrpcFuzzTest.call(method, new byte[0]);
@@ -150,6 +166,11 @@ final class RawCaller implements AutoCloseable {
             answer(frame);
         }
         return new String(frame.payload, ISO_8859_1) + (frame.endsTheCall() ? "" : awaitEnd());
+    }
+
+    void awaitEndWithin(int millis) throws IOException {
+        socket.setSoTimeout(millis);
+        var _ = awaitEnd();
     }
 
     /** The messages that are sent until the call ends, each in hexadecimal. Pings are answered. */
@@ -189,6 +210,7 @@ final class RawCaller implements AutoCloseable {
 
     private Frame read() throws IOException {
         int head = in.readInt();
+        toldToGo |= (head & 0xFF) == GO_AWAY;
         return new Frame(head & 0xFF, (in.readByte() & END_OR_ACK) != 0, in.readInt(), in.readNBytes(head >>> 8));
     }
 }

@@ -29,6 +29,8 @@ public final class Call {
     /** The headers that an ordinary call keeps fit in this, and are paid for by the limit on calls. */
     private static final int FREE_HEADER_BYTES = 256;
 
+    private static final String CUT_OFF = "this node is cut off from most of its cluster";
+
     private final Channel stream;
 
     /** All that is kept of the headers, which as objects would take a third of the call's heap. */
@@ -229,7 +231,15 @@ public final class Call {
 
     /** For a failure that is sent as a message. See {@link CutOffWatch}. */
     public void noteFailure(CallException failure) {
-        CutOffWatch.of(stream.parent()).note(failure);
+        if (failure.isUnserved()) {
+            CutOffWatch.of(stream.parent()).sendAwayIfCutOff(this, stream.parent());
+        }
+    }
+
+    /** Ends the call as a broken connection would, which leaves its changes in doubt. */
+    void sendAway() {
+        String doubt = beganAChange ? "; the outcome of a change is unknown, so repeat the very same request" : "";
+        end(new CallException(Status.UNAVAILABLE, CUT_OFF + doubt));
     }
 
     /** Notes that an append was stored, or a subscription has opened. See {@link CutOffWatch}. */
@@ -239,13 +249,13 @@ public final class Call {
 
     /** Gives a question that succeeds only if this node can still serve the call. See {@link CutOffWatch}. */
     public void probeWith(Supplier<CompletableFuture<?>> question) {
-        whenGone(CutOffWatch.of(stream.parent()).addProbe(question));
+        whenGone(CutOffWatch.of(stream.parent()).addProbe(this, question));
     }
 
     /** Notes that the call waits for the cluster, until the result is run on the call's thread. See {@link CutOffWatch}. */
     public Runnable beginWait() {
         waits++;
-        Runnable watched = CutOffWatch.of(stream.parent()).beginWait();
+        Runnable watched = CutOffWatch.of(stream.parent()).beginWait(this);
         return new Runnable() {
             private boolean isOver;
 
@@ -272,7 +282,7 @@ public final class Call {
     /** For a call by which a client chooses its node. Throws if it had better try another. */
     public void requireGoodChoice() {
         if (CutOff.of(stream.parent()).turnsAwayDiscovery(remoteAddress())) {
-            throw new CallException(Status.UNAVAILABLE, "this node is cut off from most of its cluster");
+            throw new CallException(Status.UNAVAILABLE, CUT_OFF);
         }
     }
 

@@ -3,10 +3,15 @@ package io.streamlift.kurrent.grpc;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerAdapter;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.DefaultHttp2GoAwayFrame;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2FrameCodec;
 import io.streamlift.gateway.CutOff;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -14,8 +19,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * Closes a connection when its node becomes {@link CutOff}, unless it is in use and wholly served, and later if a call on it goes unserved.
- * Every client and proxy then looks for another node, as if this one had died. No status could say as much, and also that a change is in doubt.
+ * While the node is {@link CutOff}, it ends the calls that go unserved with UNAVAILABLE, on which clients look for another node.
+ * A GOAWAY tells proxies the same, and so does a connection that was not in use. The calls that are served go on.
  *
  * <p>A caller that has come back and is served in part may have nowhere better to go, so it is made to look only now and then.
  */
@@ -26,24 +31,38 @@ final class CutOffWatch extends ChannelHandlerAdapter {
     /** Five minutes. */
     private static final int CHECKS_WHILE_SERVED = 150;
 
-    /** For each open subscription, a question to its stream. A subscription is as silent without a leader as without events. */
-    private final Set<Supplier<CompletableFuture<?>>> probes = new LinkedHashSet<>();
+    /** Many subscriptions cause no larger burst than this. */
+    private static final int PROBES_AT_ONCE = 256;
 
+    /** A wait for the cluster. It is ended by running it, which may be done more than once. */
+    private final class Wait implements Runnable {
+        final Call call;
+        final long checksBefore = checks;
+
+        Wait(Call call) {
+            this.call = call;
+        }
+
+        @Override
+        public void run() {
+            waits.remove(this);
+        }
+    }
+
+    /** For each open subscription, a question to its stream. A subscription is as silent without a leader as without events. */
+    private final Map<Call, Supplier<CompletableFuture<?>>> probes = new LinkedHashMap<>();
+
+    private final Set<Wait> waits = new LinkedHashSet<>();
     private boolean wasCutOff;
     private boolean openedWhileCutOff;
     private boolean servedSinceCheck;
-    private boolean probing;
+    private boolean toldToGo;
+    private int openProbes;
 
     /** The check after which a call was first served while the node was cut off. */
     private long servedSince = Long.MAX_VALUE;
 
-    private boolean failed;
     private long checks;
-
-    /** The waits for the cluster that are under way, and began since the last check or before it. */
-    private int newWaits;
-
-    private int oldWaits;
 
     /** A connection that has closed has lost its handlers. */
     static CutOffWatch of(Channel connection) {
@@ -60,33 +79,17 @@ final class CutOffWatch extends ChannelHandlerAdapter {
         var _ = connection.closeFuture().addListener(_ -> timer.cancel(false));
     }
 
-    /** Returns what ends the wait, which may be run more than once. */
-    Runnable beginWait() {
-        newWaits++;
-        return new Runnable() {
-            private final long checksBefore = checks;
-            private boolean ended;
-
-            @Override
-            public void run() {
-                if (!ended && checks == checksBefore) {
-                    newWaits--;
-                } else if (!ended) {
-                    oldWaits--;
-                }
-                ended = true;
-            }
-        };
-    }
-
-    void note(CallException failure) {
-        failed |= failure.isUnserved();
+    /** Returns what ends the wait. */
+    Runnable beginWait(Call call) {
+        Wait wait = new Wait(call);
+        waits.add(wait);
+        return wait;
     }
 
     /** Returns what removes the probe. */
-    Runnable addProbe(Supplier<CompletableFuture<?>> probe) {
-        probes.add(probe);
-        return () -> probes.remove(probe);
+    Runnable addProbe(Call call, Supplier<CompletableFuture<?>> probe) {
+        probes.put(call, probe);
+        return () -> probes.remove(call);
     }
 
     void noteServed() {
@@ -96,42 +99,77 @@ final class CutOffWatch extends ChannelHandlerAdapter {
         }
     }
 
-    private void check(Channel connection) {
-        boolean cutOff = CutOff.of(connection).holds();
+    /** Ends a call that has gone unserved, if another node may do better. */
+    void sendAwayIfCutOff(Call call, Channel connection) {
+        if (sendsAway(connection) && !call.hasEnded()) {
+            tellToGo(connection);
+            call.sendAway();
+        }
+    }
+
+    private boolean sendsAway(Channel connection) {
+        CutOff cutOff = CutOff.of(connection);
         boolean spared = openedWhileCutOff
-                && CutOff.of(connection).mayBeBestChoice()
+                && cutOff.mayBeBestChoice()
                 && servedSince <= checks
                 && checks - servedSince < CHECKS_WHILE_SERVED;
-        boolean idle = !servedSinceCheck && probes.isEmpty();
-        if (cutOff && ((!wasCutOff && idle) || (!spared && (failed || oldWaits > 0)))) {
+        return cutOff.holds() && !spared;
+    }
+
+    /** The calls that are on their way are still served. */
+    private void tellToGo(Channel connection) {
+        if (!toldToGo) {
+            toldToGo = true;
+            var _ = connection.writeAndFlush(
+                    new DefaultHttp2GoAwayFrame(Http2Error.NO_ERROR).setExtraStreamIds(Integer.MAX_VALUE));
+        }
+    }
+
+    private void check(Channel connection) {
+        boolean cutOff = CutOff.of(connection).holds();
+        Http2FrameCodec codec = connection.pipeline().get(Http2FrameCodec.class);
+        if (toldToGo && codec != null && codec.connection().numActiveStreams() == 0) {
             GrpcServer.disconnect(connection);
-        } else if (cutOff && !spared && !probing) {
-            probeInTurn(connection, List.copyOf(probes).iterator());
+        } else if (cutOff && !wasCutOff && !servedSinceCheck && probes.isEmpty()) {
+            tellToGo(connection);
+        }
+        if (sendsAway(connection)) {
+            List.copyOf(waits).stream()
+                    .filter(wait -> wait.checksBefore < checks)
+                    .forEach(wait -> sendAwayIfCutOff(wait.call, connection));
+            if (openProbes == 0) {
+                Iterator<Call> left = List.copyOf(probes.keySet()).iterator();
+                for (int i = 0; i < PROBES_AT_ONCE; i++) {
+                    probeNext(connection, left);
+                }
+            }
         }
         openedWhileCutOff &= cutOff;
         servedSinceCheck = false;
         wasCutOff = cutOff;
-        failed = false;
-        oldWaits += newWaits;
-        newWaits = 0;
         checks++;
     }
 
-    /** One at a time, so that many subscriptions cause no burst. */
-    private void probeInTurn(Channel connection, Iterator<Supplier<CompletableFuture<?>>> left) {
-        probing =
-                left.hasNext() && connection.isActive() && CutOff.of(connection).holds();
-        if (probing) {
-            Runnable endWait = beginWait();
-            var probe = left.next();
-            var _ = probe.get()
-                    .whenCompleteAsync(
-                            (_, failure) -> {
-                                endWait.run();
-                                failed |= failure != null && probes.contains(probe);
-                                probeInTurn(connection, left);
-                            },
-                            connection.eventLoop());
+    private void probeNext(Channel connection, Iterator<Call> left) {
+        while (left.hasNext() && sendsAway(connection)) {
+            Call call = left.next();
+            Supplier<CompletableFuture<?>> probe = probes.get(call);
+            if (probe != null) {
+                Runnable endWait = beginWait(call);
+                openProbes++;
+                var _ = probe.get()
+                        .whenCompleteAsync(
+                                (_, failure) -> {
+                                    endWait.run();
+                                    openProbes--;
+                                    if (failure != null) {
+                                        sendAwayIfCutOff(call, connection);
+                                    }
+                                    probeNext(connection, left);
+                                },
+                                connection.eventLoop());
+                return;
+            }
         }
     }
 }
