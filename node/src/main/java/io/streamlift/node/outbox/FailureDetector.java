@@ -91,6 +91,9 @@ final class FailureDetector {
         long waitedMillis = Math.min(owedMillis(peer), table.awakeMillis - peer.frameAt);
         if (waitedMillis > 0 && peer.everAnswered && !peer.down) {
             peer.patience.heardAfter(waitedMillis);
+            if (peer.silent) {
+                peer.patience.falseAlarmAfter(waitedMillis);
+            }
             if (waitedMillis >= SILENT_AFTER_MILLIS) {
                 doubtSilencesLike(peer);
             }

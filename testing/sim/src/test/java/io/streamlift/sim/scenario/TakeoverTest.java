@@ -105,6 +105,20 @@ class TakeoverTest {
     }
 
     @Test
+    void aLeaderThatStallsEveryQuarterOfAMinuteIsSoonLeftAlone() {
+        Scene scene = new Scene(1, ofMillis(20));
+        long takeovers = scene.count("takeovers_total");
+
+        for (int i = 0; i < 20; i++) {
+            scene.stall(ofMillis(300));
+            scene.cluster.runFor(ofMillis(15_013));
+        }
+
+        assertThat(scene.count("takeovers_total") - takeovers).isBetween(1L, 6L);
+        scene.traffic.finishWithNothingLost();
+    }
+
+    @Test
     void aLongLinkIsNotTakenForASilentOne() {
         Scene scene = new Scene(1, ofMillis(300));
         for (int lag = 20; lag <= 160; lag += 20) {
