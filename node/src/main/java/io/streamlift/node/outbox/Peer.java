@@ -28,6 +28,7 @@ final class Peer implements PacketLossDetector.Link {
     int jitterPerMille;
     Fitness fitness = Fitness.FIT;
     Connectivity connectivity = Connectivity.UNKNOWN;
+    final SlowSpell slowSpell = new SlowSpell();
     final Stalls stalls = new Stalls();
     final Patience patience = new Patience(FailureDetector.SILENT_AFTER_MILLIS);
     long watchedUntil;

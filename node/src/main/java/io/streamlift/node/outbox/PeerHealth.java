@@ -30,6 +30,7 @@ public final class PeerHealth {
     private final Stats stats;
     private final int shard;
     private final PacketLossDetector packetLoss;
+    private final SlowSpell ownSlowSpell = new SlowSpell();
     private int fullPeers;
 
     /** As of the last tick. It spares each append a look at its peers. */
@@ -63,7 +64,9 @@ public final class PeerHealth {
     void tick(long elapsedMillis) {
         anySilent = false;
         justMissedAPeer = false;
+        ownSlowSpell.tick(isSlow(membership.self()), elapsedMillis);
         for (Peer peer : table.all()) {
+            peer.slowSpell.tick(peer.fitness == Fitness.SLOW, elapsedMillis);
             anySilent |= peer.silent;
             justMissedAPeer |= peer.silent && !peer.wasSilent;
             peer.wasSilent = peer.silent;
@@ -130,7 +133,16 @@ public final class PeerHealth {
 
     /** Whether the leader's streams would be better off with the other node. Either may be this one. */
     public boolean shouldRelieve(int leader, int other) {
-        return verdictOn(leader).yieldsTo(verdictOn(other));
+        Verdict ofLeader = verdictOn(leader);
+        Verdict ofOther = verdictOn(other);
+        return ofLeader.yieldsTo(ofOther)
+                || (ofOther.compareTo(Verdict.SLOW) < 0
+                        && slowSpellOf(leader).hasLasted()
+                        && slowSpellOf(other).isLongPast());
+    }
+
+    private SlowSpell slowSpellOf(int node) {
+        return node == membership.self() ? ownSlowSpell : table.get(node).slowSpell;
     }
 
     /** Whether the node, which may be this one, is so much later than its peers that it leads only where no other member can. */

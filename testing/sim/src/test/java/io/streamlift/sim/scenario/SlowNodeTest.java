@@ -50,6 +50,54 @@ class SlowNodeTest {
     }
 
     @Test
+    void aLeaderThatStaysSlowYieldsToAMemberThatIsOnlyBusy() {
+        keepAllBusy();
+        var traffic = new Traffic(cluster, stream, ofMillis(20));
+
+        a.disk().slowTo(ofMillis(400));
+        cluster.runFor(ofSeconds(8));
+
+        assertThat(count(cluster.node("b"), "fitness")).isEqualTo(Fitness.BUSY.ordinal());
+        assertThat(count(cluster.node("c"), "fitness")).isEqualTo(Fitness.BUSY.ordinal());
+        assertThat(count(a, "handovers_when_slow_total")).isOne();
+        traffic.finishWithNothingLost();
+    }
+
+    @Test
+    void busyNodesThatEachBecomeSlowAsTheyLeadSeldomTradeAStream() {
+        keepAllBusy();
+        var traffic = new Traffic(cluster, stream, ofMillis(20));
+        long elections = cluster.counters().get("elections_won_total");
+
+        for (int second = 0; second < 180; second++) {
+            for (SimNode node : cluster.nodes()) {
+                if (stream.inspectOn(node.name()).leading()) {
+                    node.disk().slowTo(ofMillis(400));
+                } else {
+                    node.disk().recover();
+                }
+            }
+            cluster.runFor(ofSeconds(1));
+        }
+
+        assertThat(cluster.counters().get("elections_won_total") - elections).isBetween(2L, 15L);
+        traffic.finishWithNothingLost();
+    }
+
+    /** Calls that wait for a late registry do that. */
+    private void keepAllBusy() {
+        cluster.registry().lagBy(ofMillis(400));
+        AtomicLong reads = new AtomicLong();
+        cluster.world()
+                .every(
+                        ofMillis(50),
+                        () -> cluster.nodes()
+                                .forEach(node ->
+                                        node.door().readLast(cluster.stream("none/" + reads.incrementAndGet()), true)));
+        cluster.runFor(ofSeconds(3));
+    }
+
+    @Test
     void nothingIsHandedOverWhenEveryMemberIsSlow() {
         var traffic = new Traffic(cluster, stream, ofMillis(20));
 
