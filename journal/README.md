@@ -142,6 +142,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [The workload runner](workload-runner.md)
 - [Rehearsing the full-size run](rehearsal.md)
 - [Full size, to the end](full-size.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 
 ## Past runs
 

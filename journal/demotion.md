@@ -8,14 +8,14 @@
 |---|---|
 | Its memory is 10 s, and was 20 | The target allows 20 s for finding the node and moving its streams. |
 | The node's median loop counts | A hot stream would make one loop late on any machine, and would then be passed round for ever. |
-| The bar is three times the peers' median, plus 2%, and at least 5% | Loops that are all 3% late differ by about 1% by chance. A seeded test runs 45 node-hours of even slowness with no demotion. |
+| The bar is three times [the third latest peer](#at-full-size), plus 2%, and at least 5% | Loops that are all 3% late differ by about 1% by chance. A seeded test runs 45 node-hours of even slowness with no demotion. |
 | A stay lasts a minute, and a relapse doubles it | A node may be calm only because it leads nothing. |
 | Two members of a quorum may both be demoted | The third then needs only the quicker of two late followers, which is better than a late leader. With no fit member, nothing moves. |
 | It is no kind of `Fitness` | That steers placement, readiness and the pace of waves. A wave is the only cure at factor 1, so it must not slow down. |
 
 **Streams go before they are asked for.** Hearthline's node has 13,600 active streams and 1,560 appends a second. If each went at its next append, some 3% of the cluster's appends would wait for an election for minutes, by estimate, and the p99 would be that of an election. So the node walks its rows, and hands over those that still have recent ids, at 2,000 streams and tails a second for each loop.
 
-**Clients.** The flag rides in the window, in the place of the id that a window does not use, so that released clients read past it. A client does not know the factor of a stream at its home. At factor 1 each detour would cost a hop and a lookup in the registry. So it remembers the streams that were sent back, and once most are, it tries only one call in sixteen. A detour does not insist, so the member's own verdict decides.
+**Clients.** The flag rides in the window, in the place of the id that a window does not use, so that released clients read past it. A client does not know the factor of a stream at its home. At factor 1 each detour would cost a hop and a lookup in the registry. So it remembers the streams that were sent back, and once a fifth are, it tries only one call in sixteen. A detour does not insist, so the member's own verdict decides.
 
 **The switch.** `no-demotion=true` in a node's fault file ends its demotion at once, and removing the line brings it back. It is there to time one cluster with and without.
 
@@ -30,3 +30,30 @@
 The build without demotion was not timed in turn with these. The middle column stands in for it, and understates it, since demotion begins within that time. Three neighbours leave some quorums with two slow members, one of which each commit must wait for. The early handover of rows was not timed by itself.
 
 On shared cores, appends through a sound node's HTTP port were counted at a stopped node of three. It served 25% of them with the switch off and 5 to 6% with it on, and redirected none of those. That rest fits the streams that had been created too late for the wave, and so had one copy.
+
+## At full size
+
+**Problem.** The bar was first three times the peers' median. On [160 noisy machines](where-the-time-goes.md) that demoted 50 nodes while streams had one copy, and then more and more, up to 123. There were 10,000 to 15,000 handovers and 60,000 to 170,000 redirects a second for as long as the run lasted. The nodes that were left led up to 3,900 appends a second where 1,560 is even.
+
+All our trials had had calm peers. There a third of the machines were disturbed at any time, and which ones changed: a node's jitter had a correlation of 0.5 with its own of 40 s before. And the rule fed itself. A demoted node grows calm and lowers its peers' bars, while its streams make them later. One node with 5% stolen went from 3% of its timers late to 35% once it led its neighbours' streams. Relapses then doubled the stays.
+
+We replayed the nodes' recorded jitter of seconds 30 to 330, when it did not yet depend much on demotion, among twelve random peers each. The worst are those with over 40% of their timers late, which were 8% of the nodes.
+
+| the bar | demotions a second | % demoted: mean; most | % of the worst that were demoted |
+|---|---|---|---|
+| Three times the median | 0.53 | 37; 46 | 97 |
+| That, with demoted peers counted as the latest | 0.45 | 33; 40 | 95 |
+| Three times the upper quartile | 0.36 | 22; 30 | 91 |
+| Twice the third latest, with the demoted as the latest | 0.27 | 18; 22 | 83 |
+| **Three times that** | **0.21** | **13; 21** | **73** |
+| Twice the second latest, likewise | 0.19 | 12; 16 | 70 |
+
+The last would not demote three slow neighbours. The chosen rule needs no count of its own: with three demoted peers a node cannot stand out. Its price is that four slow nodes in ten are now all left as they are.
+
+**Detours were the other cost.** A client went round a demoted node for as long as under half of its detours were wasted on streams with one copy. In the middle of a wave that is so for minutes, and each such detour costs a redirect and a lookup at the registry's leader, which was the wave's bottleneck. The bound is now a fifth.
+
+**A wrong guess.** We first suspected stale readings, since pongs carry them. But a peer in use is pinged every 150 ms.
+
+## On and off, on separate machines
+
+**The question.** Does demotion lower the p99 at factor 3 on machines whose hosts steal their time, and does the new rule stay calm there? One machine has no such hosts. Twenty nodes are the fewest among which a node has its usual dozen peers and others besides.

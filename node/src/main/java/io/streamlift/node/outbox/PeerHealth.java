@@ -10,6 +10,7 @@ import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.Fitness;
+import java.util.List;
 
 /**
  * Gives one {@link Verdict} on each node, from what that says of its load and links in every frame, and from its pongs. It also
@@ -77,12 +78,13 @@ public final class PeerHealth {
     private void judgeDemotion(long elapsedMillis) {
         Demotion demotion = load.demotion;
         boolean before = demotion.isInForce();
-        int[] others = new int[0];
+        List<Demotion.Reading> others = List.of();
         if (demotion.needsComparing()) {
             watchOthers();
             others = table.select(peer -> peer.everAnswered && table.awakeMillis - peer.heardAt < FRESH_MILLIS).stream()
-                    .map(node -> table.get(node).jitterPerMille)
-                    .toArray();
+                    .mapToObj(table::get)
+                    .map(peer -> new Demotion.Reading(peer.jitterPerMille, peer.demoted))
+                    .toList();
         }
         demotion.judge(elapsedMillis, others, membership.hasFourthVersion() && host.allowsDemotion());
         if (demotion.isInForce() && !before) {

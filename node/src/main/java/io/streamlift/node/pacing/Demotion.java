@@ -1,12 +1,15 @@
 package io.streamlift.node.pacing;
 
-import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /**
  * Decides whether a node is demoted: whether its {@link Jitter} is so far above its peers' that its streams are better led by them.
  * It compares, so a cluster that is evenly slow demotes nobody. One loop judges, and any may read. See journal/demotion.md.
+ *
+ * <p>A demoted node's streams make its peers later, and it grows calm without them. So it counts as the latest of all when another node
+ * compares itself, and a node stands out only from all but a few of its peers. That keeps the demoted to about a sixth of a large cluster.
  *
  * <p>Transitions: a node is demoted once it has stood out for two seconds. It is restored when it no longer stands out by half as
  * much, but not within a minute. A node may be calm only because it leads nothing, so a relapse doubles that minute.
@@ -18,8 +21,16 @@ public final class Demotion {
     /** Two loops that are equally late differ by this much by chance. */
     private static final int CHANCE_PER_MILLE = 20;
 
-    /** A median of fewer says nothing of which end is at fault. */
+    /** A comparison with fewer says nothing of which end is at fault. */
     private static final int LEAST_PEERS = 2;
+
+    /** A node need not stand out from its latest peers: two of them, or one in six. */
+    private static final int LEAST_PEERS_LEFT_OUT = 2;
+
+    private static final int PEERS_FOR_ONE_LEFT_OUT = 6;
+
+    /** More than any jitter. */
+    private static final int LATEST_PER_MILLE = 1_000;
 
     private static final long STANDING_OUT_MILLIS = 2_000;
 
@@ -29,6 +40,9 @@ public final class Demotion {
     private static final long LEAST_STAY_MILLIS = 60_000;
     private static final long MOST_STAY_MILLIS = 16 * LEAST_STAY_MILLIS;
     private static final long RELAPSE_MILLIS = 60_000;
+
+    /** What a peer has just said of itself. */
+    public record Reading(int jitterPerMille, boolean demoted) {}
 
     private final List<Jitter> loops;
     private volatile boolean inForce;
@@ -61,13 +75,14 @@ public final class Demotion {
     /**
      * Compares the node with its peers.
      *
-     * @param peers the jitter of those that have just been heard
+     * @param peers those that have just been heard
      * @param allowed whether the outcome may have any effect
      */
-    public void judge(long elapsedMillis, int[] peers, boolean allowed) {
+    public void judge(long elapsedMillis, List<Reading> peers, boolean allowed) {
         nowMillis += elapsedMillis;
         int own = jitterPerMille();
-        if (own < barAmong(peers) || nowMillis < WARM_UP_MILLIS) {
+        int bar = barAmong(peers, peer -> peer.demoted() ? LATEST_PER_MILLE : peer.jitterPerMille());
+        if (own < bar || nowMillis < WARM_UP_MILLIS) {
             likeItsPeersMillis = nowMillis;
         }
         long sinceChangeMillis = nowMillis - changedMillis;
@@ -76,7 +91,7 @@ public final class Demotion {
                     sinceChangeMillis < RELAPSE_MILLIS ? Math.min(2 * stayMillis, MOST_STAY_MILLIS) : LEAST_STAY_MILLIS;
             demoted = true;
             changedMillis = nowMillis;
-        } else if (demoted && sinceChangeMillis >= stayMillis && 2 * own < barAmong(peers)) {
+        } else if (demoted && sinceChangeMillis >= stayMillis && 2 * own < barAmong(peers, Reading::jitterPerMille)) {
             demoted = false;
             changedMillis = nowMillis;
         }
@@ -87,12 +102,14 @@ public final class Demotion {
         return inForce;
     }
 
-    /** The jitter at which a node stands out. Of two in the middle the later counts, so one of three must stand out from both others. */
-    private static int barAmong(int[] peers) {
-        if (peers.length < LEAST_PEERS) {
+    /** The jitter at which a node stands out. Fewer than half are left out, so one of three must stand out from both others. */
+    private static int barAmong(List<Reading> peers, ToIntFunction<Reading> jitter) {
+        int count = peers.size();
+        if (count < LEAST_PEERS) {
             return Integer.MAX_VALUE;
         }
-        int median = Arrays.stream(peers).sorted().toArray()[peers.length / 2];
-        return Math.max(JITTERY_PER_MILLE, TIMES_THE_PEERS * median + CHANCE_PER_MILLE);
+        int leftOut = Math.min((count - 1) / 2, Math.max(LEAST_PEERS_LEFT_OUT, count / PEERS_FOR_ONE_LEFT_OUT));
+        int latest = peers.stream().mapToInt(jitter).sorted().toArray()[count - 1 - leftOut];
+        return Math.max(JITTERY_PER_MILLE, TIMES_THE_PEERS * latest + CHANCE_PER_MILLE);
     }
 }

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  * @param starved the single machines that lost much to their hosts. Every large cluster has some, so they void nothing
  */
 public record WaveLimits(List<Limit> limits, List<String> disturbances, List<String> starved) {
+    private static final int STARVED_LISTED = 12;
     private static final double APPEND_P99_MILLIS = 20;
     private static final double BASELINE_FACTOR = 1.25;
     private static final double BASELINE_MARGIN_MILLIS = 2;
@@ -63,7 +64,10 @@ public record WaveLimits(List<Limit> limits, List<String> disturbances, List<Str
                         : misses.size() + " of the " + limits.size() + " latency limits of a wave are missed:");
         lines.addAll(misses);
         disturbances.forEach(why -> lines.add("This run settles nothing: " + why + "."));
-        starved.forEach(which -> lines.add("Starved: " + which + "."));
+        starved.stream().limit(STARVED_LISTED).forEach(which -> lines.add("Starved: " + which + "."));
+        if (starved.size() > STARVED_LISTED) {
+            lines.add("The report lists " + (starved.size() - STARVED_LISTED) + " more such cases.");
+        }
         return lines;
     }
 
