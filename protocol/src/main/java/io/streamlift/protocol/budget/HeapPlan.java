@@ -39,7 +39,7 @@ public final class HeapPlan {
 
     /** Unless the operator gives it another size. */
     public long storageBytes() {
-        return part(8, 16 * MIB, 384 * MIB);
+        return part(8, 16 * MIB, 1536 * MIB);
     }
 
     /** For events that wait for HTTP and gRPC readers. */

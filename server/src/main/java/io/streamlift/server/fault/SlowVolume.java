@@ -116,6 +116,11 @@ final class SlowVolume implements Volume {
         }
 
         @Override
+        public boolean allocate(long size) {
+            return file.allocate(size);
+        }
+
+        @Override
         public void flush() {
             file.flush();
         }

@@ -28,8 +28,8 @@ import java.util.function.Function;
 final class MemoryNode implements Host, Node.Listener {
     /** So small that a few seconds of appends are sealed, flushed and merged. */
     private static final EngineSettings STORAGE = new EngineSettings(
-            new Geometry(128, 128 << 10, 128 << 10, 2),
-            new StoreSizes(1 << 20, 64 << 10, 256 << 10, 512, 128 << 10, 4, 64 << 10, 4 << 10),
+            new Geometry(128, 128 << 10, 128 << 10, 2, Long.MAX_VALUE),
+            new StoreSizes(1 << 20, 1 << 20, 64 << 10, 256 << 10, 512, 128 << 10, 4, 64 << 10, 4 << 10),
             UpkeepTimes.BRIEF,
             256 << 10,
             5_000,

@@ -62,6 +62,11 @@ final class ChannelFile implements OpenFile {
     }
 
     @Override
+    public boolean allocate(long size) {
+        return Linux.IS_PRESENT && Linux.allocate(path, size) == 0;
+    }
+
+    @Override
     public void flush() {
         attempt("flush", path, () -> {
             channel.force(false);

@@ -24,6 +24,7 @@ final class Linux {
     static final int AWAIT_EARLIER_THEN_WRITE = 1 | 2;
 
     private static final int READ_ONLY_CLOSE_ON_EXEC = 0x80000;
+    private static final int WRITE_ONLY_CLOSE_ON_EXEC = READ_ONLY_CLOSE_ON_EXEC | 1;
     private static final int READ_NO_WAIT = 8;
 
     /** Linking takes a tenth of a second, so it is left until the first call. */
@@ -32,6 +33,7 @@ final class Linux {
         static final MethodHandle CLOSE = link("close", JAVA_INT, JAVA_INT);
         static final MethodHandle READ = link("preadv2", JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG, JAVA_INT);
         static final MethodHandle ADVISE = link("posix_fadvise", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+        static final MethodHandle ALLOCATE = link("fallocate", JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
         static final MethodHandle WRITE_BACK =
                 link("sync_file_range", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
 
@@ -46,9 +48,28 @@ final class Linux {
     private Linux() {}
 
     static int openToRead(Path path) {
+        return open(path, READ_ONLY_CLOSE_ON_EXEC);
+    }
+
+    /** Gives a file that exists at least that size, and room for all of it. */
+    static int allocate(Path path, long size) {
+        int descriptor = open(path, WRITE_ONLY_CLOSE_ON_EXEC);
+        if (descriptor < 0) {
+            return descriptor;
+        }
+        try {
+            return (int) Calls.ALLOCATE.invokeExact(descriptor, 0, 0L, size);
+        } catch (Throwable impossible) {
+            throw new IllegalStateException(impossible);
+        } finally {
+            close(descriptor);
+        }
+    }
+
+    private static int open(Path path, int flags) {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment name = arena.allocateFrom(path.toAbsolutePath().toString());
-            return (int) Calls.OPEN.invokeExact(name, READ_ONLY_CLOSE_ON_EXEC);
+            return (int) Calls.OPEN.invokeExact(name, flags);
         } catch (Throwable impossible) {
             throw new IllegalStateException(impossible);
         }

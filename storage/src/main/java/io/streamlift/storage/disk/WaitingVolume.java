@@ -160,6 +160,11 @@ final class WaitingVolume implements Volume {
         }
 
         @Override
+        public boolean allocate(long size) {
+            return file.allocate(size);
+        }
+
+        @Override
         public void flush() {
             file.flush();
         }

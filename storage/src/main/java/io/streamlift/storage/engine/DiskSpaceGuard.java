@@ -13,6 +13,9 @@ final class DiskSpaceGuard {
     /** The journal's next segment, the copy of one that a restart makes, and one for what is in flight. */
     private static final int RESERVED_SEGMENTS = 3;
 
+    /** A peak ends when the room for appends has shrunk to this many of its buffers, so the end of the disk is reached as without one. */
+    private static final int PEAK_BUFFERS = 4;
+
     private final Volume volume;
     private final SealedStore store;
     private final LongSupplier journalEnd;
@@ -31,6 +34,10 @@ final class DiskSpaceGuard {
     boolean isEnoughForAppends(long backlogBytes) {
         return spareBytesAfter(backlogBytes)
                 >= rewriteBytes() + settings.store().tableBytes();
+    }
+
+    boolean isEnoughForPeak() {
+        return isEnoughForAppends(PEAK_BUFFERS * settings.store().peakBufferBytes() / 2);
     }
 
     boolean isEnoughForReplication(long backlogBytes) {

@@ -29,11 +29,11 @@ final class Flusher {
     private static final int MANY_WAITERS = 128;
 
     // How full the next buffer may be as a spill begins, for no hurry and for the most. Both rise as the spill goes on.
-    private static final double CALM_FULLNESS = 0.25;
-    private static final double URGENT_FULLNESS = 0.6;
+    private static final double CALM_FULLNESS = 0.05;
+    private static final double URGENT_FULLNESS = 0.2;
 
-    /** By this much, which leaves time to end the spill before seals have to wait. */
-    private static final double FULLNESS_RISE = 0.25;
+    /** By this much, so that it keeps in step with the seals, and ends before they have to wait. */
+    private static final double FULLNESS_RISE = 0.65;
 
     interface Listener {
         void bufferEmptied();
@@ -141,7 +141,7 @@ final class Flusher {
     private boolean isDue(Progress durable) {
         return overdue
                 || store.fullness() >= 1
-                || store.progress().replayFrom() - durable.replayFrom() >= settings.flushBytes();
+                || store.progress().replayFrom() - durable.replayFrom() >= settings.flushBytes() * store.enlargement();
     }
 
     private synchronized void timeUp() {

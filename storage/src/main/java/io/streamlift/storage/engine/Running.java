@@ -16,6 +16,7 @@ final class Running implements Flusher.Listener {
     final Upkeep upkeep;
     final StatementLog statements;
     final Wipe wipe;
+    final PeakMonitor peak;
     private final SealedStore store;
     private final DiskSpaceGuard room;
     private final long retryGrowthBytes;
@@ -45,10 +46,23 @@ final class Running implements Flusher.Listener {
                     flusher.consider();
                 });
         wipe = new Wipe(this, volume.folder(), settings.geometry(), workers);
+        peak = new PeakMonitor(
+                settings.geometry().peakBytesPerSecond(),
+                journal::durablePosition,
+                room::isEnoughForPeak,
+                workers.scheduler(),
+                this::setPeak);
         if (!room.isEnoughForAppends(0)) {
             makeRoom();
         }
         flusher.consider();
+    }
+
+    private void setPeak(boolean on) {
+        journal.setPeak(on);
+        store.setPeak(on);
+        upkeep.setPeak(on);
+        sealer.wake();
     }
 
     Map<String, Long> metrics() {
@@ -57,6 +71,7 @@ final class Running implements Flusher.Listener {
                 Map.entry("journal_written_bytes_total", journal.writtenBytes()),
                 Map.entry("journal_flushes_total", journal.flushes()),
                 Map.entry("journal_segment_waits_total", journal.segmentWaits()),
+                Map.entry("store_peak", peak.isPeak() ? 1L : 0L),
                 Map.entry("store_state_runs", (long) store.runs(Tree.STATES).size()),
                 Map.entry("store_history_runs", (long) store.runs(Tree.HISTORY).size()),
                 Map.entry("store_merge_backlog_bytes", upkeep.backlogBytes()),

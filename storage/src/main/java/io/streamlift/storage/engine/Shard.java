@@ -71,6 +71,7 @@ final class Shard implements ShardStorage {
     @Override
     public void journal(byte[] batch, LongConsumer durable) {
         journalledBatches++;
+        running.peak.watch();
         holds.add(journal.durablePosition());
         journal.append(
                 batch,

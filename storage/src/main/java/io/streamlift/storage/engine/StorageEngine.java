@@ -40,9 +40,6 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class StorageEngine implements NodeStorage, AutoCloseable {
-    /** On a full disk a replay may hold this many buffers: the two that the last process had, and what it had yet to seal. */
-    private static final int MAX_UNSPILLED_BUFFERS = 3;
-
     private final Volume volume;
     private final Reserve reserve;
     private final EngineSettings settings;
@@ -329,9 +326,14 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         Recovery recovery = requireNonNull(replayed, "nothing is sealed before the journal is replayed");
         store().apply(seals, replayFrom, recovery.end());
         // A running node can merge its states first, or wait for room to spill, and serves reads meanwhile.
-        if (store().fullness() >= MAX_UNSPILLED_BUFFERS || (store().fullness() >= 1 && hasRoomToSpill())) {
+        if (store().bufferedBytes() >= mostUnspilledBytes() || (store().fullness() >= 1 && hasRoomToSpill())) {
             spillNow();
         }
+    }
+
+    /** On a full disk a replay may hold the two buffers that the last process had, and what it had yet to seal. */
+    private long mostUnspilledBytes() {
+        return 2 * settings.store().peakBufferBytes() + settings.store().bufferBytes();
     }
 
     private void spillNow() {

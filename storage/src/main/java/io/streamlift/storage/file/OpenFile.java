@@ -25,6 +25,14 @@ public interface OpenFile extends AutoCloseable {
     /** Writes the first {@code length} of the bytes. */
     void write(long offset, byte[] bytes, int length);
 
+    /**
+     * Gives an empty file that size, in zeros that have their room on the disk but need not be written. If that cannot be done, for any
+     * reason, it returns false, and the file may have any size up to that.
+     */
+    default boolean allocate(long size) {
+        return false;
+    }
+
     /** If it fails, what was written may still be read back, by the next process too, though no later flush writes it. */
     void flush();
 

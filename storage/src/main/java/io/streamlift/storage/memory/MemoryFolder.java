@@ -19,6 +19,7 @@ public final class MemoryFolder implements Folder {
     private long changesBeforeFailure = Long.MAX_VALUE;
     private long readBytes;
     private long writtenBytes;
+    private long allocations;
 
     @Override
     public List<String> list() {
@@ -160,6 +161,16 @@ public final class MemoryFolder implements Folder {
             change();
             writtenBytes += length;
             file.write(Math.toIntExact(offset), bytes, length);
+        }
+
+        /** One in four fails half way, so that callers meet both answers. */
+        @Override
+        public boolean allocate(long size) {
+            change();
+            boolean whole = ++allocations % 4 != 0;
+            int length = Math.toIntExact(whole ? size : size / 2);
+            file.write(0, new byte[length], length);
+            return whole;
         }
 
         @Override

@@ -46,6 +46,8 @@ public final class SealedStore implements AutoCloseable {
     // Changed under this, which is never held during I/O.
     private volatile Layers layers;
     private volatile Progress progress;
+    private volatile long capacityBytes;
+    private boolean peak;
     private @Nullable MemtableFlush spill;
 
     /** For a store that is only read, or whose writes disturb nobody. */
@@ -57,6 +59,7 @@ public final class SealedStore implements AutoCloseable {
     public SealedStore(Folder folder, StoreSizes sizes, WritePacer pacer) {
         this.pacer = pacer;
         this.sizes = sizes;
+        capacityBytes = sizes.bufferBytes();
         cache = new IndexCache(sizes.cacheBytes());
         stateFiles = new TableFiles(folder, Tree.STATES.family(), cache);
         historyFiles = new TableFiles(folder, Tree.HISTORY.family(), cache);
@@ -144,7 +147,18 @@ public final class SealedStore implements AutoCloseable {
 
     /** How full the buffer that takes seals is: 0 if it holds nothing, and 1 or more if it should take no more. */
     public double fullness() {
-        return (double) layers.buffers().getFirst().sizeBytes() / sizes.bufferBytes();
+        return (double) layers.buffers().getFirst().sizeBytes() / capacityBytes;
+    }
+
+    /** How many times its usual size that buffer may have. */
+    public double enlargement() {
+        return (double) capacityBytes / sizes.bufferBytes();
+    }
+
+    /** A peak enlarges the buffer at once. Afterwards each is half of the last, since seals would wait while a large one is spilled. */
+    public synchronized void setPeak(boolean peak) {
+        this.peak = peak;
+        capacityBytes = peak ? sizes.peakBufferBytes() : capacityBytes;
     }
 
     /** Closes the buffer and opens another. The last spill must have finished. */
@@ -152,6 +166,7 @@ public final class SealedStore implements AutoCloseable {
         check(spill == null, "one buffer is spilled at a time");
         Memtable closed = layers.buffers().getFirst();
         layers = new Layers(List.of(new Memtable(closed.streamCount()), closed), layers.states(), layers.history());
+        capacityBytes = peak ? capacityBytes : Math.max(sizes.bufferBytes(), capacityBytes / 2);
         spill = new MemtableFlush(this, closed, progress, nowMillis);
         return spill;
     }

@@ -4,6 +4,7 @@ package io.streamlift.storage.table;
  * The sizes of the sealed store. None is part of its format.
  *
  * @param bufferBytes seals gather in memory up to this much, while as much again may be on its way to disk
+ * @param peakBufferBytes the same during a peak of writes, so that it makes fewer runs
  * @param cacheBytes for filters and indexes. Values are left to the page cache
  * @param tableBytes where a file ends, except in very long runs
  * @param sectionBytes how much of an index is read and checked at a time
@@ -14,6 +15,7 @@ package io.streamlift.storage.table;
  */
 public record StoreSizes(
         long bufferBytes,
+        long peakBufferBytes,
         long cacheBytes,
         int tableBytes,
         int sectionBytes,
@@ -22,15 +24,26 @@ public record StoreSizes(
         int ownTableBytes,
         int blockBytes) {
     /** So small that a few events make several files and merges. For simulated disks. */
-    public static final StoreSizes TINY = new StoreSizes(16 << 10, 4 << 10, 4 << 10, 128, 2 << 10, 3, 6 << 10, 512);
+    public static final StoreSizes TINY =
+            new StoreSizes(16 << 10, 32 << 10, 4 << 10, 4 << 10, 128, 2 << 10, 3, 6 << 10, 512);
 
     public StoreSizes withoutCompression() {
-        return new StoreSizes(bufferBytes, cacheBytes, tableBytes, sectionBytes, pieceBytes, growth, ownTableBytes, 0);
+        return new StoreSizes(
+                bufferBytes,
+                peakBufferBytes,
+                cacheBytes,
+                tableBytes,
+                sectionBytes,
+                pieceBytes,
+                growth,
+                ownTableBytes,
+                0);
     }
 
     public StoreSizes withGrowthAtMost(int most) {
         return new StoreSizes(
                 bufferBytes,
+                peakBufferBytes,
                 cacheBytes,
                 tableBytes,
                 sectionBytes,
@@ -40,9 +53,11 @@ public record StoreSizes(
                 blockBytes);
     }
 
-    /** For a real disk, in this much heap. */
+    /** For a real disk, in this much heap. A peak's buffers get only what the indexes can spare. */
     public static StoreSizes within(long memoryBytes) {
         long buffer = Math.min(memoryBytes / 4, 64 << 20);
-        return new StoreSizes(buffer, memoryBytes - 2 * buffer, 32 << 20, 4 << 10, 128 << 10, 10, 1 << 20, 16 << 10);
+        long peakBuffer = Math.clamp((memoryBytes - (256 << 20)) / 2, buffer, 512 << 20);
+        return new StoreSizes(
+                buffer, peakBuffer, memoryBytes - 2 * peakBuffer, 32 << 20, 4 << 10, 128 << 10, 10, 1 << 20, 16 << 10);
     }
 }

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Merges can be {@link #holdBack held back}, until there are so many runs that reads would suffer.
  *
+ * <p>During a {@link #setPeak peak} runs are left to gather too. Then one wide merge at a time keeps their number level, and merges from
+ * before go on only as if nothing were arriving. Rewrites, and all that a wipe waits for, keep their pace.
+ *
  * <p>The merges under way may need at most half of the spare room. If that runs out all the same, they are abandoned.
  * So is one that meets a chunk which it cannot read: see {@link Obstacles}.
  *
@@ -59,12 +62,19 @@ final class Compactor {
     private static final int HURRY = 12;
     private static final int CROWDED = 16;
 
+    // The same, for a peak: states are merged, since every load asks each of their runs; so is history; it counts no
+    // longer.
+    private static final int PEAK_STATES = 3;
+    private static final int PEAK_HISTORY = 10;
+    private static final int PEAK_OVERRUN = 14;
+
     private final class Job {
         final Compaction merge;
         final long roomBytes;
         final LeftOut leftOut;
         final long cutsAtStart = store.spillsWithCuts();
         final long number = ++jobsBegun;
+        final boolean begunAtPeak = isAtPeak();
         boolean takesAllRuns;
         private double sealedAtStart = store.bytesSealed(tree);
 
@@ -78,6 +88,10 @@ final class Compactor {
             return merge.isRewrite() || !isHeldBack();
         }
 
+        boolean yieldsToPeak() {
+            return isAtPeak() && !begunAtPeak && tree == Tree.HISTORY && !merge.isRewrite() && remnants == null;
+        }
+
         boolean isBehind() {
             return lagBytes() > 0 || urgency() >= 1;
         }
@@ -85,12 +99,12 @@ final class Compactor {
         double urgency() {
             double byLag = WritePacer.urgency(
                     lagBytes(), 0, URGENT_LAG_BUFFERS * (double) store.sizes().bufferBytes());
-            double byRuns = WritePacer.urgency(runsPerGrowth(), OVERDUE, HURRY);
+            double byRuns = isAtPeak() ? 0 : WritePacer.urgency(runsPerGrowth(), OVERDUE, HURRY);
             return isUrgent() ? 1 : Math.max(byLag, byRuns);
         }
 
         private double lagBytes() {
-            return LEAD * (store.bytesSealed(tree) - sealedAtStart) - merge.passedBytes();
+            return yieldsToPeak() ? 0 : LEAD * (store.bytesSealed(tree) - sealedAtStart) - merge.passedBytes();
         }
 
         /** So that it does not make up in one burst for the time that it was held back. */
@@ -147,6 +161,7 @@ final class Compactor {
     private boolean running;
     private boolean awaitingRoom;
     private int holds;
+    private boolean peak;
     private volatile boolean behind;
     private volatile long backlogBytes;
     private final AtomicLong writtenBytes = new AtomicLong();
@@ -223,9 +238,7 @@ final class Compactor {
     /** Starts whatever is due. */
     void consider() {
         obstacles.lookSoon();
-        if (isHeldBack()) {
-            jobs.forEach(Job::forgiveDelay);
-        }
+        jobs.stream().filter(job -> isHeldBack() || job.yieldsToPeak()).forEach(Job::forgiveDelay);
         plan();
         if (!running) {
             running = true;
@@ -242,6 +255,12 @@ final class Compactor {
                 consider();
             }
         });
+    }
+
+    void setPeak(boolean peak) {
+        jobs.stream().filter(Job::yieldsToPeak).forEach(Job::forgiveDelay);
+        this.peak = peak;
+        consider();
     }
 
     /** Merges all the runs, as soon as none is in use. */
@@ -376,6 +395,10 @@ final class Compactor {
                 <= (spareBytes.getAsLong() - keptBytes.getAsLong()) / 2;
     }
 
+    private boolean isAtPeak() {
+        return peak && !hasRuns(PEAK_OVERRUN);
+    }
+
     private boolean isHeldBack() {
         return holds > 0 && !hasRuns(OVERDUE);
     }
@@ -442,6 +465,12 @@ final class Compactor {
 
     /** Leaves out the oldest runs, which are the largest, until there is room. */
     private List<SortedRun> chooseWithinRoom(List<SortedRun> runs, boolean replacesOldest) {
+        if (isAtPeak()) {
+            boolean tooMany = hasRuns(tree == Tree.STATES ? PEAK_STATES : PEAK_HISTORY)
+                    && jobs.stream().noneMatch(job -> job.begunAtPeak && !job.merge.isRewrite());
+            List<SortedRun> chosen = CompactionPolicy.chooseAtPeak(runs, replacesOldest, tooMany, store.sizes());
+            return !chosen.isEmpty() && hasRoomFor(chosen) ? chosen : List.of();
+        }
         StoreSizes sizes = wantsFewRuns ? store.sizes().withGrowthAtMost(CLOSE_GROWTH) : store.sizes();
         List<SortedRun> chosen = CompactionPolicy.choose(runs, replacesOldest, sizes);
         while (!chosen.isEmpty() && !hasRoomFor(chosen)) {

@@ -96,6 +96,12 @@ public final class Upkeep {
         });
     }
 
+    /** During a peak of writes, merges are put off. */
+    public void setPeak(boolean peak) {
+        stateLane.execute(() -> stateMerger.setPeak(peak));
+        historyLane.execute(() -> historyMerger.setPeak(peak));
+    }
+
     /** Says how many replicas a listing of the unsettled looked up in vain. */
     public void listedInVain(long lookups) {
         if (lookups > 0) {

@@ -128,6 +128,11 @@ final class ModelledDisk {
         }
 
         @Override
+        public boolean allocate(long size) {
+            return file.allocate(size);
+        }
+
+        @Override
         public void flush() {
             for (long doneNanos = disk.enqueue(name, unflushedBytes.getAndSet(0)); System.nanoTime() < doneNanos; ) {
                 LockSupport.parkNanos(doneNanos - System.nanoTime());

@@ -34,6 +34,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,6 +99,28 @@ class DiskStorageTest {
             }
         }
         assertThat(failure).isNotDone();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aPeakWritesItsJournalOnceAndThatSurvivesARestart() throws Exception {
+        ShardStorage shard = start(STANDARD.with(Geometry.STANDARD.withPeakFrom(2)));
+        while (metric("store_peak") == 0) {
+            var _ = journal(shard, new byte[1]);
+        }
+        long before = metric("journal_written_bytes_total");
+        byte[] huge = new byte[64 << 20];
+        new Random(1).nextBytes(huge);
+        var _ = journal(shard, huge);
+
+        // One segment may have been begun before the peak.
+        assertThat(metric("journal_written_bytes_total") - before).isLessThan(80 << 20);
+        start(STANDARD);
+        assertThat(Arrays.mismatch(replayed.getLast(), huge)).isEqualTo(-1);
+    }
+
+    private long metric(String name) {
+        return requireNonNull(requireNonNull(opened).metrics().get(name));
     }
 
     @Test

@@ -33,8 +33,17 @@ class AlmostFullTest {
 
     /** In the proportions of a real disk. */
     private static final EngineSettings SETTINGS = new EngineSettings(
-            new Geometry(128, 8 << 10, SEGMENT_BYTES, 3),
-            new StoreSizes(2 * TABLE_BYTES, 1 << 20, TABLE_BYTES, 1 << 10, 2 << 10, 3, TABLE_BYTES / 8, 4 << 10),
+            new Geometry(128, 8 << 10, SEGMENT_BYTES, 3, 32 << 10),
+            new StoreSizes(
+                    2 * TABLE_BYTES,
+                    4 * TABLE_BYTES,
+                    1 << 20,
+                    TABLE_BYTES,
+                    1 << 10,
+                    2 << 10,
+                    3,
+                    TABLE_BYTES / 8,
+                    4 << 10),
             UpkeepTimes.BRIEF,
             3 * TABLE_BYTES,
             2_000,

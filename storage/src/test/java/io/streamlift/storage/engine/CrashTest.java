@@ -54,6 +54,20 @@ class CrashTest {
         }
     }
 
+    /** Segments are then allocated and not filled, and the buffer changes its size. */
+    @Test
+    void andWhilePeaksComeAndGo() {
+        int peaks = 0;
+        for (int seed = 0; seed < SEEDS; seed++) {
+            Run run = new Run(seed);
+            run.upgradedInLife = seed % LIVES / 2;
+            run.settings = run.settings.with(run.settings.geometry().withPeakFrom(2L << (seed % 12)));
+            assertThatCode(run::play).as("seed %d", seed).doesNotThrowAnyException();
+            peaks += run.livesEndedAtPeak;
+        }
+        assertThat(peaks).isGreaterThan(2 * SEEDS);
+    }
+
     @Test
     void aSeedAlwaysGivesTheSameRun() {
         assertThat(new Run(7).play()).isEqualTo(new Run(7).play());
@@ -87,6 +101,8 @@ class CrashTest {
         final MemoryDisk disk = new MemoryDisk();
         final List<Log> logs = List.of(new Log(0), new Log(1), new Log(2));
         long position;
+        EngineSettings settings = EngineSettings.TINY;
+        int livesEndedAtPeak;
         int savedBoot = -1;
         int upgradedInLife = Integer.MAX_VALUE;
 
@@ -117,7 +133,8 @@ class CrashTest {
         void live(int life) {
             ShuffledTasks tasks = new ShuffledTasks(random);
             List<Throwable> failures = new ArrayList<>();
-            NodeStorage storage = disk.open(
+            var storage = (StorageEngine) disk.open(
+                    settings,
                     tasks.workers(),
                     InstantSource.fixed(Instant.ofEpochMilli(Samples.NOW_MILLIS)),
                     random,
@@ -142,6 +159,7 @@ class CrashTest {
                     default -> tasks.step();
                 }
             }
+            livesEndedAtPeak += storage.metrics().getOrDefault("store_peak", 0L) == 1 ? 1 : 0;
             if (!disk.folder().isFailing() && random.nextInt(4) == 0) {
                 tasks.drain();
                 if (failures.isEmpty()) {

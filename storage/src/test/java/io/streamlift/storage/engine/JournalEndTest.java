@@ -29,6 +29,7 @@ class JournalEndTest {
 
     private final Random random = new Random(1);
     private final MemoryDisk disk = new MemoryDisk();
+    private EngineSettings settings = EngineSettings.TINY;
     private ShuffledTasks tasks = new ShuffledTasks(random);
     private StorageEngine storage = open();
     private ShardStorage shard;
@@ -53,9 +54,24 @@ class JournalEndTest {
         assertThat(blocksWrittenPerFrame()).isBetween(1.0, 1.1);
     }
 
-    /** The segments are new, recycled or left by an earlier process, and some batches look like erased blocks themselves. */
     @Test
     void aSalvageTellsAJournalThatIsWholeFromOneWhoseLastFrameIsErased() {
+        eraseEachLastFrame();
+    }
+
+    /** Their blocks are zeros, as erased ones are. */
+    @Test
+    void soItDoesInTheUnfilledSegmentsOfAPeak() {
+        settings = settings.with(GEOMETRY.withPeakFrom(BLOCK));
+        cutThePower();
+
+        eraseEachLastFrame();
+
+        assertThat(storage.metrics()).containsEntry("store_peak", 1L);
+    }
+
+    /** The segments are new, recycled or left by an earlier process, and some batches look like erased blocks themselves. */
+    private void eraseEachLastFrame() {
         storage.save(Samples.identity(1, ClusterVersion.FOURTH));
         for (int round = 0; round < 3_000; round++) {
             if (random.nextInt(500) == 0) {
@@ -142,8 +158,9 @@ class JournalEndTest {
     }
 
     private StorageEngine open() {
-        return (StorageEngine) disk.open(tasks.workers(), InstantSource.fixed(Instant.EPOCH), random, failure -> {
-            throw new AssertionError(failure);
-        });
+        return (StorageEngine)
+                disk.open(settings, tasks.workers(), InstantSource.fixed(Instant.EPOCH), random, failure -> {
+                    throw new AssertionError(failure);
+                });
     }
 }

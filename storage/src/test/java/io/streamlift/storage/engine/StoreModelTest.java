@@ -1,6 +1,7 @@
 package io.streamlift.storage.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.streamlift.protocol.stream.Erasure;
 import io.streamlift.protocol.stream.Event;
@@ -9,7 +10,6 @@ import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.storage.Chunk;
-import io.streamlift.storage.NodeStorage;
 import io.streamlift.storage.Samples;
 import io.streamlift.storage.Seal;
 import io.streamlift.storage.SealedState;
@@ -37,6 +37,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -133,6 +134,22 @@ class StoreModelTest {
         assertThat(wipes).isGreaterThan(SEEDS / 2);
     }
 
+    /** Merges wait, go on slowly and are taken up again at any step, and wipes end all the same. */
+    @Test
+    void andOneThatIsWipedWhilePeaksComeAndGo() {
+        int wipesAtPeak = 0;
+        for (int seed = 0; seed < SEEDS / 2; seed++) {
+            Run run = new Run(seed);
+            run.settings = run.settings.with(run.settings.geometry().withPeakFrom(64L << (seed % 8)));
+            run.erases = true;
+            run.compresses = seed % 3 == 0;
+            run.longStreams = seed % 5 < 2;
+            assertThatCode(run::play).as("seed %d", seed).doesNotThrowAnyException();
+            wipesAtPeak += run.wipesAtPeak;
+        }
+        assertThat(wipesAtPeak).isGreaterThan(SEEDS / 4);
+    }
+
     /** Its state is the number of the last call that sealed it. Its chunks are as they were sealed. */
     private record Replica(int call, boolean unsettled, long end, List<Chunk> chunks, long floor, Set<Long> erased) {
         static final Replica BLANK = new Replica(0, false, 0, List.of(), 0, Set.of());
@@ -168,7 +185,10 @@ class StoreModelTest {
 
         final Marks marks = new Marks();
         final Map<Integer, Long> stateMarks = new HashMap<>();
+        EngineSettings settings = EngineSettings.TINY;
+        BooleanSupplier isPeak = () -> false;
         int wipes;
+        int wipesAtPeak;
         long journalled;
 
         /** What the wipe under way must take out of the files, or null if there is none. */
@@ -198,12 +218,14 @@ class StoreModelTest {
 
         void live() {
             ShuffledTasks tasks = new ShuffledTasks(random);
-            NodeStorage storage = disk.open(
+            var storage = (StorageEngine) disk.open(
+                    settings,
                     tasks.workers(),
                     InstantSource.fixed(Instant.ofEpochMilli(Samples.NOW_MILLIS)),
                     random,
                     failures::add);
             storage.save(Samples.identity(1));
+            isPeak = () -> storage.metrics().getOrDefault("store_peak", 0L) == 1;
             storage.replay(_ -> {});
             int found = STREAMS.stream()
                     .map(storage::loadNow)
@@ -287,6 +309,7 @@ class StoreModelTest {
                         assertThat(wiped || misreads).isTrue();
                         if (wiped) {
                             wipes++;
+                            wipesAtPeak += isPeak.getAsBoolean() ? 1 : 0;
                             readWell();
                             StoredBytes.forEach(
                                     disk.folder().copy(),

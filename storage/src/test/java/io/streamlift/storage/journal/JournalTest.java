@@ -13,7 +13,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class JournalTest {
-    private static final Geometry GEOMETRY = new Geometry(64, 256, 512, 2);
+    private static final Geometry GEOMETRY = new Geometry(64, 256, 512, 2, Long.MAX_VALUE);
     private static final long SALT = 0x5a17;
 
     private final Random random = new Random(1);

@@ -11,7 +11,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class RecoveryFuzzTest {
-    private static final Geometry GEOMETRY = new Geometry(64, 256, 512, 2);
+    private static final Geometry GEOMETRY = new Geometry(64, 256, 512, 2, Long.MAX_VALUE);
 
     /** Tries the bytes as a segment, and again with a valid header, so that they reach the parser of pieces. */
     @FuzzTest

@@ -11,7 +11,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class SegmentsTest {
-    private static final Geometry GEOMETRY = new Geometry(128, 1 << 10, 4 << 10, 64);
+    private static final Geometry GEOMETRY = new Geometry(128, 1 << 10, 4 << 10, 64, Long.MAX_VALUE);
 
     private final MemoryFolder folder = new MemoryFolder();
     private final ShuffledTasks tasks = new ShuffledTasks(new Random(1));
@@ -42,6 +42,20 @@ class SegmentsTest {
         segments.shrink();
         tasks.drain();
         assertThat(Segments.list(folder).last()).isEqualTo(last - 7);
+    }
+
+    @Test
+    void aPeakFillsOnlyTheSegmentsThatCannotBeAllocated() {
+        segments.setPeak(true);
+
+        assertThat(sparesAfterWritingAt(0)).isEqualTo(8);
+        assertThat(segments.filledBytes()).isEqualTo(2L * GEOMETRY.segmentBytes());
+        assertThat(Segments.list(folder))
+                .allMatch(segment -> folder.open(Segments.name(segment)).size() == GEOMETRY.segmentBytes());
+
+        segments.setPeak(false);
+        assertThat(sparesAfterWritingAt(GEOMETRY.startOf(3))).isEqualTo(8);
+        assertThat(segments.filledBytes()).isEqualTo(5L * GEOMETRY.segmentBytes());
     }
 
     private long sparesAfterWritingAt(long position) {

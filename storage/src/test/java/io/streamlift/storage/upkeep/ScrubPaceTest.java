@@ -57,8 +57,8 @@ class ScrubPaceTest {
     @Test
     void aPassEndsByMergingRunsThatWouldOtherwiseStayApart() {
         SealedStore.format(folder, 0);
-        SealedStore store =
-                new SealedStore(folder, new StoreSizes(1 << 20, 1 << 20, 4 << 10, 128, 2 << 10, 10, 1 << 20, 0));
+        SealedStore store = new SealedStore(
+                folder, new StoreSizes(1 << 20, 1 << 20, 1 << 20, 4 << 10, 128, 2 << 10, 10, 1 << 20, 0));
         int end = 0;
         for (int events : new int[] {40, 40, 40, 40, 40, 40, 4, 4, 4, 4, 4, 4}) {
             store.apply(

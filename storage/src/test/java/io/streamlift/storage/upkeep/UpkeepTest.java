@@ -43,7 +43,7 @@ class UpkeepTest {
     private static final long A_SCRUB_MILLIS = 60_000;
 
     private static final StoreSizes NEVER_ADOPTING =
-            new StoreSizes(16 << 10, 4 << 10, 4 << 10, 128, 2 << 10, 3, Integer.MAX_VALUE, 512);
+            new StoreSizes(16 << 10, 32 << 10, 4 << 10, 4 << 10, 128, 2 << 10, 3, Integer.MAX_VALUE, 512);
 
     private final MemoryFolder folder = new MemoryFolder();
     private final ShuffledTasks tasks = new ShuffledTasks(new Random(1));
@@ -111,6 +111,48 @@ class UpkeepTest {
                 .hasSize(2 + tables(Tree.STATES).size() + tables(Tree.HISTORY).size());
         assertThat(new History(store).read(StreamName.of("s3"), 0, 200, false, Integer.MAX_VALUE))
                 .hasSize(200);
+    }
+
+    @Test
+    void aPeakMergesNoHistoryUntilRunsAreManyAndThenWritesEachByteOnceMore() {
+        upkeep.setPeak(true);
+        for (int round = 0; round < 100; round++) {
+            addToTenStreams(round);
+            tasks.runFor(100);
+            assertThat(store.runs(Tree.STATES)).hasSizeLessThan(10);
+            if (round < 29) {
+                assertThat(store.runs(Tree.HISTORY)).hasSize(round + 1);
+            } else {
+                assertThat(store.runs(Tree.HISTORY)).hasSizeBetween(24, 36);
+            }
+        }
+        assertThat(upkeep.writtenBytes()).isLessThan(store.spilledBytes());
+
+        upkeep.setPeak(false);
+        tasks.idle();
+        assertThat(store.runs(Tree.HISTORY)).hasSizeLessThan(15);
+        assertThat(new History(store).read(StreamName.of("s3"), 0, 100, false, Integer.MAX_VALUE))
+                .hasSize(100);
+    }
+
+    @Test
+    void aPeakThatNeverEndsNeverCrowdsTheStore() {
+        upkeep.setPeak(true);
+        for (int round = 0; round < 600; round++) {
+            addToTenStreams(round);
+            tasks.runFor(100);
+            assertThat(upkeep.isCrowded()).isFalse();
+        }
+    }
+
+    @Test
+    void deletedHistoryIsFreedDuringAPeak() {
+        upkeep.setPeak(true);
+        seal(Samples.adding(STREAM, chunks(0, 100)));
+        seal(new Seal(STREAM, new byte[1], Seal.DROP_ALL, 0, List.of(), false));
+        tasks.idle();
+
+        assertThat(stored(Kind.CHUNK)).isEmpty();
     }
 
     @Test

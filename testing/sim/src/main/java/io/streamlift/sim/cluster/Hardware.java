@@ -13,8 +13,8 @@ import io.streamlift.storage.upkeep.UpkeepTimes;
  */
 public record Hardware(String zone, int shards, long memoryBytes, boolean tinyJournal, boolean compresses) {
     private static final EngineSettings SMALL = new EngineSettings(
-            new Geometry(128, 128 << 10, 128 << 10, 2),
-            new StoreSizes(1 << 20, 64 << 10, 256 << 10, 512, 128 << 10, 4, 64 << 10, 4 << 10),
+            new Geometry(128, 128 << 10, 128 << 10, 2, 256 << 10),
+            new StoreSizes(1 << 20, 2 << 20, 64 << 10, 256 << 10, 512, 128 << 10, 4, 64 << 10, 4 << 10),
             UpkeepTimes.BRIEF,
             256 << 10,
             5_000,
