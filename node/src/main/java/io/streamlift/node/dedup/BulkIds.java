@@ -29,9 +29,6 @@ public final class BulkIds {
     private static final int MAX_UNFILTERED_SPAN_IDS = 1 << 18;
     private static final int SPAN_BYTES = 112;
 
-    /** Positions of the log that may hold one of an append's ids. */
-    public record Suspect(long from, long toExclusive, boolean filtered) {}
-
     private static final class Span {
         final long @Nullable [] filter;
         final int capacity;
@@ -130,7 +127,7 @@ public final class BulkIds {
         span.expiryMillis = Math.max(span.expiryMillis, expiryMillis);
     }
 
-    public List<Suspect> suspects(EventBlock append) {
+    List<Suspect> suspects(EventBlock append) {
         return spans.stream()
                 .filter(span -> span.mayHoldAnyOf(append, salt))
                 .map(span -> new Suspect(span.from, span.toExclusive, span.filter != null))

@@ -3,26 +3,30 @@ package io.streamlift.node.dedup;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Those of a stream's {@link RecentIds} that are forgotten together: a hash table from ids to positions that only grows. */
+/**
+ * Those of a stream's {@link RecentIds} that are forgotten together: a table from the fingerprints of ids to positions that only grows.
+ *
+ * <p>An entry is one long, a fingerprint above the position's offset from a base. Entries lie sorted in pages of at most 1 KiB, which the
+ * leading bits of a fingerprint choose, as in extendible hashing. So the table is nearly full, and never grows by more than a page at once.
+ */
 final class IdGeneration {
-    private static final int ORDINAL_BITS = 18;
-    private static final int ORDINAL_MASK = (1 << ORDINAL_BITS) - 1;
+    static final int ENTRY_BYTES = Long.BYTES;
 
-    /** Making a larger index would hold up the loop. */
-    static final int MAX_IDS = 1 << (ORDINAL_BITS - 1);
+    /** Among the million ids of a hot stream, one new id in a million finds its fingerprint. */
+    static final int PRINT_BITS = 40;
 
-    /** For each id its high half, its low half and its position. */
-    private static final int ENTRY_LONGS = 3;
+    private static final int OFFSET_BITS = Long.SIZE - 1 - PRINT_BITS;
 
-    static final int ENTRY_BYTES = ENTRY_LONGS * Long.BYTES + 2 * Integer.BYTES;
+    /** The offset of a fingerprint that was added more than once. An import may repeat one id any number of times. */
+    private static final int ANYWHERE = (1 << OFFSET_BITS) - 1;
 
-    /** Up to this many ids are searched one by one. */
-    private static final int UNINDEXED_IDS = 16;
+    private static final int PAGE_ENTRIES = 128;
 
-    /** Beyond one page the entries are never copied, and no array of them is large enough for the collector to be slow in giving it. */
-    private static final int PAGE_IDS = 1 << 11;
+    /** A page's first long holds its count, and above that how many leading bits its fingerprints share. */
+    private static final int DEPTH_SHIFT = Integer.SIZE;
 
-    private static final int[] NO_INDEX = new int[0];
+    private static final int OWN_BYTES = 80;
+    private static final int PAGE_OVERHEAD_BYTES = 16;
     private static final long[][] NO_PAGES = new long[0][];
 
     final long firstExpiryMillis;
@@ -32,130 +36,162 @@ final class IdGeneration {
     @Nullable
     IdGeneration previous;
 
-    private final long salt;
+    /** The first position is in the middle of the offsets, since a log is loaded backward. */
+    private final long base;
 
-    /** Nearly all streams have only this one, which grows by doubling. */
-    private long[] firstPage = new long[2 * ENTRY_LONGS];
+    private int leastOffset = ANYWHERE;
+    private int greatestOffset;
+    private int sizeBytes = OWN_BYTES;
 
-    private long[][] laterPages = NO_PAGES;
-    private int capacity = 2;
+    /** The only page, until there is a directory. Nearly all streams have none. */
+    private long[] firstPage;
 
-    /**
-     * Open addressing. A slot holds an id's ordinal plus one, and above that some bits of its hash, so that a new id is
-     * turned away without a look at the entries.
-     */
-    private int[] index = NO_INDEX;
+    /** Its length is a power of two. A page that has been split less often than others is listed several times in a row. */
+    private long[][] directory = NO_PAGES;
 
-    /** The length of the index, which would cost a cache miss to read there. */
-    private int slots;
-
-    IdGeneration(long expiryMillis, long salt, @Nullable IdGeneration previous) {
-        this.salt = salt;
+    IdGeneration(long position, long expiryMillis, @Nullable IdGeneration previous) {
+        base = position - ANYWHERE / 2;
         this.firstExpiryMillis = expiryMillis;
         this.expiryMillis = expiryMillis;
         this.previous = previous;
-        // A hot stream will need as much again, and is spared entering all its ids anew each time that the index
-        // doubles.
-        if (previous != null && previous.count > MAX_IDS / 2) {
-            makeIndex(previous.slots);
-        }
+        firstPage = newPage(0, 0);
     }
 
-    void add(long high, long low, long position) {
-        if (count == capacity) {
-            grow();
-        }
-        if (count >= UNINDEXED_IDS && 2 * count >= slots) {
-            makeIndex(4 * count);
-        }
-        long[] page = pageOf(count);
-        int at = offsetOf(count);
-        page[at] = high;
-        page[at + 1] = low;
-        page[at + 2] = position;
-        if (slots > 0) {
-            enter(count);
-        }
+    /** The fingerprint of an id with that hash, of at most {@link #PRINT_BITS}. */
+    static long printOf(long hash, int bits) {
+        return hash >>> (Long.SIZE - bits) << (Long.SIZE - 1 - bits);
+    }
+
+    /** Whether entries can name those positions. */
+    boolean reaches(long from, long toExclusive) {
+        return from >= base && toExclusive - base <= ANYWHERE;
+    }
+
+    void add(long print, long position) {
+        int offset = (int) (position - base);
+        leastOffset = Math.min(leastOffset, offset);
+        greatestOffset = Math.max(greatestOffset, offset);
         count++;
-    }
-
-    long find(long high, long low, long hash) {
-        if (slots == 0) {
-            for (int at = 0; at < ENTRY_LONGS * count; at += ENTRY_LONGS) {
-                if (firstPage[at] == high && firstPage[at + 1] == low) {
-                    return firstPage[at + 2];
-                }
-            }
-            return RecentIds.ABSENT;
+        long[] page = pageOf(print);
+        int at = seek(page, print);
+        if (holds(page, at, print)) {
+            page[at] |= ANYWHERE;
+            return;
         }
-        int ordinal = (index[seek(high, low, hash)] & ORDINAL_MASK) - 1;
-        return ordinal < 0 ? RecentIds.ABSENT : pageOf(ordinal)[offsetOf(ordinal) + 2];
+        while (countOf(page) == page.length - 1) {
+            makeRoom(page, print);
+            page = pageOf(print);
+            at = seek(page, print);
+        }
+        System.arraycopy(page, at, page, at + 1, countOf(page) + 1 - at);
+        page[at] = print | offset;
+        page[0]++;
     }
 
-    /** For prefetching: reads where the last id lies. The result means nothing. */
+    /** Where the ids with that fingerprint are, or null if there is none. */
+    @Nullable
+    Suspect find(long print) {
+        long[] page = pageOf(print);
+        int at = seek(page, print);
+        if (!holds(page, at, print)) {
+            return null;
+        }
+        long offset = page[at] & ANYWHERE;
+        return offset == ANYWHERE
+                ? new Suspect(base + leastOffset, base + greatestOffset + 1, true)
+                : new Suspect(base + offset, base + offset + 1, true);
+    }
+
+    /** For prefetching: reads a small table. The result means nothing. */
     long touch() {
-        return count == 0 ? 0 : firstPage[0] + pageOf(count - 1)[offsetOf(count - 1) + 2];
+        return firstPage[0] + firstPage[firstPage.length / 2] + firstPage[firstPage.length - 1];
     }
 
     long sizeBytes() {
-        return 64 + (long) ENTRY_LONGS * Long.BYTES * capacity + (long) Integer.BYTES * slots;
+        return sizeBytes;
     }
 
-    private void grow() {
-        if (capacity < PAGE_IDS) {
-            capacity *= 2;
-            firstPage = Arrays.copyOf(firstPage, ENTRY_LONGS * capacity);
+    private long[] pageOf(long print) {
+        return directory.length == 0 ? firstPage : directory[indexOf(print)];
+    }
+
+    private int indexOf(long print) {
+        return (int) Math.unsignedMultiplyHigh(print << 1, directory.length);
+    }
+
+    /** The place of the first entry that is not below the fingerprint. Those are spread evenly, so it is near where its next bits point. */
+    private static int seek(long[] page, long print) {
+        int last = countOf(page);
+        int at = 1 + (int) Math.unsignedMultiplyHigh(print << (1 + depthOf(page)), last);
+        while (at > 1 && page[at - 1] >= print) {
+            at--;
+        }
+        while (at <= last && page[at] < print) {
+            at++;
+        }
+        return at;
+    }
+
+    private static boolean holds(long[] page, int at, long print) {
+        return at <= countOf(page) && (page[at] & ~(long) ANYWHERE) == print;
+    }
+
+    /** Replaces the full page of that fingerprint by a larger one, or by two. */
+    private void makeRoom(long[] full, long print) {
+        sizeBytes -= PAGE_OVERHEAD_BYTES + Long.BYTES * full.length;
+        int depth = depthOf(full);
+        if (countOf(full) < PAGE_ENTRIES) {
+            list(print, part(full, 1, full.length, depth));
+            return;
+        }
+        if (directory.length <= 1 << depth) {
+            doubleDirectory();
+        }
+        long bit = 1L << (Long.SIZE - 2 - depth);
+        long upper = (print & -bit) | bit;
+        int middle = seek(full, upper);
+        list(upper - bit, part(full, 1, middle, depth + 1));
+        list(upper, part(full, middle, full.length, depth + 1));
+    }
+
+    private void doubleDirectory() {
+        long[][] doubled = new long[Math.max(2, 2 * directory.length)][];
+        Arrays.setAll(doubled, index -> directory.length == 0 ? firstPage : directory[index / 2]);
+        sizeBytes += Long.BYTES * (doubled.length - directory.length);
+        firstPage = directory.length == 0 ? newPage(0, 0) : firstPage;
+        directory = doubled;
+    }
+
+    /** Makes it the page of all the fingerprints that share its depth of bits with this one. */
+    private void list(long print, long[] page) {
+        if (directory.length == 0) {
+            firstPage = page;
         } else {
-            capacity += PAGE_IDS;
-            laterPages = Arrays.copyOf(laterPages, laterPages.length + 1);
-            laterPages[laterPages.length - 1] = new long[ENTRY_LONGS * PAGE_IDS];
+            int times = directory.length >> depthOf(page);
+            int first = indexOf(print) & -times;
+            Arrays.fill(directory, first, first + times, page);
         }
     }
 
-    private void makeIndex(int length) {
-        slots = length;
-        index = new int[length];
-        for (int ordinal = 0; ordinal < count; ordinal++) {
-            enter(ordinal);
-        }
+    private long[] part(long[] page, int from, int toExclusive, int depth) {
+        long[] part = newPage(toExclusive - from, depth);
+        System.arraycopy(page, from, part, 1, toExclusive - from);
+        return part;
     }
 
-    private void enter(int ordinal) {
-        long high = pageOf(ordinal)[offsetOf(ordinal)];
-        long low = pageOf(ordinal)[offsetOf(ordinal) + 1];
-        long hash = RecentIds.hash(high, low, salt);
-        int slot = seek(high, low, hash);
-        // An import may repeat one id any number of times, and only the first would ever be found.
-        if (index[slot] == 0) {
-            index[slot] = tagOf(hash) | (ordinal + 1);
-        }
+    /** It has room for an eighth more. */
+    private long[] newPage(int entries, int depth) {
+        long[] page = new long[1 + Math.min(PAGE_ENTRIES, entries + Math.max(3, entries / 8))];
+        page[0] = (long) depth << DEPTH_SHIFT | entries;
+        sizeBytes += PAGE_OVERHEAD_BYTES + Long.BYTES * page.length;
+        return page;
     }
 
-    /** The slot that has the id, or else the empty one that it would get. */
-    private int seek(long high, long low, long hash) {
-        int slot = (int) (hash >>> Integer.SIZE) & (slots - 1);
-        while (index[slot] != 0 && !holds(index[slot], high, low, hash)) {
-            slot = (slot + 1) & (slots - 1);
-        }
-        return slot;
+    private static int countOf(long[] page) {
+        return (int) page[0];
     }
 
-    private boolean holds(int content, long high, long low, long hash) {
-        int ordinal = (content & ORDINAL_MASK) - 1;
-        return (content & ~ORDINAL_MASK) == tagOf(hash)
-                && pageOf(ordinal)[offsetOf(ordinal)] == high
-                && pageOf(ordinal)[offsetOf(ordinal) + 1] == low;
-    }
-
-    private long[] pageOf(int ordinal) {
-        return ordinal < PAGE_IDS ? firstPage : laterPages[ordinal / PAGE_IDS - 1];
-    }
-
-    private static int offsetOf(int ordinal) {
-        return ENTRY_LONGS * (ordinal & (PAGE_IDS - 1));
-    }
-
-    private static int tagOf(long hash) {
-        return (int) (hash >>> Integer.SIZE) & ~ORDINAL_MASK;
+    private static int depthOf(long[] page) {
+        return (int) (page[0] >>> DEPTH_SHIFT);
     }
 }

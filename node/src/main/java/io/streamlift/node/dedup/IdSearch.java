@@ -10,13 +10,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks for one append's ids in the parts of the log that {@link BulkIds} suspects, each backward and a page at a time.
+ * Looks for one append's ids in the parts of the log that {@link RecentIds} suspects, each backward and a page at a time.
  * Once it has found one, it reads the place that the whole append would have, to tell a retry from a reuse of ids. That is
  * how the retry of a part of a large append is known: an import and a BatchAppend both join their writers' appends.
  *
  * <p>The stream takes no other append meanwhile, so the answer still holds when it comes.
  */
-public final class IdSearch {
+final class IdSearch {
     /** What a large append may have read for want of filters. Refusing it keeps the search short for small ones, which add nothing to it. */
     private static final long MAX_UNFILTERED_EVENTS = 1 << 20;
 
@@ -27,9 +27,14 @@ public final class IdSearch {
     private final Call call;
     private final EventBlock append;
     private final long logEnd;
-    private final ArrayDeque<BulkIds.Suspect> suspects;
+    private final ArrayDeque<Suspect> suspects;
     private final Runnable ended;
-    private @Nullable RecentIds wanted;
+    private final WantedIds wanted;
+
+    /** Whether the suspects that no filter points to are too long to be searched. */
+    private final boolean refusesUnfiltered;
+
+    private @Nullable SealedIds lastRead;
 
     /** The first suspect has been searched from here on. */
     private long reached = Long.MAX_VALUE;
@@ -43,13 +48,14 @@ public final class IdSearch {
     private boolean reading;
     private boolean cancelled;
 
-    /** {@code ended} is called only if the search has had to wait for the disk. */
-    public IdSearch(
+    /** {@code ended} is called only if the search has had to wait for the disk. {@code lastRead} may save it that. */
+    IdSearch(
             DedupContext shard,
             Replica replica,
             Call call,
             EventBlock append,
-            List<BulkIds.Suspect> suspects,
+            List<Suspect> suspects,
+            @Nullable SealedIds lastRead,
             Runnable ended) {
         this.shard = shard;
         this.replica = replica;
@@ -57,52 +63,51 @@ public final class IdSearch {
         this.append = append;
         this.suspects = new ArrayDeque<>(suspects);
         this.ended = ended;
+        this.lastRead = lastRead;
+        wanted = new WantedIds(append, shard.turn.nowNanos());
         logEnd = replica.log().last().position();
-    }
-
-    public void start() {
         long unfiltered = suspects.stream()
                 .filter(suspect -> !suspect.filtered())
                 .mapToLong(suspect -> suspect.toExclusive() - suspect.from())
                 .sum();
-        if (unfiltered > MAX_UNFILTERED_EVENTS && append.count() > RecentIds.SMALL_APPEND_EVENTS) {
-            refusal = "the node has no room for more of this stream's ids; retry when some have expired";
-        } else {
-            proceed();
-        }
+        refusesUnfiltered = unfiltered > MAX_UNFILTERED_EVENTS && append.count() > RecentIds.SMALL_APPEND_EVENTS;
     }
 
-    /** Starts with the knowledge that some of the ids are stored, as if the append began at that position. */
-    public void startAt(long position) {
-        found(position);
+    void start() {
         proceed();
     }
 
     /** Whether it is this call's search, and the log has not grown since it began. */
-    public boolean holdsFor(Call other) {
+    boolean holdsFor(Call other) {
         return call.equals(other) && logEnd == replica.log().last().position();
     }
 
-    public boolean isReading() {
+    boolean isReading() {
         return reading;
     }
 
     /** Why there is no answer, if there is none. */
     @Nullable
-    public String refusal() {
+    String refusal() {
         return refusal;
     }
 
-    /** As {@link RecentIds#find}, or {@link RecentIds#PARTLY_FREED}. */
-    public long result() {
+    /** The position from which all the append's ids are stored, in order. Else {@link RecentIds#ABSENT}, {@link RecentIds#OVERLAPPING} or {@link RecentIds#PARTLY_FREED}. */
+    long result() {
         return !found ? RecentIds.ABSENT : first >= 0 && first < replica.log().floor() ? RecentIds.PARTLY_FREED : first;
     }
 
-    public boolean isAbandoned() {
+    /** The last sealed ids that it has looked at, or those that it was given. */
+    @Nullable
+    SealedIds lastRead() {
+        return lastRead;
+    }
+
+    boolean isAbandoned() {
         return cancelled || call.isAnswered();
     }
 
-    public void cancel() {
+    void cancel() {
         cancelled = true;
     }
 
@@ -115,12 +120,19 @@ public final class IdSearch {
             if (reached <= from) {
                 suspects.remove();
                 reached = Long.MAX_VALUE;
+            } else if (refusesUnfiltered && !suspects.element().filtered()) {
+                refusal = "the node has no room for more of this stream's ids; retry when some have expired";
+                return;
             } else if (reached > log.memoryStart()) {
                 EventBlock events = log.events(Math.max(from, log.memoryStart()), reached, true, MEMORY_PAGE_BYTES);
                 search(SealedIds.of(reached - events.count(), events));
+            } else if (lastRead != null
+                    && reached > lastRead.firstPosition()
+                    && reached <= lastRead.firstPosition() + lastRead.count()) {
+                search(lastRead);
             } else {
                 reading = true;
-                shard.history.ids(replica, reached, Long.MIN_VALUE, () -> !isAbandoned(), this::take);
+                shard.history.ids(replica, from, reached, Long.MIN_VALUE, () -> !isAbandoned(), this::take);
                 return;
             }
         }
@@ -133,7 +145,8 @@ public final class IdSearch {
         reading = false;
         boolean foundBefore = found;
         for (int i = 0; i < newestFirst.size() && found == foundBefore && !suspects.isEmpty(); i++) {
-            search(newestFirst.get(i));
+            lastRead = newestFirst.get(i);
+            search(lastRead);
         }
         if (newestFirst.isEmpty() && reached > replica.log().floor()) {
             shard.history.mendAt(replica, reached - 1);
@@ -147,18 +160,18 @@ public final class IdSearch {
     }
 
     private void search(SealedIds stored) {
-        if (wanted == null) {
-            wanted = RecentIds.indexOf(append, shard.idBudget, shard.turn.nowNanos());
-        }
         long from = Math.max(stored.firstPosition(), suspects.element().from());
-        for (long position = from; position < reached; position++) {
+        for (long position = reached - 1; position >= from; position--) {
             int at = (int) (position - stored.firstPosition());
-            long index = wanted.find(stored.halves()[2 * at], stored.halves()[2 * at + 1]);
-            if (found && index != position - first) {
+            long high = stored.halves()[2 * at];
+            long low = stored.halves()[2 * at + 1];
+            if (found && !wanted.isAt(position - first, high, low)) {
                 first = RecentIds.OVERLAPPING;
                 suspects.clear();
                 return;
-            } else if (!found && index != RecentIds.ABSENT) {
+            }
+            long index = found ? RecentIds.ABSENT : wanted.indexOf(high, low);
+            if (index != RecentIds.ABSENT) {
                 found(position - index);
                 return;
             }
@@ -175,7 +188,7 @@ public final class IdSearch {
             first = RecentIds.OVERLAPPING;
         } else {
             first = position;
-            suspects.add(new BulkIds.Suspect(position, position + append.count(), true));
+            suspects.add(new Suspect(position, position + append.count(), true));
         }
     }
 }

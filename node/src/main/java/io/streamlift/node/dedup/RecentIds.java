@@ -6,18 +6,18 @@ import io.streamlift.node.row.RowRole;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.storage.SealedIds;
-import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A hash table from the ids of a stream's recent events to their positions, by which a retry is recognised (P6). It is
- * kept in generations, so that forgetting is free, and they expire by a monotonic clock that other machines keep from running fast.
+ * A table from the fingerprints of a stream's recent ids to their positions, by which a retry is recognised (P6). It never misses an id. It
+ * may name a position in vain, so an {@link IdSearch} reads the log there. It is kept in generations, so that forgetting is free, and they
+ * expire by a monotonic clock that other machines keep from running fast.
  *
- * <p>Once the table is large, a large append takes only three entries: its first id, its last id, and a digest of all
- * its ids. That is enough for a retry. For an append that repeats only some of them, see {@link BulkIds}.
+ * <p>Once the table is large, a large append takes only one entry, for its first id. That is enough for a retry. For an append that repeats
+ * only some of its ids, see {@link BulkIds}.
  */
 public final class RecentIds implements RowRole {
     /** None of the append's ids is known. */
@@ -56,15 +56,6 @@ public final class RecentIds implements RowRole {
         this.latestTimeMillis = latestTimeMillis;
     }
 
-    /** A table from each id of an append to its place in that append. */
-    static RecentIds indexOf(EventBlock append, IdBudget budget, long salt) {
-        RecentIds index = new RecentIds(budget, 0, salt);
-        for (int i = 0, offset = 0; i < append.count(); i++, offset = append.after(offset)) {
-            index.generationFor(1, 0).add(append.idHigh(offset), append.idLow(offset), i);
-        }
-        return index;
-    }
-
     /** No event of the stream has a later time than this. */
     public long latestTimeMillis() {
         return latestTimeMillis;
@@ -78,7 +69,7 @@ public final class RecentIds implements RowRole {
     public void add(long position, EventBlock append, long expiryMillis) {
         noteTime(append.timeMillis(0));
         if (append.count() == 1) {
-            generationFor(1, expiryMillis).add(append.idHigh(0), append.idLow(0), position);
+            generationFor(position, 1, expiryMillis).add(printOf(append.idHigh(0), append.idLow(0)), position);
         } else {
             addAppend(SealedIds.of(position, append), 0, append.count(), expiryMillis, false);
         }
@@ -116,32 +107,23 @@ public final class RecentIds implements RowRole {
         }
     }
 
-    /** The position from which all the append's ids are stored, in order. Else {@link #ABSENT} or {@link #OVERLAPPING}. */
-    public long find(EventBlock append) {
-        long first = find(append.idHigh(0), append.idLow(0));
-        long expected = first;
-        for (int offset = append.after(0); offset < append.sizeBytes(); offset = append.after(offset)) {
-            expected += first == ABSENT ? 0 : 1;
-            if (find(append.idHigh(offset), append.idLow(offset)) != expected) {
-                return first != ABSENT && findDigest(append) == first ? first : OVERLAPPING;
+    /** Where the log may hold ids of the append, the likeliest place first. If nowhere, it is new. */
+    List<Suspect> suspects(EventBlock append) {
+        List<Suspect> suspects = List.of();
+        for (int offset = 0; offset < append.sizeBytes(); offset = append.after(offset)) {
+            long print = printOf(append.idHigh(offset), append.idLow(offset));
+            for (IdGeneration generation = current; generation != null; generation = generation.previous) {
+                Suspect suspect = generation.find(print);
+                if (suspect != null) {
+                    suspects = suspects.isEmpty() ? new ArrayList<>() : suspects;
+                    suspects.add(suspect);
+                }
             }
         }
-        return first;
-    }
-
-    /** Where an append that is {@link #OVERLAPPING} would begin if it were stored whole. That may be below 0. */
-    long startOf(EventBlock append) {
-        for (int i = 0, offset = 0; ; i++, offset = append.after(offset)) {
-            long position = find(append.idHigh(offset), append.idLow(offset));
-            if (position != ABSENT) {
-                return position - i;
-            }
-        }
-    }
-
-    /** Where the log may hold ids of an append that {@link #find} does not know. */
-    public List<BulkIds.Suspect> suspects(EventBlock append) {
-        return bulk == null ? List.of() : bulk.suspects(append);
+        return bulk == null
+                ? suspects
+                : Stream.concat(suspects.stream(), bulk.suspects(append).stream())
+                        .toList();
     }
 
     @Override
@@ -198,57 +180,32 @@ public final class RecentIds implements RowRole {
         int count = end - start;
         boolean verbatim = count <= SMALL_APPEND_EVENTS
                 || sizeBytes() + (long) count * IdGeneration.ENTRY_BYTES <= budget.verbatimBytes();
-        IdGeneration generation = generationFor(verbatim ? count : 3, expiryMillis);
-        for (int i = start; i < end; i += verbatim ? 1 : count - 1) {
-            generation.add(halves[2 * i], halves[2 * i + 1], ids.firstPosition() + i);
+        IdGeneration generation = generationFor(ids.firstPosition() + start, count, expiryMillis);
+        for (int i = start; i < (verbatim ? end : start + 1); i++) {
+            generation.add(printOf(halves[2 * i], halves[2 * i + 1]), ids.firstPosition() + i);
         }
         if (!verbatim) {
-            ByteBuffer digest = digest(halves, start, end);
-            generation.add(digest.getLong(0), digest.getLong(Long.BYTES), ids.firstPosition() + start);
             bulk = bulk == null ? new BulkIds(budget, salt) : bulk;
             bulk.add(ids, start, end, expiryMillis, stored);
         }
     }
 
     /** An append lies in one generation, so that it is never half forgotten. */
-    private IdGeneration generationFor(int entries, long expiryMillis) {
+    private IdGeneration generationFor(long position, int events, long expiryMillis) {
         IdGeneration generation = current;
         if (generation == null
-                || generation.count + entries > IdGeneration.MAX_IDS
+                || !generation.reaches(position, position + events)
                 || Math.abs(expiryMillis - generation.firstExpiryMillis) > GENERATION_MILLIS) {
             previousBytes += generation == null ? 0 : generation.sizeBytes();
-            generation = new IdGeneration(expiryMillis, salt, generation);
+            generation = new IdGeneration(position, expiryMillis, generation);
             current = generation;
         }
         generation.expiryMillis = Math.max(generation.expiryMillis, expiryMillis);
         return generation;
     }
 
-    public long find(long high, long low) {
-        long hash = hash(high, low, salt);
-        for (IdGeneration generation = current; generation != null; generation = generation.previous) {
-            long position = generation.find(high, low, hash);
-            if (position != ABSENT) {
-                return position;
-            }
-        }
-        return ABSENT;
-    }
-
-    private long findDigest(EventBlock append) {
-        ByteBuffer digest = digest(SealedIds.of(0, append).halves(), 0, append.count());
-        return find(digest.getLong(0), digest.getLong(Long.BYTES));
-    }
-
-    /** The first 128 bits stand for the append in the table, as if they were one more id. */
-    private static ByteBuffer digest(long[] halves, int start, int end) {
-        ByteBuffer ids = ByteBuffer.allocate(2 * Long.BYTES * (end - start));
-        ids.asLongBuffer().put(halves, 2 * start, 2 * (end - start));
-        try {
-            return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(ids.array()));
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every Java platform has SHA-256", e);
-        }
+    private long printOf(long high, long low) {
+        return IdGeneration.printOf(hash(high, low, salt), Math.min(budget.printBits(), IdGeneration.PRINT_BITS));
     }
 
     static long hash(long high, long low, long salt) {

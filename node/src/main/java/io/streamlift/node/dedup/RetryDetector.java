@@ -10,17 +10,21 @@ import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.GoneIds;
+import io.streamlift.storage.SealedIds;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Finds where a leader's log already holds an append's ids. It loads the recent ids once, and searches the disk when they cannot tell. */
+/** Finds where a leader's log already holds an append's ids. It loads the recent ids once, and searches the log wherever they point. */
 public final class RetryDetector {
     /** The disk is being searched. */
     public static final long PENDING = Long.MIN_VALUE;
 
     /** The search has failed, and the call has been refused. */
     public static final long REFUSED = Long.MIN_VALUE + 1;
+
+    /** A chunk that a busy stream seals has fewer ids than this. */
+    private static final int MAX_KEPT_IDS = 1 << 13;
 
     private final DedupContext shard;
     private final Replica replica;
@@ -29,6 +33,9 @@ public final class RetryDetector {
     private @Nullable EarlyIds early;
     private @Nullable IdLoader loader;
     private @Nullable IdSearch search;
+
+    /** The sealed ids that the last search read. Retries come in runs, and each would otherwise wait for the same read. */
+    private @Nullable SealedIds lastRead;
 
     /** {@code progressed} runs when a load or a search has ended. */
     public RetryDetector(DedupContext shard, Replica replica, @Nullable RecentIds ids, Runnable progressed) {
@@ -82,7 +89,6 @@ public final class RetryDetector {
     public static boolean isSurelyNew(DedupContext shard, StreamRecord record, RecentIds known, EventBlock events) {
         return !shard.upgrade.mayHoldAppends(record.recovery())
                 && !mayRepeatUnrestored(shard, record, events)
-                && known.find(events) == RecentIds.ABSENT
                 && known.suspects(events).isEmpty();
     }
 
@@ -108,30 +114,26 @@ public final class RetryDetector {
         IdSearch current = search;
         if (current == null || !current.holdsFor(call)) {
             endSearch();
-            RecentIds known = requireNonNull(ids);
-            long first = known.find(events);
-            List<BulkIds.Suspect> suspects = first < 0 ? known.suspects(events) : List.of();
-            // What is remembered may begin in the middle of an append, so only the log can confirm an overlap.
-            if (suspects.isEmpty() && first != RecentIds.OVERLAPPING) {
-                return first;
+            List<Suspect> suspects = requireNonNull(ids).suspects(events);
+            if (suspects.isEmpty()) {
+                return RecentIds.ABSENT;
             }
-            current = new IdSearch(shard, replica, call, events, suspects, progressed);
+            current = new IdSearch(shard, replica, call, events, suspects, lastRead, progressed);
             search = current;
-            if (first == RecentIds.ABSENT) {
-                current.start();
-            } else {
-                current.startAt(known.startOf(events));
-            }
+            current.start();
         }
         if (current.isReading()) {
             return PENDING;
         }
         endSearch();
+        SealedIds read = current.lastRead();
+        lastRead = read != null && read.count() <= MAX_KEPT_IDS ? read : null;
         String refusal = current.refusal();
         if (refusal != null) {
             call.fail(ErrorCode.REFUSED, refusal);
             return REFUSED;
         }
+        shard.stats.add(Stat.ID_SEARCHES_IN_VAIN, current.result() == RecentIds.ABSENT ? 1 : 0);
         return current.result();
     }
 
@@ -145,6 +147,7 @@ public final class RetryDetector {
 
     /** Forgets the ids that were too old at that moment. */
     public void forgetExpired(long asOfMillis) {
+        lastRead = null;
         if (ids != null) {
             ids.forgetExpired(shard.clock.judgedAt(asOfMillis));
         }
@@ -153,6 +156,7 @@ public final class RetryDetector {
     public void forget() {
         ids = null;
         endSearch();
+        lastRead = null;
         if (loader != null) {
             loader.cancel();
             loader = null;

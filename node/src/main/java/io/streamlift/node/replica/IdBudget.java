@@ -20,12 +20,23 @@ public final class IdBudget {
     private final CoreMemory memory;
     private final long limitBytes;
     private final long verbatimBytes;
+    private final int printBits;
     private final AtomicLong usedBytes = new AtomicLong();
 
     public IdBudget(CoreMemory memory, long nodeMemoryBytes) {
+        this(memory, nodeMemoryBytes, Long.SIZE);
+    }
+
+    public IdBudget(CoreMemory memory, long nodeMemoryBytes, int printBits) {
+        this.printBits = printBits;
         this.memory = memory;
         limitBytes = Math.max(MIN_LIMIT_BYTES, nodeMemoryBytes / 2);
         verbatimBytes = Math.min(MAX_VERBATIM_BYTES, nodeMemoryBytes / 256);
+    }
+
+    /** The most bits that the fingerprint of an id may have. */
+    public int printBits() {
+        return printBits;
     }
 
     /** Whether a stream whose ids take this much may have another append. Others cannot take the first half of the budget. */

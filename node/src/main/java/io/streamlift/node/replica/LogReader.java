@@ -147,18 +147,24 @@ public final class LogReader {
     }
 
     /**
-     * Reads a page of the sealed ids before a position, as {@link ShardStorage#readIds} does.
+     * Reads a page of the sealed ids between two positions, as {@link ShardStorage#readIds} does.
      *
      * @param stillWanted as for {@link #events}
      */
     public void ids(
-            Replica replica, long end, long sinceMillis, BooleanSupplier stillWanted, Consumer<List<SealedIds>> done) {
+            Replica replica,
+            long from,
+            long end,
+            long sinceMillis,
+            BooleanSupplier stillWanted,
+            Consumer<List<SealedIds>> done) {
         Runnable read = () -> {
             forIds.reserve(ID_PAGE_BYTES);
-            storage.readIds(replica.stream(), replica.log().floor(), end, sinceMillis, IDS_PER_PAGE, page -> {
-                forIds.settle(ID_PAGE_BYTES, 0);
-                done.accept(page);
-            });
+            storage.readIds(
+                    replica.stream(), Math.max(from, replica.log().floor()), end, sinceMillis, IDS_PER_PAGE, page -> {
+                        forIds.settle(ID_PAGE_BYTES, 0);
+                        done.accept(page);
+                    });
         };
         if (forIds.hasRoom()) {
             read.run();

@@ -28,7 +28,7 @@ class BulkIdsTest {
         add(true);
 
         assertThat(bulk.sizeBytes()).isBetween(2L * IDS, 3L * IDS);
-        assertThat(imported).allMatch(event -> suspects(event).equals(List.of(new BulkIds.Suspect(0, IDS, true))));
+        assertThat(imported).allMatch(event -> suspects(event).equals(List.of(new Suspect(0, IDS, true))));
         assertThat(randomEvents().stream().filter(event -> !suspects(event).isEmpty()))
                 .as("false hits, of which one in a thousand is expected")
                 .hasSizeLessThan(IDS / 250);
@@ -39,7 +39,7 @@ class BulkIdsTest {
         add(false);
 
         assertThat(bulk.sizeBytes()).isLessThan(1_000);
-        assertThat(imported).allMatch(event -> suspects(event).equals(List.of(new BulkIds.Suspect(0, IDS, false))));
+        assertThat(imported).allMatch(event -> suspects(event).equals(List.of(new Suspect(0, IDS, false))));
     }
 
     @Test
@@ -60,7 +60,7 @@ class BulkIdsTest {
         bulk.add(SealedIds.of(0, EventBlock.of(imported)), 0, IDS, 0, stored);
     }
 
-    private List<BulkIds.Suspect> suspects(Event event) {
+    private List<Suspect> suspects(Event event) {
         return bulk.suspects(EventBlock.of(List.of(event)));
     }
 

@@ -60,7 +60,8 @@ final class Life implements Node.Listener {
                         "http://" + address,
                         machine.hardware.memoryBytes(),
                         machine.replacesLostDisk)
-                .withWipeWithin(machine.wipeWithinMillis);
+                .withWipeWithin(machine.wipeWithinMillis)
+                .withIdPrintBits(machine.cluster.idPrintBits());
         storage = machine.disk().open(process, machine.clock, this::escaped);
         this.node = new Node(
                 machine.cluster.cachesAreFull() ? settings.withCacheBytes(0) : settings,

@@ -64,6 +64,7 @@ public final class SimulatedCluster {
     private @Nullable SimFeed feed;
     private int heals;
     private boolean cachesAreFull;
+    private int idPrintBits = Long.SIZE;
     private boolean relaysRegistryTraffic;
 
     private BiConsumer<Integer, Integer> frameListener = (_, _) -> {};
@@ -124,6 +125,15 @@ public final class SimulatedCluster {
     /** Nodes that start from now on evict every replica as soon as they may. */
     public void keepCachesFull() {
         cachesAreFull = true;
+    }
+
+    /** Nodes that start from now on keep only so many bits of each event id, so that new ids often look like old ones. */
+    public void shortenIdPrints(int bits) {
+        idPrintBits = bits;
+    }
+
+    int idPrintBits() {
+        return idPrintBits;
     }
 
     boolean cachesAreFull() {

@@ -69,6 +69,9 @@ public final class Simulation {
         if (seed % 2 == 0) {
             cluster.relayRegistryTraffic();
         }
+        if (seed % 5 == 3) {
+            cluster.shortenIdPrints(4 + (int) (seed % 7));
+        }
         for (int i = 1; i <= mix.nodes(); i++) {
             cluster.addNode("n" + i, drawHardware(mix, dice));
         }

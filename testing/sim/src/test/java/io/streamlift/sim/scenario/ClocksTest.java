@@ -196,7 +196,7 @@ class ClocksTest {
         stream.appendAndAwaitAck("after");
         cluster.runFor(ofSeconds(1));
 
-        assertThat(a.stats().get("id_bytes")).as("of 800 ids").isBetween(1L, 32L * 300);
+        assertThat(a.stats().get("id_bytes")).as("of 800 ids").isBetween(1L, 10L * 300);
     }
 
     private void write(int appends, String text) {

@@ -19,6 +19,7 @@ import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -93,7 +94,7 @@ class EventIdsTest {
         Append first = emptyEvents(8);
         ask(a, first);
         List<Response> answers = List.of();
-        for (int round = 0; round < 40 && answers.stream().allMatch(Response.Appended.class::isInstance); round++) {
+        for (int round = 0; round < 160 && answers.stream().allMatch(Response.Appended.class::isInstance); round++) {
             List<CompletableFuture<Response>> open = Stream.generate(
                             () -> a.door().append(stream, emptyEvents(8), false))
                     .limit(500)
@@ -124,8 +125,8 @@ class EventIdsTest {
     void aBulkImportIntoManyStreamsLeavesRoomForTheIdsOfAHotOne() {
         List<SimStream> imported =
                 Stream.generate(() -> cluster.createStreamOn("a")).limit(150).toList();
-        // It takes an eighth of the budget, as a stream with 8,000 appends a second does with a heap of 1.6 GiB.
-        for (int round = 0; round < 4; round++) {
+        // It takes an eighth of the budget, as a stream with 32,000 appends a second does with a heap of 1.6 GiB.
+        for (int round = 0; round < 16; round++) {
             Stream.generate(() -> a.door().append(stream, emptyEvents(8), false))
                     .limit(500)
                     .toList()
@@ -243,13 +244,59 @@ class EventIdsTest {
         assertThat(stream.inspectOn("a").committedEnd()).as("events").isEqualTo(40_001);
     }
 
-    /** Not through the stream's history, which knows only of retries of whole appends. */
+    /** Appends are new, repeated or mixed at random, while events are sealed and nodes restart. A plain map says what each answer must be. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5, 8, 12, 40})
+    void everyAnswerIsRightThoughFingerprintsHaveOnlySoManyBits(int bits) {
+        cluster.shortenIdPrints(bits);
+        Random random = new Random(bits);
+        List<Event> stored = new ArrayList<>();
+        long searchesInVain = 0;
+        for (int round = 0; round < 600; round++) {
+            if (round % 150 == 0) {
+                a.kill();
+                a.start();
+                Append first = emptyEvents(1);
+                assertThat(cluster.await(stream.send(first))).isEqualTo(SimClient.Outcome.STORED);
+                stored.addAll(first.events());
+            }
+            int from = random.nextInt(stored.size());
+            List<Event> old = List.copyOf(stored.subList(from, Math.min(stored.size(), from + 1 + random.nextInt(20))));
+            List<Event> fresh = emptyEvents(1 + random.nextInt(random.nextInt(10) == 0 ? 400 : 4))
+                    .events();
+            switch (random.nextInt(4)) {
+                case 0 -> requireStoredAt(a, from, old);
+                case 1 -> {
+                    List<Event> mixed = new ArrayList<>(old);
+                    mixed.add(random.nextInt(old.size() + 1), fresh.getFirst());
+                    requireFailure(askDirectly(a, mixed), ErrorCode.INVALID);
+                }
+                default -> {
+                    assertThat(ask(a, anywhere(fresh))).isInstanceOf(Response.Appended.class);
+                    stored.addAll(fresh);
+                }
+            }
+            assertThat(stream.inspectOn("a").end()).as("events").isEqualTo(stored.size());
+            cluster.runFor(ofMillis(random.nextInt(300)));
+            searchesInVain = Math.max(searchesInVain, a.stats().getOrDefault("id_searches_in_vain_total", 0L));
+        }
+        assertThat(searchesInVain > 20)
+                .as("%d searches in vain", searchesInVain)
+                .isEqualTo(bits < 40);
+    }
+
     private void requireStoredAt(SimNode leader, long position, List<Event> retry) {
+        assertThat(askDirectly(leader, retry)).isEqualTo(new Response.Appended(1, position, position + retry.size()));
+    }
+
+    /** Not through the stream's history, which knows only of retries of whole appends. */
+    private Response askDirectly(SimNode leader, List<Event> events) {
         List<Response> answers = new ArrayList<>();
-        var request = new Request.Append(1, stream.name(), 0, true, Request.ANY_POSITION, EventBlock.of(retry));
+        var request = new Request.Append(1, stream.name(), 0, true, Request.ANY_POSITION, EventBlock.of(events));
         leader.door().connect(answers::add).accept(List.of(request));
         cluster.runUntil(() -> !answers.isEmpty());
-        assertThat(answers).containsExactly(new Response.Appended(1, position, position + retry.size()));
+        assertThat(answers).hasSize(1);
+        return answers.getFirst();
     }
 
     private List<Append> importBatches(int count) {
