@@ -98,9 +98,9 @@ spec:
           ports:
             - { name: native, containerPort: 7400 }
             - { name: http, containerPort: 7401 }
-          # Ready means that the next node may be restarted.
+          # Ready means that the next node may be restarted. Plain /readyz would leave the Service no endpoint in a large outage.
           readinessProbe:
-            httpGet: { path: /readyz, port: http, scheme: HTTPS }
+            httpGet: { path: /readyz/fail-open, port: http, scheme: HTTPS }
             periodSeconds: 2
             timeoutSeconds: 5
           # A node waits for the registry before it serves, and a restart would not help that. This gives it a day.

@@ -78,6 +78,7 @@ paths:
           in: query
           description: With "checked", the id of each event of a tail also names that event, so that a tail which resumes from it is told "lost" exactly if the stream no longer has it.
           schema: { enum: [position, checked], default: position }
+        - { name: truncations, in: query, description: 'Has a tail send a "truncated", with first_kept, when the events before that have been deleted.', schema: { type: boolean, default: false } }
         - { name: Last-Event-ID, in: header, description: Resumes a tail after the message with this id., schema: { type: string, pattern: "^[-+]?[0-9]+(@[0-9]+)?(~[-_0-9A-Za-z]{32})?$" } }
       responses:
         "200":
@@ -350,6 +351,7 @@ paths:
               required: [streams]
               properties:
                 streams: { type: array, maxItems: 1000, items: { type: string } }
+                last: { type: boolean, default: false, description: "Adds each stream's last event. No name may be repeated. Once the events come to 4 MiB, the other streams fail as refused." }
       responses:
         "200":
           description: One item for each name, in their order, with both positions or with an error and a message.
@@ -368,6 +370,7 @@ paths:
                         stream: { type: string }
                         first_position: { $ref: "#/components/schemas/Count" }
                         next_position: { $ref: "#/components/schemas/Count" }
+                        last: { $ref: "#/components/schemas/Event", description: The event just before next_position. Absent if the stream keeps none. }
                         error: { enum: [forbidden, deleted, lost, refused] }
                         message: { type: string }
         default: { $ref: "#/components/responses/Error" }
@@ -383,6 +386,7 @@ paths:
           in: query
           description: With "checked", the id of each event in the set also names that event, so that a tail which resumes from it is told "lost" exactly if the stream no longer has it.
           schema: { enum: [position, checked], default: position }
+        - { name: truncations, in: query, description: 'Has each tail send a "truncated", with its stream and first_kept, when the events before that have been deleted.', schema: { type: boolean, default: false } }
       requestBody:
         required: true
         content:
@@ -411,7 +415,7 @@ paths:
       tags: [streams]
       summary: Drop streams from a set of tails, and then add others.
       description: >-
-        It must go to the node that serves the set, with the same token. Adding a stream that is in the set, or dropping one that is not, does nothing.
+        It needs the token that opened the set. Any node passes it on to the one that serves the set. Adding a stream that is in the set, or dropping one that is not, does nothing.
       requestBody:
         required: true
         content:
@@ -420,7 +424,7 @@ paths:
               type: object
               properties:
                 add: { $ref: "#/components/schemas/NewTails" }
-                drop: { type: array, maxItems: 10000, items: { type: string } }
+                drop: { type: array, maxItems: 10000, items: { type: string }, description: "Keys, or the streams of tails that have none." }
       responses:
         "200":
           description: The change has been made. The set's own answer says when each new tail opens or fails.
@@ -502,7 +506,7 @@ paths:
       tags: [feed]
       summary: Say that every item up to a number has been handled.
       description: >-
-        It must go to the node that runs the worker, with the same token. It is safe to repeat. A worker ends if it has items and none is acknowledged for 60 s.
+        It needs the token that started the worker. Any node passes it on to the one that runs the worker. It is safe to repeat. A worker ends if it has items and none is acknowledged for 60 s.
       requestBody:
         required: true
         content:
@@ -679,6 +683,18 @@ paths:
           content: { application/json: { schema: { type: object, properties: { status: { const: ready } } } } }
         "503": { $ref: "#/components/responses/Error", description: "It is starting, catching up, stopping, or cut off from most of its cluster." }
 
+  /readyz/fail-open:
+    get:
+      operationId: readinessFailingOpen
+      tags: [operations]
+      summary: As /readyz, but a node that is cut off stays ready if it and the peers that it reaches may be all that is left.
+      security: []
+      responses:
+        "200":
+          description: It is ready.
+          content: { application/json: { schema: { type: object, properties: { status: { const: ready } } } } }
+        "503": { $ref: "#/components/responses/Error", description: "It is starting, catching up, stopping, or surely a worse choice than other nodes." }
+
   /metrics:
     get:
       operationId: nodeMetrics
@@ -799,6 +815,7 @@ components:
         required: [stream]
         properties:
           stream: { type: string }
+          key: { type: string, description: 'Names the tail in place of its stream, so that a set can follow one stream several times. Its named messages have the key, and a message named "events" comes before each run of its events.' }
           from: { anyOf: [{ $ref: "#/components/schemas/Count" }, { const: end }] }
           after: { type: string, pattern: "^[-+]?[0-9]+(@[0-9]+)?(~[-_0-9A-Za-z]{32})?$", description: The last id that the stream's earlier tail was sent. }
 

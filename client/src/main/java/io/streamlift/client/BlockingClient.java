@@ -92,6 +92,10 @@ public final class BlockingClient {
         return await(client.heads(streams));
     }
 
+    public List<HeadWithEvent> headsWithLastEvents(List<String> streams) {
+        return await(client.headsWithLastEvents(streams));
+    }
+
     public long positionAt(String stream, Instant time) {
         return await(client.positionAt(stream, time));
     }

@@ -5,10 +5,13 @@ import io.streamlift.client.core.Consent;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.stream.StoredEvent;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 
 /** How a node's gateway and the feed drive a client. It is no part of the API for applications, and may change in any release. */
 public final class ClientHooks {
@@ -39,6 +42,12 @@ public final class ClientHooks {
     public static <T extends Response> CompletableFuture<T> askNode(
             StreamliftClient client, int node, LongFunction<Request> question, Class<T> kind) {
         return client.askNode(node, question, kind);
+    }
+
+    /** As the client's own method, but each event is first offered to the caller, who may have no room for it. */
+    public static CompletableFuture<List<HeadWithEvent>> headsWithLastEvents(
+            StreamliftClient client, List<String> streams, Predicate<StoredEvent> takesRoom) {
+        return client.headsWithLastEvents(streams, takesRoom);
     }
 
     /** Runs the task on the first I/O thread, in order with other such tasks. It must not block. */

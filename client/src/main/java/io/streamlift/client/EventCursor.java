@@ -20,6 +20,8 @@ public final class EventCursor implements AutoCloseable {
     /** The last that {@link #poll} has returned. */
     private @Nullable EventBatch polled;
 
+    private long firstKept;
+
     EventCursor(Function<SubscriptionListener, Subscription> subscribe, @Nullable Checkpoint resumed) {
         CompletableFuture<Checkpoint> opened = new CompletableFuture<>();
         subscription = subscribe.apply(new SubscriptionListener() {
@@ -47,6 +49,15 @@ public final class EventCursor implements AutoCloseable {
             }
 
             @Override
+            public void onTruncated(long position) {
+                // In its turn, so that no event before it is polled afterwards.
+                arrivals.add(() -> {
+                    firstKept = position;
+                    return List.of();
+                });
+            }
+
+            @Override
             public void onError(StreamliftException error) {
                 opened.completeExceptionally(error);
                 failFromNowOn(error);
@@ -70,6 +81,11 @@ public final class EventCursor implements AutoCloseable {
         return polled == null ? Checkpoint.after(event) : polled.checkpointAfter(event);
     }
 
+    /** The last {@link SubscriptionListener#onTruncated} that polling has reached, or 0. */
+    public long firstKept() {
+        return firstKept;
+    }
+
     /**
      * The next events, or none if none came in that time.
      *
@@ -77,8 +93,18 @@ public final class EventCursor implements AutoCloseable {
      */
     public List<StoredEvent> poll(Duration timeout) throws InterruptedException {
         BlockingClient.requireThreadThatMayWait();
-        Supplier<List<StoredEvent>> arrival = arrivals.poll(timeout.toMillis(), TimeUnit.MILLISECONDS);
-        return arrival == null ? List.of() : arrival.get();
+        long begunNanos = System.nanoTime();
+        List<StoredEvent> events = List.of();
+        // A truncation arrives as no events.
+        while (events.isEmpty()) {
+            long leftMillis = timeout.toMillis() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - begunNanos);
+            Supplier<List<StoredEvent>> arrival = arrivals.poll(leftMillis, TimeUnit.MILLISECONDS);
+            if (arrival == null) {
+                break;
+            }
+            events = arrival.get();
+        }
+        return events;
     }
 
     @Override

@@ -287,6 +287,15 @@ public final class StreamliftClient implements AutoCloseable {
         return Positions.heads(this, streams);
     }
 
+    /** The same, with each stream's last event. Once those come to {@link ClientOptions#maxReadBytes}, the other streams fail as refused. */
+    public CompletableFuture<List<HeadWithEvent>> headsWithLastEvents(List<String> streams) {
+        return headsWithLastEvents(streams, event -> true);
+    }
+
+    CompletableFuture<List<HeadWithEvent>> headsWithLastEvents(List<String> streams, Predicate<StoredEvent> takesRoom) {
+        return Positions.heads(this, streams, new LastEvents(new Steps(this), options.maxReadBytes(), takesRoom));
+    }
+
     /**
      * The position of the first event that is kept and has that time or a later one, or else the stream's end. It takes a read for
      * each doubling of the stream's length. Where times have fallen, it also reads the events that lie within the fall of that time.

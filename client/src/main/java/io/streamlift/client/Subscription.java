@@ -45,8 +45,20 @@ public final class Subscription implements AutoCloseable {
             long user,
             int windowBytes,
             long timeoutMillis) {
-        loop.execute(core -> tail = core.subscribe(
-                stream, from, resumes, recoveryEpoch, lastEvent, create, user, windowBytes, timeoutMillis, this::hear));
+        loop.execute(core -> {
+            tail = core.subscribe(
+                    stream,
+                    from,
+                    resumes,
+                    recoveryEpoch,
+                    lastEvent,
+                    create,
+                    user,
+                    windowBytes,
+                    timeoutMillis,
+                    this::hear);
+            tail.tellTruncations(this::truncated);
+        });
     }
 
     void release(int bytes) {
@@ -88,12 +100,27 @@ public final class Subscription implements AutoCloseable {
                 end(StreamliftException.of((Response.Failure) response));
             }
         } catch (Throwable e) {
-            // An Error too, or a checked exception from another language: this thread serves every other call.
-            close();
-            StreamliftException error = new StreamliftException(ErrorCode.INVALID, "the listener threw " + describe(e));
-            error.initCause(e);
-            end(error);
+            listenerThrew(e);
         }
+    }
+
+    private void truncated(long firstKept) {
+        try {
+            if (!closed) {
+                listener.onTruncated(firstKept);
+            }
+        } catch (Throwable e) {
+            listenerThrew(e);
+        }
+    }
+
+    /** It takes an Error too, or a checked exception from another language: this thread serves every other call. */
+    private void listenerThrew(Throwable thrown) {
+        close();
+        StreamliftException error =
+                new StreamliftException(ErrorCode.INVALID, "the listener threw " + describe(thrown));
+        error.initCause(thrown);
+        end(error);
     }
 
     private void end(StreamliftException error) {

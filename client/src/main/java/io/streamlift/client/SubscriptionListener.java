@@ -23,6 +23,12 @@ public interface SubscriptionListener {
     /** The next events were deleted, or expired, before they could be delivered. The next batch starts here. */
     default void onSkip(long to) {}
 
+    /**
+     * The events before this position have been truncated or deleted, including any that were delivered, and none of them follows. It
+     * also comes after {@link #onOpen} if that happened earlier. Events that go by a limit on age or count cause no call.
+     */
+    default void onTruncated(long firstKept) {}
+
     /** The next events: each batch starts where the last one ended, or where {@link #onSkip} said. */
     void onEvents(EventBatch batch);
 

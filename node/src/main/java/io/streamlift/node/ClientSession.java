@@ -128,6 +128,8 @@ public final class ClientSession {
                 caller.send(new Response.Pong(id, context.membership.view().version()));
             case Request.SyncTokens sync ->
                 caller.send(new Response.Failure(sync.id(), ErrorCode.INVALID, "this node checks no tokens"));
+            case Request.Forward forward ->
+                caller.send(new Response.Failure(forward.id(), ErrorCode.INVALID, "this node serves no HTTP"));
             case Request.ReadHeldEvents(long id, int owner) ->
                 caller.send(new Response.HeldEvents(
                         id, Objects.requireNonNull(node.get()).agent().heldEventsOf(owner)));

@@ -6,6 +6,7 @@ import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,12 @@ public final class Tail extends StreamCall {
 
     /** The epoch of the stream's last recovery when the tail was last opened, or 1 if it had none. Until then, what the caller said. */
     private int seenInEpoch;
+
+    /** The highest first position in the records that nodes have sent, and the last that the caller was told. */
+    private long firstKept;
+
+    private long toldFirstKept;
+    private LongConsumer onTruncated = position -> {};
 
     private @Nullable Link link;
     private long id;
@@ -95,6 +102,11 @@ public final class Tail extends StreamCall {
     /** Once the tail has opened, the epoch of the last forced recovery before what it delivers, or 0 if there was none. */
     public int recoveryEpoch() {
         return seenInEpoch > 1 ? seenInEpoch : 0;
+    }
+
+    /** Has the caller told each time that it is past more events that a change of the stream's retention has deleted. */
+    public void tellTruncations(LongConsumer firstKeptPosition) {
+        onTruncated = firstKeptPosition;
     }
 
     /** Ends the tail. The caller hears nothing more of it. */
@@ -240,6 +252,16 @@ public final class Tail extends StreamCall {
             announced = true;
             report(subscribed);
         }
+        firstKept = Math.max(firstKept, subscribed.record().retention().firstPosition());
+        tellTruncation();
+    }
+
+    /** Not before the tail is past the deleted events, since some that were read before the change may still come. */
+    private void tellTruncation() {
+        if (firstKept > toldFirstKept && nextPosition >= firstKept && !isDone()) {
+            toldFirstKept = firstKept;
+            onTruncated.accept(firstKept);
+        }
     }
 
     private void deliver(Response.Delivery delivery) {
@@ -252,6 +274,7 @@ public final class Tail extends StreamCall {
             reached = true;
             lastEvent = LastEvent.of(delivery.events());
             report(delivery);
+            tellTruncation();
         }
     }
 

@@ -63,6 +63,7 @@ final class SharedSubscription implements SubscriptionListener {
 
     private int recoveryEpoch;
     private long endAtOpening;
+    private long firstKept;
 
     private SharedSubscription(SharedTails all) {
         this.all = all;
@@ -110,6 +111,16 @@ final class SharedSubscription implements SubscriptionListener {
         synchronized (all) {
             tails.forEach(tail -> tail.listener.onSkip(to));
             moveTo(to);
+        }
+    }
+
+    @Override
+    public void onTruncated(long position) {
+        synchronized (all) {
+            if (position > firstKept) {
+                firstKept = position;
+                tails.forEach(tail -> tail.truncated(position));
+            }
         }
     }
 
@@ -225,6 +236,8 @@ final class SharedSubscription implements SubscriptionListener {
     }
 
     private void absorb(SharedSubscription other) {
+        // The other is closed before it can hear of a truncation that this one has had.
+        other.onTruncated(firstKept);
         other.tails.forEach(this::add);
         other.tails.clear();
         other.close();

@@ -29,12 +29,22 @@ public final class SharedTail implements AutoCloseable {
     /** The reader's round in which that is counted, or 0. */
     int round;
 
+    private long toldFirstKept;
+
     SharedTail(TailReader reader, String stream, TailStart start, boolean create, TailListener listener) {
         this.reader = reader;
         this.stream = stream;
         this.start = start;
         this.create = create;
         this.listener = listener;
+    }
+
+    /** It outlasts subscriptions, each of which tells of the same truncation. */
+    void truncated(long firstKept) {
+        if (firstKept > toldFirstKept) {
+            toldFirstKept = firstKept;
+            listener.onTruncated(firstKept);
+        }
     }
 
     /** Once this has returned, the listener is not called again. */

@@ -10,6 +10,8 @@ public interface TailListener {
 
     default void onSkip(long to) {}
 
+    default void onTruncated(long firstKept) {}
+
     /** The batch counts against the reader's backlog until it is {@linkplain TailReader#taken taken}. */
     void onEvents(SharedBatch batch);
 

@@ -311,6 +311,12 @@ public sealed interface Request {
         public static final int MAX_CONFIRMED = 16_384;
     }
 
+    /**
+     * An HTTP request about a set of tails or a worker of this very node, which a balancer has sent to another. It is judged by its own
+     * token. Answered by {@code Forwarded}.
+     */
+    record Forward(long id, String method, String uri, String token, byte[] body) implements Request {}
+
     /** Answered by {@code Pong}; shows that the node is alive. */
     record Ping(long id) implements Request {}
 

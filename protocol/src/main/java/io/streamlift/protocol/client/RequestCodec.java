@@ -47,6 +47,7 @@ final class RequestCodec {
     private static final int ASK_WIPED = 63;
     private static final int ASK_VERSION = 64;
     private static final int COLLECT = 70;
+    private static final int FORWARD = 80;
 
     private static final int INSIST = 1;
     private static final int HAS_POSITION = 2;
@@ -150,6 +151,12 @@ final class RequestCodec {
             out.varint(ask.maxAgeMillis());
         } else if (request instanceof Request.AskVersion ask) {
             writeHead(ASK_VERSION, ask, out);
+        } else if (request instanceof Request.Forward forward) {
+            writeHead(FORWARD, forward, out);
+            out.string(forward.method());
+            out.string(forward.uri());
+            out.string(forward.token());
+            out.bytes(forward.body());
         } else if (request instanceof Request.Collect collect) {
             writeHead(COLLECT, collect, out);
             out.varint(collect.feed());
@@ -209,6 +216,7 @@ final class RequestCodec {
             case ASK_WIPED -> new Request.AskWiped(id, in.varlong());
             case ASK_VERSION -> new Request.AskVersion(id);
             case COLLECT -> new Request.Collect(id, in.varlong(), in.list(Notice::read));
+            case FORWARD -> new Request.Forward(id, in.string(), in.string(), in.string(), in.bytes());
             case PING -> new Request.Ping(id);
             case DEADLINE -> new Request.Deadline(in.varlong());
             case FETCH_VIEW_SINCE -> new Request.FetchView(id, in.varlong());

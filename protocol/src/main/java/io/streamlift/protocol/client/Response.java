@@ -247,6 +247,9 @@ public sealed interface Response {
     record TokensSynced(long id, long version, List<TokenInfo> tokens, LeaseVoters voters, byte[] ages)
             implements Response {}
 
+    /** The answer to a forwarded HTTP request. Each header is a name and then its value. */
+    record Forwarded(long id, int status, List<String> headers, byte[] json) implements Response {}
+
     record Collected(long id, List<Notice.Offer> offers) implements Response {
         public static final int MAX_OFFERS = 4_096;
     }

@@ -43,6 +43,7 @@ final class ResponseCodec {
     private static final int WIPED = 63;
     private static final int VERSION = 64;
     private static final int COLLECTED = 70;
+    private static final int FORWARDED = 80;
 
     /** A window has flags in place of an id. Clients that know none read past them, whereas a new field would stop them. */
     private static final int DEMOTED = 1;
@@ -127,6 +128,11 @@ final class ResponseCodec {
         } else if (response instanceof Response.Version version) {
             writeHead(VERSION, response, out);
             out.varint(version.cluster());
+        } else if (response instanceof Response.Forwarded forwarded) {
+            writeHead(FORWARDED, response, out);
+            out.varint(forwarded.status());
+            out.list(forwarded.headers(), (text, to) -> to.string(text));
+            out.bytes(forwarded.json());
         } else if (response instanceof Response.Collected collected) {
             writeHead(COLLECTED, response, out);
             out.list(collected.offers(), Notice.Offer::write);
@@ -221,6 +227,7 @@ final class ResponseCodec {
             case WIPED -> new Response.Wiped(id, in.varlong(), in.varlong(), in.string(), in.varint(), in.varint());
             case VERSION -> new Response.Version(id, in.varint());
             case COLLECTED -> new Response.Collected(id, in.list(Notice.Offer::read));
+            case FORWARDED -> new Response.Forwarded(id, in.varint(), in.list(WireReader::string), in.bytes());
             case HELD_EVENTS -> new Response.HeldEvents(id, in.bytes());
             case RETAINED -> new Response.Retained(id, StreamRecord.read(in), in.varlong(), in.varlong(), in.bool());
             case SURVEYED ->

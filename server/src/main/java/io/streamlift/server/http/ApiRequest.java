@@ -91,6 +91,15 @@ record ApiRequest(
         return text.isEmpty() ? unlessGiven : number(parameter, text, least, most);
     }
 
+    /** False unless it is given. */
+    boolean flag(String parameter) {
+        return switch (parameter(parameter)) {
+            case "", "false" -> false;
+            case "true" -> true;
+            default -> throw ApiException.malformed(parameter + " must be true or false");
+        };
+    }
+
     /** The header's value, or empty if it has none. */
     String header(String name) {
         return head.headers().get(name, "");

@@ -82,6 +82,14 @@ final class EventStream implements TailListener {
     }
 
     @Override
+    public void onTruncated(long firstKept) {
+        if (asked.tellsTruncations()) {
+            response.send(SseText.message(
+                    "event: truncated", Json.object(out -> out.writeNumberProperty("first_kept", firstKept))));
+        }
+    }
+
+    @Override
     public void onError(StreamliftException error) {
         if (open) {
             response.endWith(SseText.error(ApiException.of(error, false)));

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
  * would take that for the end of the stream.
  */
 final class Gathering {
-    private static final int MAX_BYTES = 4 << 20;
+    static final int MAX_BYTES = 4 << 20;
 
     /** A step gathers its pages inside the client, uncounted. So the n-th at a time may gather only an n-th of this. */
     private static final int UNCOUNTED_BYTES = 16 << 20;

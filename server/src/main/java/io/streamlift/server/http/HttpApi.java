@@ -4,7 +4,12 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultEventExecutorGroup;
@@ -12,18 +17,25 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutorGroup;
 import io.streamlift.gateway.CutOff;
 import io.streamlift.gateway.Gateway;
+import io.streamlift.gateway.Requester;
 import io.streamlift.gateway.Standstills;
 import io.streamlift.gateway.access.Authenticator;
 import io.streamlift.gateway.sharing.TailMemory;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.budget.HeapPlan;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.server.metrics.NodeMetrics;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * One node's HTTP port. Its own threads accept connections and answer health checks. Other connections move to the API's
@@ -33,6 +45,9 @@ import java.util.function.Supplier;
 public final class HttpApi implements AutoCloseable {
     /** Longer than the gap between a tail's keep-alives, so a tail is closed only if its reader has stopped. */
     private static final int IDLE_SECONDS = 60;
+
+    /** Roughly what the heap spends on a forwarded request beside its content. */
+    private static final int FORWARDED_BYTES = 4 << 10;
 
     private final Traffic traffic;
 
@@ -87,6 +102,41 @@ public final class HttpApi implements AutoCloseable {
     /** What decides whether the port sends callers elsewhere. The node must keep it informed. */
     public CutOff cutOff() {
         return traffic.cutOff;
+    }
+
+    /** From now on, requests about another node's sets of tails and workers go to that node, if it passes the test. */
+    public void forwardAs(int self, IntPredicate takesRequests) {
+        traffic.forwarding = new Forwarding(self, takesRequests);
+    }
+
+    /** Serves a request that another node has passed on, as if it had come to this port. The result never fails. */
+    public CompletableFuture<Response> answer(Request.Forward forwarded) {
+        if (!Forwarding.isForwardable(forwarded)) {
+            return CompletableFuture.completedFuture(
+                    new Response.Failure(forwarded.id(), ErrorCode.INVALID, "no such request is forwarded"));
+        }
+        // It is only ever pinned, so it is never evicted.
+        Budget.Share memory = traffic.memory.open(() -> {}).identify(Forwarding.class);
+        long textBytes = 2L * (forwarded.uri().length() + forwarded.token().length());
+        if (!memory.pin(FORWARDED_BYTES + textBytes + forwarded.body().length)) {
+            memory.close();
+            return CompletableFuture.completedFuture(
+                    Forwarding.answer(forwarded, ApiException.overloaded().toReply()));
+        }
+        HttpRequest head =
+                new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.valueOf(forwarded.method()), forwarded.uri());
+        long now = System.nanoTime();
+        var requester = new Requester(now, now, () -> true, () -> false, UnaryOperator.identity());
+        var request = new ApiRequest(head, forwarded.body(), workers.next(), traffic, memory, requester);
+        return CompletableFuture.runAsync(
+                        () -> head.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer " + forwarded.token()),
+                        request.thread())
+                .<Reply>thenCompose(_ -> routes.answer(request).thenApply(Reply.class::cast))
+                .handle((reply, failure) -> {
+                    memory.close();
+                    return Forwarding.answer(
+                            forwarded, failure == null ? (Reply.Whole) reply : HttpConnection.replyTo(head, failure));
+                });
     }
 
     /** Closes the port and every connection, but not the client. */

@@ -362,7 +362,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private static Reply.Whole replyTo(HttpRequest request, Throwable thrown) {
+    static Reply.Whole replyTo(HttpRequest request, Throwable thrown) {
         Throwable failure =
                 thrown instanceof CompletionException && thrown.getCause() != null ? thrown.getCause() : thrown;
         ApiException error = switch (failure) {

@@ -26,11 +26,13 @@ sealed interface Reply {
             TailStart start,
             boolean tellsStart,
             boolean create,
-            EventId ids)
+            EventId ids,
+            boolean tellsTruncations)
             implements Reply {}
 
     /** The same, for many streams. */
-    record Tails(StreamliftClient client, Caller caller, TailChanges first, EventId ids) implements Reply {}
+    record Tails(StreamliftClient client, Caller caller, TailChanges first, EventId ids, boolean tellsTruncations)
+            implements Reply {}
 
     /** An answer that is to be the items of one worker of a group of the feed. The caller has the rights for that. */
     record Worker(StreamliftClient client, Caller caller, RegistryReply.Feed feed, FeedGroup group) implements Reply {}

@@ -80,11 +80,7 @@ record RetentionRoutes(StreamliftClient client, ApiRequest request, Caller calle
 
     CompletableFuture<Reply> delete(String stream) {
         caller.require(Right.ADMIN, stream);
-        boolean forGood = switch (request.parameter(FOR_GOOD)) {
-            case "", "false" -> false;
-            case "true" -> true;
-            default -> throw ApiException.malformed(FOR_GOOD + " must be true or false");
-        };
+        boolean forGood = request.flag(FOR_GOOD);
         long expected = request.number(EXPECTED, 0, Limits.MAX_POSITION, StreamliftClient.ANY_POSITION);
         if (expected == StreamliftClient.ANY_POSITION) {
             String path = new QueryStringDecoder(request.head().uri()).rawPath();

@@ -41,12 +41,13 @@ final class Routes {
             get("/console/{file}", open(Pages::console)),
             get("/openapi.yaml", open(_ -> Pages.openApi())),
             get("/healthz", (request, _) -> completedFuture(health(request))).withParameters("require"),
-            get("/readyz", (request, _) -> completedFuture(readiness(request))),
+            get("/readyz", (request, _) -> completedFuture(readiness(request, false))),
+            get("/readyz/fail-open", (request, _) -> completedFuture(readiness(request, true))),
             get("/metrics", (request, _) -> identify(request).thenApplyAsync(_ -> nodeMetrics(), request.thread())),
             get("/metrics/cluster", listing(TABLE, ClusterRoutes::new, ClusterRoutes::metrics)),
             post("/v1/streams/{name}/events", streams(StreamRoutes::append)).withBody(),
             get("/v1/streams/{name}/events", streams(StreamRoutes::read))
-                    .withParameters("from", "from_time", "limit", "direction", EventId.PARAMETER),
+                    .withParameters("from", "from_time", "limit", "direction", EventId.PARAMETER, SseText.TRUNCATIONS),
             post("/v1/streams/{name}/erase", streams(StreamRoutes::erase)).withBody(),
             get("/v1/streams/{name}", streams(StreamRoutes::describe)),
             delete("/v1/streams/{name}", retention(RetentionRoutes::delete))
@@ -63,15 +64,17 @@ final class Routes {
             put("/v1/retention-defaults", defaults(RetentionDefaultRoutes::set)).withBody(),
             delete("/v1/retention-defaults", defaults(RetentionDefaultRoutes::remove))
                     .withParameters(RetentionDefaultRoutes.PREFIX, RetentionDefaultRoutes.EXPECTED),
-            post("/v1/heads", many((routes, _) -> routes.heads())).withBody(),
-            post("/v1/tails", many((routes, _) -> routes.openTails()))
-                    .withParameters(EventId.PARAMETER)
+            post("/v1/heads", api(HeadsRoute::new, (route, _) -> route.answer()))
                     .withBody(),
-            patch("/v1/tails/{id}", many(ManyStreamsRoutes::changeTails)).withBody(),
+            post("/v1/tails", api(TailSetRoutes::new, (routes, _) -> routes.open()))
+                    .withParameters(EventId.PARAMETER, SseText.TRUNCATIONS)
+                    .withBody(),
+            patch("/v1/tails/{id}", atItsNode(TailSetRoutes::new, TailSetRoutes::change))
+                    .withBody(),
             get("/v1/feed", listing(SCAN, FeedRoutes::new, FeedRoutes::status)),
             post("/v1/feed/groups/{name}/workers", api(FeedRoutes::new, FeedRoutes::work))
                     .withBody(),
-            post("/v1/feed/workers/{id}/ack", api(FeedRoutes::new, FeedRoutes::acknowledge))
+            post("/v1/feed/workers/{id}/ack", atItsNode(FeedRoutes::new, FeedRoutes::acknowledge))
                     .withBody(),
             get("/v1/waves", listing(TABLE, ClusterRoutes::new, ClusterRoutes::listWaves)),
             post("/v1/waves", cluster((routes, _) -> routes.startWave())).withBody(),
@@ -135,10 +138,6 @@ final class Routes {
         return api(StreamRoutes::new, operation);
     }
 
-    private Route.Handler many(Operation<ManyStreamsRoutes> operation) {
-        return api(ManyStreamsRoutes::new, operation);
-    }
-
     private Route.Handler retention(Operation<RetentionRoutes> operation) {
         return api(RetentionRoutes::new, operation);
     }
@@ -168,6 +167,14 @@ final class Routes {
     private <R> Route.Handler api(Group<R> group, Operation<R> operation) {
         return admitted(
                 (client, request, caller, subject) -> operation.answer(group.of(client, request, caller), subject));
+    }
+
+    /** For a request whose subject is the id of something that lives on one node. */
+    private <R> Route.Handler atItsNode(Group<R> group, Operation<R> operation) {
+        return admitted((client, request, caller, id) -> request.traffic()
+                .forwarding
+                .ifElsewhere(id, request, client)
+                .orElseGet(() -> operation.answer(group.of(client, request, caller), id)));
     }
 
     private Route.Handler admitted(Admitted then) {
@@ -218,9 +225,12 @@ final class Routes {
         });
     }
 
-    private Reply readiness(ApiRequest request) {
+    /** Some balancers use no node when none is ready. For those, a node that may be among the last survivors stays ready. */
+    private Reply readiness(ApiRequest request, boolean failsOpen) {
         gateway.requireServing();
-        request.traffic().refuseIfCutOff();
+        if (!failsOpen || !request.traffic().cutOff.mayBeBestChoice()) {
+            request.traffic().refuseIfCutOff();
+        }
         if (metrics.get().values().getOrDefault("ready", 0L) == 0) {
             throw ApiException.refused(
                     "this node serves, but cannot stand in for a peer yet; `streamlift node list` shows why");

@@ -11,6 +11,9 @@ final class SseText {
     static final String CONTENT_TYPE = "text/event-stream";
     static final byte[] KEEP_ALIVE = ascii(":\n\n");
 
+    /** A tail tells of truncations only on request, since a reader may take any message for an event. */
+    static final String TRUNCATIONS = "truncations";
+
     /** How events are shown. Each is a message with its {@link EventId}. */
     enum Format {
         OF_ONE_STREAM(false, EventId.POSITION),

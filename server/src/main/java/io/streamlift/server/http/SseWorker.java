@@ -8,7 +8,6 @@ import io.streamlift.feed.item.FeedItem;
 import io.streamlift.gateway.access.Caller;
 import io.streamlift.protocol.budget.Budget;
 import java.util.ArrayDeque;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +28,7 @@ final class SseWorker {
     /** A caller that has stopped would otherwise keep its partitions from the group's other workers. */
     private static final int ACKNOWLEDGE_WITHIN_SECONDS = 60;
 
-    private final String id = UUID.randomUUID().toString();
+    private final String id;
     private final Channel channel;
     private final Traffic traffic;
     private final Reply.Worker asked;
@@ -50,6 +49,7 @@ final class SseWorker {
         this.asked = asked;
         channel = connection.channel();
         traffic = connection.traffic();
+        id = traffic.forwarding.newId();
         response = new SseResponse(connection, asked.client(), asked.caller(), 0);
         // It is only ever pinned, so it is never evicted.
         place = traffic.tailsInSets.open(() -> {}).identifyAs(connection.slot());
@@ -104,7 +104,7 @@ final class SseWorker {
     }
 
     static ApiException notFound() {
-        return ApiException.notFound("this node has no such worker; start a new one, and its items come again");
+        return ApiException.notFound("there is no such worker; start a new one, and its items come again");
     }
 
     private void open(FeedWorker started) {

@@ -88,8 +88,10 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
         if (request.header("accept").contains(SseText.CONTENT_TYPE)) {
             return tail(stream, backward);
         }
-        if (!request.parameter(EventId.PARAMETER).isEmpty()) {
-            throw ApiException.malformed("only a tail takes " + EventId.PARAMETER);
+        for (String parameter : List.of(EventId.PARAMETER, SseText.TRUNCATIONS)) {
+            if (!request.parameter(parameter).isEmpty()) {
+                throw ApiException.malformed("only a tail takes " + parameter);
+            }
         }
         long from = from(backward ? StreamliftClient.END : 0);
         if (from == StreamliftClient.END && !backward) {
@@ -172,15 +174,17 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
         long from = from(0);
         Instant time = fromTime();
         EventId ids = EventId.askedFor(request);
+        boolean truncations = request.flag(SseText.TRUNCATIONS);
         String lastSeen = request.header("last-event-id");
         boolean create = caller.may(Right.APPEND, stream) && !SiteCheck.isFromAnUnknownPage(request);
         if (!lastSeen.isEmpty()) {
             TailStart start = EventId.after("Last-Event-ID", lastSeen);
-            return completedFuture(new Reply.Tail(client, caller, stream, start, false, create, ids));
+            return completedFuture(new Reply.Tail(client, caller, stream, start, false, create, ids, truncations));
         }
         boolean tellsStart = time != null || from == StreamliftClient.END;
         return (time == null ? completedFuture(TailStart.at(from)) : startAt(stream, time))
-                .thenApply(start -> new Reply.Tail(client, caller, stream, start, tellsStart, create, ids));
+                .thenApply(
+                        start -> new Reply.Tail(client, caller, stream, start, tellsStart, create, ids, truncations));
     }
 
     private CompletableFuture<TailStart> startAt(String stream, Instant time) {

@@ -11,7 +11,13 @@ import org.jspecify.annotations.Nullable;
 record TailChanges(List<Add> add, List<String> drop) {
     static final int MAX_STREAMS = 10_000;
 
-    record Add(String stream, TailStart start) {}
+    /** A key lets a set follow one stream several times. It has the form of a stream's name. */
+    record Add(String stream, @Nullable String key, TailStart start) {
+        /** What the tail is called in its set. */
+        String name() {
+            return key == null ? stream : key;
+        }
+    }
 
     static TailChanges parse(byte[] body, boolean mayDrop) {
         return Json.parse(body, in -> {
@@ -34,11 +40,13 @@ record TailChanges(List<Add> add, List<String> drop) {
 
     private static Add readAdd(JsonInput in) {
         String stream = null;
+        String key = null;
         TailStart start = null;
         in.beginObject("each item of add");
         for (String field = in.nextField(); field != null; field = in.nextField()) {
             switch (field) {
                 case "stream" -> stream = in.streamName();
+                case "key" -> key = in.streamName();
                 case "from" -> start = once(start, TailStart.at(position(in)));
                 case "after" -> start = once(start, EventId.after(field, in.string()));
                 default -> throw in.unknownField();
@@ -47,7 +55,7 @@ record TailChanges(List<Add> add, List<String> drop) {
         if (stream == null) {
             throw ApiException.malformed("each item of add needs a stream");
         }
-        return new Add(stream, start == null ? TailStart.at(0) : start);
+        return new Add(stream, key, start == null ? TailStart.at(0) : start);
     }
 
     private static long position(JsonInput in) {
@@ -65,8 +73,9 @@ record TailChanges(List<Add> add, List<String> drop) {
     private static void requireDistinct(List<Add> add) {
         Set<String> seen = new HashSet<>();
         for (Add each : add) {
-            if (!seen.add(each.stream)) {
-                throw ApiException.malformed("the stream '" + each.stream + "' is added twice");
+            if (!seen.add(each.name())) {
+                throw ApiException.malformed(
+                        "the " + (each.key == null ? "stream" : "key") + " '" + each.name() + "' is added twice");
             }
         }
     }

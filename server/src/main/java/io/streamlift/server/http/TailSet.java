@@ -13,7 +13,6 @@ import io.streamlift.protocol.client.ErrorCode;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +22,7 @@ import tools.jackson.core.JsonGenerator;
  * The tails of many streams in one answer. Its state belongs to the connection's thread. For each stream the messages are:
  *
  * <pre>
- *   open -> events -> dropped | failed          or only dropped | failed, if it never opened
+ *   open -> events and truncations -> dropped | failed          or only dropped | failed, if it never opened
  * </pre>
  */
 final class TailSet {
@@ -35,11 +34,12 @@ final class TailSet {
     /** The set, the node's own client and the stream's leader each keep a name, some of them more than once. */
     private static final int NAME_COPIES = 8;
 
-    private final String id = UUID.randomUUID().toString();
+    private final String id;
     private final SseResponse response;
     private final Traffic traffic;
     private final Caller caller;
     private final SseText.Format format;
+    private final boolean tellsTruncations;
     private final Budget.Share places;
     private final Map<String, Entry> tails = new HashMap<>();
     private boolean ended;
@@ -47,7 +47,9 @@ final class TailSet {
     TailSet(SseResponse.Connection connection, Reply.Tails asked) {
         response = new SseResponse(connection, asked.client(), asked.caller(), MAX_BACKLOG_BYTES);
         traffic = connection.traffic();
+        id = traffic.forwarding.newId();
         caller = asked.caller();
+        tellsTruncations = asked.tellsTruncations();
         format = SseText.Format.withStream(asked.ids());
         // It is only ever pinned, so it is never evicted.
         places = traffic.tailsInSets.open(() -> {}).identifyAs(connection.slot());
@@ -78,18 +80,20 @@ final class TailSet {
     }
 
     static ApiException notFound() {
-        return ApiException.notFound("this node has no such set of tails; open a new one from your positions");
+        return ApiException.notFound("there is no such set of tails; open a new one from your positions");
     }
 
     private int apply(TailChanges changes) {
-        for (String stream : changes.drop()) {
-            if (remove(stream)) {
-                tell("event: dropped", stream, _ -> {});
+        for (String name : changes.drop()) {
+            Entry entry = tails.get(name);
+            if (entry != null) {
+                remove(entry);
+                entry.tell("event: dropped", _ -> {});
             }
         }
         for (TailChanges.Add add : changes.add()) {
             // A request that is repeated must not deliver events again.
-            if (!ended && !tails.containsKey(add.stream())) {
+            if (!ended && !tails.containsKey(add.name())) {
                 follow(add);
             }
         }
@@ -98,34 +102,27 @@ final class TailSet {
 
     private void follow(TailChanges.Add add) {
         String stream = add.stream();
+        Entry entry = new Entry(stream, add.key());
         try {
             caller.require(Right.READ, stream);
         } catch (Denial denial) {
-            tellFailure(stream, ApiException.of(denial));
+            entry.tellFailure(ApiException.of(denial));
             return;
         }
-        if (!places.pin(charge(stream))) {
-            tellFailure(stream, ApiException.refused("this node holds as many tails as it has room for"));
+        if (!places.pin(entry.charge())) {
+            entry.tellFailure(ApiException.refused("this node holds as many tails as it has room for"));
             return;
         }
-        Entry entry = new Entry(stream);
-        tails.put(stream, entry);
+        tails.put(entry.name(), entry);
         traffic.tails.incrementAndGet();
         entry.tail = response.reader.follow(stream, add.start(), caller.may(Right.APPEND, stream), entry);
     }
 
-    static int charge(String stream) {
-        return TAIL_BYTES + NAME_COPIES * stream.getBytes(StandardCharsets.UTF_8).length;
-    }
-
-    private boolean remove(String stream) {
-        Entry entry = tails.remove(stream);
-        if (entry != null) {
-            entry.close();
-            places.release(charge(stream));
-            traffic.tails.decrementAndGet();
-        }
-        return entry != null;
+    private void remove(Entry entry) {
+        tails.remove(entry.name());
+        entry.close();
+        places.release(entry.charge());
+        traffic.tails.decrementAndGet();
     }
 
     private void end() {
@@ -137,47 +134,74 @@ final class TailSet {
         places.close();
     }
 
-    private void tellFailure(String stream, ApiException failure) {
-        tell("event: failed", stream, failure::writeFields);
-    }
-
-    private void tell(String fields, String stream, Consumer<JsonGenerator> details) {
-        response.send(SseText.message(fields, Json.object(out -> {
-            out.writeStringProperty("stream", stream);
-            details.accept(out);
-        })));
-    }
-
     private final class Entry implements TailListener {
         private final String stream;
+        private final @Nullable String key;
         private @Nullable SharedTail tail;
 
-        Entry(String stream) {
+        Entry(String stream, @Nullable String key) {
             this.stream = stream;
+            this.key = key;
         }
 
         @Override
         public void onOpen(TailStart start) {
-            tell("event: open\nid: " + EventId.before(start), stream, _ -> {});
+            tell("event: open\nid: " + EventId.before(start), _ -> {});
         }
 
         @Override
         public void onEvents(SharedBatch batch) {
+            // The text of the events is shared with other readers, so it cannot hold the key.
+            if (key != null) {
+                tell("event: events", _ -> {});
+            }
             response.send(batch, format);
+        }
+
+        @Override
+        public void onTruncated(long firstKept) {
+            if (tellsTruncations) {
+                tell("event: truncated", out -> out.writeNumberProperty("first_kept", firstKept));
+            }
         }
 
         @Override
         public void onError(StreamliftException error) {
             response.thread().execute(() -> {
                 // It may have been dropped meanwhile, and even added anew.
-                if (equals(tails.get(stream)) && remove(stream)) {
-                    tellFailure(stream, ApiException.of(error, false));
+                if (equals(tails.get(name()))) {
+                    remove(this);
+                    tellFailure(ApiException.of(error, false));
                     if (error.code() == ErrorCode.REFUSED && traffic.cutOff.holds()) {
                         // Its reader would otherwise add the stream here again, for as long as the cut lasts.
                         response.endWith(SseText.error(ApiException.cutOff()));
                     }
                 }
             });
+        }
+
+        String name() {
+            return key == null ? stream : key;
+        }
+
+        int charge() {
+            return TAIL_BYTES
+                    + NAME_COPIES * stream.getBytes(StandardCharsets.UTF_8).length
+                    + (key == null ? 0 : 2 * key.length());
+        }
+
+        void tellFailure(ApiException failure) {
+            tell("event: failed", failure::writeFields);
+        }
+
+        void tell(String fields, Consumer<JsonGenerator> details) {
+            response.send(SseText.message(fields, Json.object(out -> {
+                out.writeStringProperty("stream", stream);
+                if (key != null) {
+                    out.writeStringProperty("key", key);
+                }
+                details.accept(out);
+            })));
         }
 
         void close() {

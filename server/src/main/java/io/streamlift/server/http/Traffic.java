@@ -24,7 +24,7 @@ final class Traffic {
     /** Request bodies and unsent answers, other than the events of tails. */
     final Budget memory;
 
-    /** The tails of all {@link TailSet}s, by {@link TailSet#charge}, and the {@link SseWorker}s. */
+    /** The tails of all {@link TailSet}s, by the heap that each takes, and the {@link SseWorker}s. */
     final Budget tailsInSets;
 
     /** By id. Each has a connection, which bounds them. */
@@ -40,6 +40,9 @@ final class Traffic {
     final SharedTails sharedTails;
     final AtomicInteger tails = new AtomicInteger();
     final AtomicInteger reads = new AtomicInteger();
+
+    /** It is set before the node serves. */
+    volatile Forwarding forwarding = Forwarding.NONE;
 
     private final LongAdder requests = new LongAdder();
     private final LongAdder serverErrors = new LongAdder();

@@ -39,8 +39,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Walks the table of routes, so that a new one fails here until it checks its caller or is listed as an exception. */
 class EveryRouteIsGuardedTest {
-    private static final Set<String> OPEN =
-            Set.of("GET /", "GET /console/{file}", "GET /openapi.yaml", "GET /healthz", "GET /readyz");
+    private static final Set<String> OPEN = Set.of(
+            "GET /",
+            "GET /console/{file}",
+            "GET /openapi.yaml",
+            "GET /healthz",
+            "GET /readyz",
+            "GET /readyz/fail-open");
 
     private static final Set<String> FOR_ANY_TOKEN = Set.of(
             "GET /metrics",

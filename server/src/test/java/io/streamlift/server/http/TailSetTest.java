@@ -33,14 +33,14 @@ class TailSetTest {
         fillAlmost(traffic.tailsInSets);
         var changes = new TailChanges(
                 IntStream.range(0, ASKED)
-                        .mapToObj(n -> new TailChanges.Add(prefix + n, TailStart.at(0)))
+                        .mapToObj(n -> new TailChanges.Add(prefix + n, null, TailStart.at(0)))
                         .toList(),
                 List.of());
         EmbeddedChannel channel = new EmbeddedChannel();
         var connection =
                 new SseResponse.Connection(channel, HttpVersion.HTTP_1_1, traffic.connections.open(() -> {}), traffic);
         try (StreamliftClient unreachable = StreamliftClient.connect("127.0.0.1:1")) {
-            new TailSet(connection, new Reply.Tails(unreachable, Caller.UNLIMITED, changes, EventId.POSITION))
+            new TailSet(connection, new Reply.Tails(unreachable, Caller.UNLIMITED, changes, EventId.POSITION, false))
                     .start(changes);
             int taken = traffic.tails.get();
             channel.finishAndReleaseAll();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.Credentials;
+import io.streamlift.local.LocalProcess;
 import io.streamlift.local.Probe;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.registry.AdminRequest;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -30,6 +32,26 @@ class CutOffNodeTest implements PodScenario {
     @Test
     void itIsNotReadyAndEndsItsSetsOfTails(@TempDir Path dir) throws Exception {
         PodScenario.run(CutOffNodeTest.class, dir);
+    }
+
+    @Test
+    void theSurvivorsOfALargeOutageStayReadyForABalancerThatWouldOtherwiseHaveNoNode() throws Exception {
+        try (TestCluster cluster = new TestCluster("last-survivors", 5)) {
+            List<LocalProcess> survivors = cluster.local.nodes().subList(0, 2);
+            Probe probe = Probe.with(Credentials.NONE);
+            Function<String, Long> readyBy = path -> survivors.stream()
+                    .filter(node ->
+                            probe.get(node.http() + path, 30_000).orElseThrow().ok())
+                    .count();
+            eventually("both are ready", () -> readyBy.apply("/readyz") == 2);
+
+            cluster.local.processes().stream()
+                    .filter(each -> !survivors.contains(each))
+                    .forEach(LocalProcess::kill);
+
+            eventually("both count as cut off", () -> readyBy.apply("/readyz") == 0);
+            assertThat(readyBy.apply("/readyz/fail-open")).isEqualTo(2);
+        }
     }
 
     @Override
@@ -51,6 +73,7 @@ class CutOffNodeTest implements PodScenario {
             List.of("n2", "n3").forEach(peer -> cluster.network.cut("n1", peer));
 
             eventually("n1 is not ready", () -> !isOk.test("n1", "/readyz"));
+            eventually("n1 knows that it is alone", () -> !isOk.test("n1", "/readyz/fail-open"));
             assertThat(isOk.test("n1", "/healthz?require=fit")).isFalse();
             assertThat(isOk.test("n1", "/healthz"))
                     .as("a restart would not help")

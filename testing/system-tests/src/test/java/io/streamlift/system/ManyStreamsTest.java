@@ -15,6 +15,7 @@ import io.streamlift.protocol.stream.StreamName;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.URI;
 import java.net.http.HttpResponse;
 import java.security.GeneralSecurityException;
 import java.time.Instant;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -189,6 +191,108 @@ class ManyStreamsTest {
         Cli command = cluster.cli("stream heads heads/a heads/gone");
         assertThat(command.out()).startsWith("heads/a  1  3\nheads/gone  deleted");
         assertThat(command.exitCode()).isEqualTo(1);
+    }
+
+    @Test
+    void headsComeWithTheLastEventsThatFitInTheAnswer() {
+        Token token = reader("last/");
+        cluster.appendToEach(List.of("last/a", "last/cleared"));
+        cluster.blocking.append("last/a", List.of(Events.json("posted", "{\"text\":\"hi\"}")));
+        cluster.client.retention("last/cleared").delete().join();
+        List<String> large = TestCluster.names("last/large", 100);
+        large.forEach(stream -> cluster.blocking.append(stream, List.of(Events.binary("", new byte[100_000]))));
+
+        JsonNode heads = call(
+                "POST /v1/heads {'streams': ['last/a', 'last/cleared', 'last/none', 'other'], 'last': true}", token);
+
+        assertThat(heads.get("heads").valueStream())
+                .map(head -> head.path("last").path("data").toString())
+                .containsExactly("{\"text\":\"hi\"}", "", "", "");
+        try (var client = secured.connect(token)) {
+            assertThat(client.blocking().headsWithLastEvents(large))
+                    .allSatisfy(each -> assertThat(each.last()).isNotNull());
+            assertThat(client.withMaxReadBytes(250_000).blocking().headsWithLastEvents(large))
+                    .allSatisfy(each ->
+                            assertThat(each.head() instanceof Head.Found).isEqualTo(each.last() != null))
+                    .filteredOn(each -> each.last() != null)
+                    .hasSize(3);
+        }
+        String body = JsonMapper.shared().writeValueAsString(Map.of("streams", large, "last", true));
+        String cutShort = secured.send(
+                        secured.request("POST /v1/heads " + body).header("authorization", "Bearer " + token.text()))
+                .body();
+        assertThat(cutShort).contains("no room for this stream's last event").hasSizeLessThan(6 << 20);
+    }
+
+    @Test
+    void tailsThatAskForItHearThatTheirStreamWasCleared() throws InterruptedException {
+        Token token = reader("clear/");
+        cluster.appendToEach(List.of("clear/a", "clear/a"));
+        String body = "{'add': [{'stream': 'clear/a', 'after': '1'}]}";
+        String asking = "POST /v1/tails?truncations=true " + body.replace('\'', '"');
+        try (SseReader unasked = open(token, body);
+                SseReader set = new SseReader(secured.events(asking, token));
+                Stream<String> single =
+                        secured.events("GET /v1/streams/clear%2Fa/events?from=2&truncations=true", token);
+                var cursor = cluster.blocking.subscribe("clear/a", 2)) {
+            next(unasked, 2);
+            next(set, 2);
+
+            cluster.client.retention("clear/a").delete().join();
+
+            assertThat(set.next().data()).hasToString("{\"stream\":\"clear/a\",\"first_kept\":2}");
+            assertThat(single.dropWhile(line -> !line.startsWith("event:")).limit(2))
+                    .containsExactly("event: truncated", "data: {\"first_kept\":2}");
+            try (SseReader wasAway = new SseReader(secured.events(asking, token))) {
+                assertThat(next(wasAway, 3)).containsExactly("tails", "open clear/a 1", "truncated clear/a");
+            }
+            cluster.appendToEach(List.of("clear/a"));
+            assertThat(cursor.poll(TestCluster.PATIENCE)).hasSize(1);
+            assertThat(cursor.firstKept()).isEqualTo(2);
+            assertThat(next(unasked, 1)).containsExactly("message clear/a 2");
+            assertThat(next(set, 1)).containsExactly("message clear/a 2");
+        }
+    }
+
+    @Test
+    void anyNodeTakesAChangeOfASetFromItsOwnToken() throws InterruptedException {
+        Token token = reader("anywhere/");
+        Token other = reader("anywhere/");
+        cluster.appendToEach(List.of("anywhere/a"));
+        try (SseReader set = open(token, "{}")) {
+            String id = idOf(set);
+            BiFunction<String, Token, Integer> patchElsewhere = (target, bearer) -> secured.send(secured.request(
+                                    "PATCH / {\"add\": [{\"stream\": \"anywhere/a\"}]}")
+                            .uri(URI.create(secured.local.nodes().getLast().http() + "/v1/tails/" + target))
+                            .header("authorization", "Bearer " + bearer.text()))
+                    .statusCode();
+
+            TestCluster.eventually("another token is turned away", () -> patchElsewhere.apply(id, other) == 404);
+            TestCluster.eventually("the change is made", () -> patchElsewhere.apply(id, token) < 500);
+
+            assertThat(next(set, 2)).containsExactly("open anywhere/a -1", "message anywhere/a 0");
+            assertThat(patchElsewhere.apply(id.replaceFirst("^[0-9]+", "999"), token))
+                    .isEqualTo(404);
+        }
+    }
+
+    @Test
+    void aSetFollowsOneStreamUnderSeveralKeys() {
+        Token token = reader("keys/");
+        cluster.appendToEach(List.of("keys/a"));
+        try (SseReader set = open(token, "{'add': [{'stream': 'keys/a', 'key': 'live', 'from': 'end'}]}")) {
+            String patch = "PATCH /v1/tails/" + idOf(set) + " ";
+            assertThat(set.next().data().get("key").asString()).isEqualTo("live");
+
+            call(patch + "{'add': [{'stream': 'keys/a', 'key': 'history'}]}", token);
+            assertThat(next(set, 3)).containsExactly("open keys/a -1", "events keys/a", "message keys/a 0");
+            assertThat(call(patch + "{'drop': ['history', 'keys/a']}", token)).hasToString("{\"tails\":1}");
+            cluster.appendToEach(List.of("keys/a"));
+
+            assertThat(next(set, 1)).containsExactly("dropped keys/a");
+            assertThat(set.next().data().get("key").asString()).isEqualTo("live");
+            assertThat(next(set, 1)).containsExactly("message keys/a 1");
+        }
     }
 
     @Test

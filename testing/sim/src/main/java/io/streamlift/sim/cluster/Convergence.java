@@ -283,9 +283,11 @@ final class Convergence {
         owed.forEach(SimTail::reopenIfToldLost);
         return owed.stream()
                 .filter(tail -> tail.stream().isDeleted()
-                        || tail.nextPosition() < tail.stream().history().knownEnd())
+                        || tail.nextPosition() < tail.stream().history().knownEnd()
+                        || tail.isOwedATruncation())
                 .findFirst()
-                .map(tail -> tail.stream() + ": a tail is still at " + tail.nextPosition());
+                .map(tail -> tail.stream() + ": a tail is still at " + tail.nextPosition()
+                        + ", and has heard of a truncation before " + tail.firstKept());
     }
 
     private boolean isOwed(SimStream stream) {

@@ -33,6 +33,7 @@ public final class SimTail {
     private boolean toldLost;
     private long openedFrom;
     private long endAtOpening;
+    private long firstKept;
 
     SimTail(SimClient client, SimStream stream, long from, boolean create, Dice dice) {
         this.client = client;
@@ -48,6 +49,16 @@ public final class SimTail {
     /** The position of the next event that it should get, or {@link Request#END} while that is not yet known. */
     public long nextPosition() {
         return next;
+    }
+
+    /** The last truncation that its present subscription has told it of, or 0. */
+    public long firstKept() {
+        return firstKept;
+    }
+
+    /** Whether a client has been answered a truncation that this subscriber has yet to hear of. */
+    boolean isOwedATruncation() {
+        return !toldLost && firstKept < stream.history().keeping().truncatedBelow();
     }
 
     /** How often the application was told that its tail had ended. The client core hides failovers and moves. */
@@ -86,6 +97,8 @@ public final class SimTail {
             if (!closed) {
                 world.note(client, stream, "subscribes from " + next);
                 tail = client.openTail(stream, next, create, windowBytes, response -> take(response, outset));
+                firstKept = 0;
+                tail.tellTruncations(this::truncated);
             }
         });
     }
@@ -125,6 +138,14 @@ public final class SimTail {
                     world.after(REOPEN_DELAY, this::open);
                 }
             }
+        }
+    }
+
+    private void truncated(long position) {
+        if (!closed) {
+            world.note(client, stream, "tail hears of a truncation before " + position);
+            stream.history().keeping().tailHeardOfTruncation(firstKept, position, next);
+            firstKept = position;
         }
     }
 
