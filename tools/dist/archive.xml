@@ -44,6 +44,10 @@
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <include>typescript/*.json</include>
+        <include>typescript/.npmrc</include>
+        <include>typescript/README.md</include>
+        <include>typescript/src/**</include>
         <include>workloads/**</include>
       </includes>
       <excludes>

@@ -5,8 +5,6 @@ import { createServer } from "node:http";
 import { json } from "node:stream/consumers";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Cluster } from "../../../../../../examples/chat-gateway/cluster.js";
-import { Tails } from "../../../../../../examples/chat-gateway/tails.js";
 import { eventually, gauge, http, nodes, range } from "../kurrent/cluster.js";
 import { startGateway } from "./start.js";
 
@@ -17,10 +15,9 @@ after(gateway.stop);
 async function postAgainst(answers, message) {
   const ids = [];
   const node = createServer(async (request, response) => {
-    if (request.url.startsWith("/v1/tails")) return;
     const [status, error] = answers[ids.push((await json(request)).events[0].id) - 1];
     if (status === 0) response.destroy();
-    else response.writeHead(status).end(JSON.stringify({ error }));
+    else response.writeHead(status).end(JSON.stringify(error ? { error } : { first_position: 0 }));
   });
   await once(node.listen(0, "127.0.0.1"), "listening");
   const own = await startGateway([`http://127.0.0.1:${node.address().port}`]);
@@ -86,7 +83,8 @@ test("a post that may be stored is answered unknown, whatever its last attempt m
 test("one channel's failure sends no other channel's posts to a silent node", async () => {
   const asked = [];
   const sound = createServer((request, response) => {
-    if (!request.url.startsWith("/v1/tails")) response.writeHead(request.url.includes("dead") ? 503 : 200).end("{}");
+    if (request.url.includes("dead")) response.writeHead(503).end('{"error": "refused"}');
+    else response.end('{"first_position": 0}');
   });
   const silent = createServer((request) => asked.push(request.url));
   await Promise.all([sound, silent].map((node) => once(node.listen(0, "127.0.0.1"), "listening")));
@@ -100,15 +98,6 @@ test("one channel's failure sends no other channel's posts to a silent node", as
     own.stop();
     [sound, silent].forEach((node) => node.close());
   }
-});
-
-test("closing some tails does not move the gateway to another node", async () => {
-  const cluster = new Cluster(nodes.map((node) => node.http));
-  const tails = new Tails(cluster);
-  await new Promise((onOpen) => tails.follow("closed", { onOpen }));
-  tails.close();
-  await sleep(200);
-  assert.equal(cluster.node, nodes[0].http);
 });
 
 test("channels are listed, counted and read from a time", async () => {
@@ -128,7 +117,7 @@ test("no watcher has a gap or a repeat, through a wave and the death of the gate
   const channels = range(0, 40).map((n) => `c${n}`);
   const posted = Object.fromEntries(channels.map((channel) => [channel, []]));
   const steady = await Promise.all(channels.slice(10).flatMap((channel) => [watch(channel), watch(channel)]));
-  assert.equal(await gauge(nodes[0], "http_tails"), 30, "one tail for each channel, on the first node");
+  await eventually("each channel has one tail, on the first node", async () => (await gauge(nodes[0], "http_tails")) === 30);
 
   const state = { over: false };
   const write = async (channel) => {

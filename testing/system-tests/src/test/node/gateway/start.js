@@ -2,9 +2,7 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 
-const script = new URL("../../../../../../examples/chat-gateway/gateway.js", import.meta.url).pathname;
-
 export async function startGateway(addresses) {
-  const child = spawn("node", [script, "0", ...addresses], { stdio: ["ignore", "pipe", "inherit"] });
+  const child = spawn("node", [process.env.GATEWAY, "0", ...addresses], { stdio: ["ignore", "pipe", "inherit"] });
   return { http: String((await once(child.stdout, "data"))[0]).trim(), stop: () => child.kill() };
 }

@@ -6,8 +6,11 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The example gateway against real processes. */
+/** The example gateway, with the client installed from its packed file, against real processes. */
 class ChatGatewayTest {
+    @TempDir
+    Path project;
+
     @Test
     void itsUsersMissNothingThroughAWaveAndTheDeathOfItsNode() throws Exception {
         NodeJs.install();
@@ -31,10 +34,13 @@ class ChatGatewayTest {
         }
     }
 
-    private static void run(String script, TestCluster cluster) throws Exception {
+    private void run(String script, TestCluster cluster) throws Exception {
+        Path gateway = TypeScriptProject.in(project).dir().resolve("chat-gateway/gateway.js");
         NodeJs.run(
                 script,
                 Map.of(
+                        "GATEWAY",
+                        gateway.toString(),
                         "CLUSTER",
                         Cli.run("cluster status --json --dir " + cluster.local.dir())
                                 .json()

@@ -31,7 +31,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The indexer in examples/indexer, which uses the feed over server-sent events, and erasure. */
 class IndexerExampleTest {
-    private static final Path SCRIPT = Path.of("../../examples/indexer/indexer.js");
     private static final Duration PATIENCE = Duration.ofSeconds(150);
     private static final List<String> CHANNELS = TestCluster.names("chat/", 120);
     private static final List<String> USERS = List.of("ann", "bob", "cat");
@@ -51,7 +50,7 @@ class IndexerExampleTest {
 
     @Test
     void itErasesAllOfOneUsersMessagesAndNoOthersThoughNodesFailInAWave(@TempDir Path dir) throws Exception {
-        NodeJs.require("node");
+        TypeScriptProject.in(dir);
         try (TestCluster cluster = new TestCluster("indexer", 5)) {
             cluster.cli("settings --default-factor 3 --grace-seconds 3600").succeeded();
             cluster.cli("feed enable --partitions 4").succeeded();
@@ -143,7 +142,10 @@ class IndexerExampleTest {
         List<LocalProcess> nodes = new ArrayList<>(cluster.local.nodes());
         Collections.rotate(nodes, -firstNode);
         String urls = nodes.stream().map(node -> node.http().toString()).collect(Collectors.joining(","));
-        List<String> words = Stream.concat(Stream.of("node", SCRIPT.toString(), command, urls), Stream.of(more))
+        List<String> words = Stream.concat(
+                        Stream.of(
+                                "node", log.resolveSibling("indexer/indexer.js").toString(), command, urls),
+                        Stream.of(more))
                 .toList();
         processes.add(new ProcessBuilder(words)
                 .redirectErrorStream(true)

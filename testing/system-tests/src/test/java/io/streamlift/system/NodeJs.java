@@ -17,19 +17,22 @@ import java.util.concurrent.TimeUnit;
 /** Runs the tests under {@code src/test/node}, with the packages that its lock file names. */
 final class NodeJs {
     private static final Path HOME = Path.of("src", "test", "node");
-    private static final Path LOCK_FILE = HOME.resolve("package-lock.json");
-    private static final Path INSTALLED = HOME.resolve("node_modules/.installed-from.json");
 
     private static final boolean MAY_NOT_SKIP = System.getenv("CI") != null;
 
     /** Debian's packages, where they are not named after their programs. */
     private static final Map<String, String> PACKAGES = Map.of("promtool", "prometheus");
 
+    interface Step {
+        void run() throws IOException, InterruptedException;
+    }
+
     private NodeJs() {}
 
     /** Installs the packages ahead of the tests, for bin/test. */
     static void main() throws IOException, InterruptedException {
         install();
+        TypeScriptProject.build();
     }
 
     /** Skips the test on a machine without the program, unless that is continuous integration. */
@@ -42,21 +45,34 @@ final class NodeJs {
     }
 
     static void install() throws IOException, InterruptedException {
+        installIn(HOME);
+    }
+
+    /** Installs the packages that the directory's lock file names, unless they are there. */
+    static void installIn(Path home) throws IOException, InterruptedException {
+        Path lockFile = home.resolve("package-lock.json");
+        Path installed = home.resolve("node_modules/.installed-from.json");
+        inTurn(() -> {
+            if (!Files.exists(installed) || Files.mismatch(lockFile, installed) >= 0) {
+                run(home, List.of("npm", "ci", "--ignore-scripts", "--no-audit", "--no-fund"), Map.of());
+                Files.copy(lockFile, installed, StandardCopyOption.REPLACE_EXISTING);
+            }
+        });
+    }
+
+    /** Test classes run in several processes at once. */
+    static void inTurn(Step step) throws IOException, InterruptedException {
         require("npm");
-        // Test classes run in several processes at once.
         try (FileChannel turn = FileChannel.open(
                         Path.of("target", "npm.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 var _ = turn.lock()) {
-            if (!Files.exists(INSTALLED) || Files.mismatch(LOCK_FILE, INSTALLED) >= 0) {
-                run(List.of("npm", "ci", "--ignore-scripts", "--no-audit", "--no-fund"), Map.of());
-                Files.copy(LOCK_FILE, INSTALLED, StandardCopyOption.REPLACE_EXISTING);
-            }
+            step.run();
         }
     }
 
     /** Fails, with all that the script printed, unless it exits with 0. */
     static void run(String script, Map<String, String> environment) throws IOException, InterruptedException {
-        run(List.of("node", script), environment);
+        run(HOME, List.of("node", script), environment);
     }
 
     /** As {@link #run}, with a network of its own, and so that every process that the script starts ends with it. */
@@ -69,14 +85,15 @@ final class NodeJs {
                                         .waitFor()
                                 == 0,
                 "this test needs root on Linux, and iproute2");
-        run(List.of("sh", "-c", isolated + "node " + script), environment);
+        run(HOME, List.of("sh", "-c", isolated + "node " + script), environment);
     }
 
-    private static void run(List<String> command, Map<String, String> environment)
+    /** Gives what the command printed. */
+    static String run(Path dir, List<String> command, Map<String, String> environment)
             throws IOException, InterruptedException {
         Path output = Files.createTempFile(Path.of("target"), "node-", ".log");
         ProcessBuilder builder = new ProcessBuilder(command)
-                .directory(HOME.toFile())
+                .directory(dir.toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(output.toFile());
         builder.environment().putAll(environment);
@@ -86,6 +103,7 @@ final class NodeJs {
             assertThat(passed)
                     .as("%s, which printed:%n%s", command, Files.readString(output))
                     .isTrue();
+            return Files.readString(output);
         } finally {
             process.destroyForcibly();
         }

@@ -1,0 +1,20 @@
+/** First in, first out. An array's own `shift` copies a long array each time. */
+export class Queue<Item> {
+  #incoming: Item[] = [];
+
+  /** The oldest is last. */
+  #outgoing: Item[] = [];
+
+  get length(): number {
+    return this.#incoming.length + this.#outgoing.length;
+  }
+
+  push(item: Item): void {
+    this.#incoming.push(item);
+  }
+
+  shift(): Item | undefined {
+    if (this.#outgoing.length === 0) [this.#outgoing, this.#incoming] = [this.#incoming.reverse(), this.#outgoing];
+    return this.#outgoing.pop();
+  }
+}

@@ -1,0 +1,181 @@
+// Single attempts over HTTP, and what each failure says about its effect.
+import http from "node:http";
+import https from "node:https";
+import type { Socket } from "node:net";
+import type { TLSSocket } from "node:tls";
+import { closed, errorOf, malformed, StreamliftError, type WireError } from "./errors.js";
+import { allow } from "./input.js";
+import { Nodes } from "./nodes.js";
+import type { ClientOptions } from "./types.js";
+
+/** A node closes a connection that has been idle for a minute. */
+const IDLE_MILLIS = 30_000;
+
+/** A body gets time as if it went at this rate, so that a slow link is not taken for a dead node. */
+const SLOW_LINK_BYTES_PER_MILLI = 250;
+
+export interface Request {
+  method: string;
+  path: string;
+  body?: string | undefined;
+  /** A field that a node's answer always has, and a stranger's would lack. */
+  answerHas: string;
+  /** For how long a node may be silent. */
+  patienceMillis: number;
+}
+
+export class Failure {
+  constructor(
+    readonly error: StreamliftError,
+    /** Whether the attempt may have taken effect. */
+    readonly inDoubt = false,
+    /** Whether no node has answered, so that other calls would fare no better at that address. */
+    readonly unanswered = false,
+  ) {}
+}
+
+export class Transport {
+  readonly nodes: Nodes;
+  isClosed = false;
+
+  /** By `performance.now`, when a node's last `Retry-After` ends. A limit holds for all of a token's requests. */
+  limitedUntil = 0;
+
+  readonly #headers: Record<string, string> = { "content-type": "application/json" };
+  readonly #plain: http.Agent;
+  readonly #secured: https.Agent;
+
+  constructor({ nodes, inOrder, token, ca }: ClientOptions) {
+    allow("boolean", inOrder, "inOrder");
+    this.nodes = new Nodes(nodes, inOrder ?? false);
+    if (token !== undefined) {
+      if (typeof token !== "string" || !/^\s*[!-~]+\s*$/.test(token)) {
+        throw malformed("token must be the one word that `streamlift token create` printed");
+      }
+      this.#headers.authorization = `Bearer ${token.trim()}`;
+    }
+    const pem = ca instanceof Uint8Array ? new TextDecoder().decode(ca) : ca;
+    if (pem !== undefined && (typeof pem !== "string" || !pem.includes("-----BEGIN CERTIFICATE-----"))) {
+      throw malformed("ca must be the content of ca.pem, and not its path");
+    }
+    if (pem !== undefined && this.nodes.all.some((node) => node.protocol !== "https:")) {
+      throw malformed("with ca, each node's address must begin with https://");
+    }
+    const pool = { keepAlive: true, timeout: IDLE_MILLIS, maxFreeSockets: Infinity };
+    this.#plain = new http.Agent(pool);
+    this.#secured = new https.Agent({ ...pool, ca: pem });
+  }
+
+  /** Gives the answer's JSON if its status is 200. */
+  send(node: URL, request: Request, mostMillis = Infinity): Promise<object | Failure> {
+    return new Promise((resolve) => {
+      const bodyMillis = (request.body?.length ?? 0) / SLOW_LINK_BYTES_PER_MILLI;
+      const millis = Math.ceil(Math.min(request.patienceMillis + bodyMillis, mostMillis));
+      const finish = (outcome: object | Failure) => {
+        clearTimeout(silence);
+        resolve(outcome);
+      };
+      const abort = this.begin(node, request, finish, (response) => {
+        const parts: Buffer[] = [];
+        response.on("data", (part: Buffer) => {
+          parts.push(part);
+          silence.refresh();
+        });
+        response.on("end", () => {
+          const json = response.statusCode === 200 ? parseObject(parts) : {};
+          finish(request.answerHas in json ? json : this.failureOf(node, response, parts));
+        });
+      });
+      const silence = setTimeout(abort, millis, `no answer within ${millis} ms`);
+    });
+  }
+
+  /** Sends a request, and returns a function that breaks it off for a reason. `failed` may be called more than once. */
+  begin(
+    node: URL,
+    { method, path, body }: Pick<Request, "method" | "path" | "body">,
+    failed: (failure: Failure) => void,
+    answered: (response: http.IncomingMessage) => void,
+  ): (reason: string) => void {
+    const secured = node.protocol === "https:";
+    const request = (secured ? https : http).request({
+      host: node.hostname.replace(/^\[|]$/g, ""),
+      port: node.port,
+      method,
+      path: node.pathname.replace(/\/$/, "") + path,
+      headers: this.#headers,
+      agent: secured ? this.#secured : this.#plain,
+    });
+    // Not a byte leaves before the connection stands.
+    let sent = false;
+    const fail = (error: NodeJS.ErrnoException) => {
+      failed(new Failure(this.isClosed ? closed() : brokenAt(node, error, request.socket), sent, true));
+    };
+    request.on("socket", (socket) => {
+      sent = request.reusedSocket || !socket.connecting;
+      if (!sent) socket.once(secured ? "secureConnect" : "connect", () => (sent = true));
+    });
+    request.on("error", fail);
+    request.on("response", (response) => answered(response.on("error", fail)));
+    request.end(body);
+    return (reason) => {
+      fail(new Error(reason));
+      request.destroy();
+    };
+  }
+
+  /** Of an answer that is not the one that was wanted. */
+  failureOf(node: URL, response: http.IncomingMessage, parts: Buffer[]): Failure {
+    const status = response.statusCode ?? 0;
+    const json = parseObject(parts);
+    const retryAfterMillis = retryAfterOf(response.headers["retry-after"]);
+    if (status === 429) {
+      this.limitedUntil = Math.max(this.limitedUntil, performance.now() + retryAfterMillis);
+      const message = "message" in json ? String(json.message) : `${node.origin} answered 429`;
+      return new Failure(errorOf({ error: "rate_limited", message }, retryAfterMillis));
+    }
+    if (status !== 200 && "error" in json && typeof json.error === "string") {
+      const error = errorOf(json as WireError);
+      if (status < 500 || error.code === "refused") return new Failure(error);
+      if (error.code === "unknown") return new Failure(error, true);
+    }
+    // A proxy may have passed the request on before it failed.
+    const code = status >= 500 || status === 408 ? "refused" : status === 413 ? "too_large" : "misconfigured";
+    const error = new StreamliftError(code, `${node.origin} answered ${status}, and not as a Streamlift node does`);
+    return new Failure(error, status >= 500 || status < 300, true);
+  }
+
+  close(): void {
+    this.isClosed = true;
+    this.#plain.destroy();
+    this.#secured.destroy();
+  }
+}
+
+function brokenAt(node: URL, cause: NodeJS.ErrnoException, socket: Socket | null): StreamliftError {
+  const misconfigured = (problem: string) =>
+    new StreamliftError("misconfigured", `${node.origin} ${problem}`, { cause });
+  if ((socket as Partial<TLSSocket> | null)?.authorizationError) {
+    return misconfigured(
+      `is not trusted: ${cause.message}. Give the cluster's ca.pem as ca, and a name in its certificate`,
+    );
+  }
+  if (cause.code === "EPROTO") return misconfigured("does not speak TLS; try http://");
+  if (cause.code?.startsWith("HPE_"))
+    return misconfigured("does not speak HTTP; give a node's HTTP port, and https:// if it is secured");
+  return new StreamliftError("refused", `${node.origin}: ${cause.message || String(cause.code)}`, { cause });
+}
+
+function parseObject(parts: Buffer[]): object {
+  try {
+    return Object(JSON.parse(Buffer.concat(parts).toString())) as object;
+  } catch {
+    return {};
+  }
+}
+
+/** The header has seconds or a date. */
+function retryAfterOf(header = ""): number {
+  const millis = /^\d+$/.test(header) ? 1_000 * Number(header) : Date.parse(header) - Date.now();
+  return millis >= 0 ? millis : 1_000;
+}

@@ -1,0 +1,120 @@
+// What a call does after each kind of answer, against stand-ins for nodes.
+import assert from "node:assert/strict";
+import type { ServerResponse } from "node:http";
+import { test } from "node:test";
+import { type AppendOptions, RateLimitedError, Streamlift, UnknownOutcomeError } from "@streamlift/client";
+import { deadNode, eventually, fakeNode, range } from "./helpers.js";
+
+type Answer = (response: ServerResponse) => unknown;
+
+const json =
+  (status: number, body: object, headers = {}): Answer =>
+  (response) =>
+    response.writeHead(status, headers).end(JSON.stringify(body));
+const stored = json(200, { first_position: 7, next_position: 8 });
+const refused = json(503, { error: "refused" });
+const deleted = json(410, { error: "deleted" });
+const limited = (seconds: number) => json(429, { error: "rate_limited" }, { "retry-after": seconds });
+const conflict = (next: number) => json(409, { error: "wrong_position", next_position: next });
+
+const IN_DOUBT: Record<string, Answer> = {
+  unknown: json(504, { error: "unknown" }),
+  "a bug in the node": json(500, { error: "internal" }),
+  "a broken connection": (response) => response.destroy(),
+  "half an answer": (response) => response.writeHead(200).write("{", () => response.destroy()),
+  silence: () => undefined,
+  "a proxy's 502": (response) => response.writeHead(502).end("<html>"),
+  "a proxy's 503": json(503, { error: "no healthy upstream" }),
+};
+
+/** The node gives these answers in turn, and then repeats the last. */
+async function scripted(...answers: Answer[]) {
+  const attempts: { body: string; at: number }[] = [];
+  const node = await fakeNode((response, body) => {
+    const count = attempts.push({ body, at: performance.now() });
+    answers[Math.min(count, answers.length) - 1]?.(response);
+  });
+  const client = new Streamlift({ nodes: [node] });
+  return { attempts, node, client, append: (options?: AppendOptions) => client.append("s", [{ data: 1 }], options) };
+}
+
+for (const [name, doubt] of Object.entries(IN_DOUBT)) {
+  test(`after ${name} an append is repeated with the same ids, and no later error hides the doubt`, async () => {
+    const mended = await scripted(doubt, stored);
+    assert.deepEqual(await mended.append(), { firstPosition: 7, nextPosition: 8 });
+    assert.equal(mended.attempts[1]?.body, mended.attempts[0]?.body);
+
+    const failing = await scripted(doubt, refused, deleted);
+    const error: unknown = await failing.append().catch((thrown: unknown) => thrown);
+    assert.ok(error instanceof UnknownOutcomeError);
+    assert.deepEqual(JSON.parse(failing.attempts[0]?.body ?? ""), { events: error.events });
+  });
+}
+
+test("an append that was only ever refused, or never sent, is not in doubt", async () => {
+  await assert.rejects((await scripted(refused, deleted)).append(), { code: "deleted" });
+  await assert.rejects((await scripted(refused)).append({ deadlineMillis: 4_000 }), { code: "refused" });
+  const client = new Streamlift({ nodes: [await deadNode()], deadlineMillis: 2_000 });
+  await assert.rejects(client.append("s", [{ data: 1 }]), { code: "refused", message: /ECONNREFUSED/ });
+});
+
+test("a conflict ends the doubt only if the stream is past the expected position", async () => {
+  const doubt = json(504, { error: "unknown" });
+  const past = await scripted(doubt, conflict(6));
+  await assert.rejects(past.append({ expectedPosition: 5 }), { code: "wrong_position", nextPosition: 6 });
+  await assert.rejects((await scripted(doubt, conflict(4))).append({ expectedPosition: 5 }), { code: "unknown" });
+});
+
+test("erasures and deletions stay in doubt too, and reads never are", async () => {
+  const doubt = json(504, { error: "unknown" });
+  await assert.rejects((await scripted(doubt, deleted)).client.erase("s", [0]), { code: "unknown" });
+  await assert.rejects((await scripted(doubt, deleted)).client.truncate("s", 0), { code: "unknown" });
+  await assert.rejects((await scripted(doubt)).client.read("s", { deadlineMillis: 1_000 }), { code: "refused" });
+});
+
+test("no call is sent before Retry-After has passed", async () => {
+  const { attempts, append } = await scripted(limited(1), stored);
+  await append();
+  assert.ok((attempts[1]?.at ?? 0) - (attempts[0]?.at ?? 0) >= 1_000);
+
+  const long = await scripted(limited(600), stored);
+  await assert.rejects(long.append(), (error) => error instanceof RateLimitedError && error.retryAfterMillis > 500_000);
+  await assert.rejects(long.append(), { code: "rate_limited" });
+  assert.equal(long.attempts.length, 1);
+});
+
+test("calls leave a node that does not answer, and stay away", async () => {
+  const [silent, sound] = await Promise.all([scripted(() => undefined), scripted(stored)]);
+  const client = new Streamlift({ nodes: [await deadNode(), silent.node, sound.node], inOrder: true });
+  for (const data of range(3)) await client.append("s", [{ data }]);
+  assert.deepEqual([silent.attempts.length, sound.attempts.length], [1, 3]);
+});
+
+test("an address that is no node's fails at once, unless another is one", async () => {
+  const stranger = await scripted((response) => response.writeHead(404).end("<html>"));
+  await assert.rejects(stranger.append(), { code: "misconfigured", message: /404, and not as a Streamlift node/ });
+  await assert.rejects(stranger.client.follow("s"), { code: "misconfigured" });
+  assert.equal(stranger.attempts.length, 2);
+  const mixed = new Streamlift({ nodes: [stranger.node, (await scripted(stored)).node], inOrder: true });
+  assert.equal((await mixed.append("s", [{ data: 1 }])).firstPosition, 7);
+});
+
+test("closing the client leaves a call that was sent in doubt, and one that waited not", async () => {
+  const { attempts, node } = await scripted(() => undefined);
+  const client = new Streamlift({ nodes: [node], maxRequests: 1 });
+  const sent = assert.rejects(client.append("a", [{ data: 1 }]), { code: "unknown" });
+  await eventually("the first is sent", () => attempts.length === 1);
+  const waiting = assert.rejects(client.append("b", [{ data: 1 }]), { code: "closed" });
+  client.close();
+  await Promise.all([sent, waiting]);
+  await assert.rejects(client.follow("s"), { code: "closed" });
+});
+
+test("a tail or a worker that finds no node says why", async () => {
+  const client = new Streamlift({ nodes: [await deadNode()], deadlineMillis: 2_000 });
+  const failure = { code: "refused", message: /ECONNREFUSED/ };
+  await Promise.all([
+    assert.rejects(client.follow("s"), failure),
+    assert.rejects(client.joinGroup("g", {}, String), failure),
+  ]);
+});
