@@ -54,7 +54,10 @@ final class NodeJs {
         Path installed = home.resolve("node_modules/.installed-from.json");
         inTurn(() -> {
             if (!Files.exists(installed) || Files.mismatch(lockFile, installed) >= 0) {
-                run(home, List.of("npm", "ci", "--ignore-scripts", "--no-audit", "--no-fund"), Map.of());
+                run(
+                        home,
+                        List.of("npm", "ci", "--prefer-offline", "--ignore-scripts", "--no-audit", "--no-fund"),
+                        Map.of());
                 Files.copy(lockFile, installed, StandardCopyOption.REPLACE_EXISTING);
             }
         });
