@@ -3,6 +3,7 @@ package io.streamlift.sim.cluster;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.streamlift.feed.core.GroupWorker;
 import io.streamlift.feed.core.NoticeEvents;
+import io.streamlift.feed.core.Room;
 import io.streamlift.feed.item.FeedItem;
 import io.streamlift.node.log.Announced;
 import io.streamlift.node.log.ReplicaState;
@@ -10,6 +11,7 @@ import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.feed.FeedSetting;
+import io.streamlift.protocol.feed.Notice;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.StreamName;
@@ -115,7 +117,12 @@ public final class SimFeed {
     /** The feed must be active. */
     @CanIgnoreReturnValue
     public FeedProcess addWorker() {
-        workers.add(FeedProcess.worker(cluster, "worker" + setting.id() + "." + ++processes, this, dice.fork()));
+        return addWorker(Room.AMPLE);
+    }
+
+    @CanIgnoreReturnValue
+    public FeedProcess addWorker(Room room) {
+        workers.add(FeedProcess.worker(cluster, "worker" + setting.id() + "." + ++processes, this, room, dice.fork()));
         return workers.getLast();
     }
 
@@ -204,7 +211,9 @@ public final class SimFeed {
         } else if (request instanceof Request.Collect collect
                 && response instanceof Response.Collected collected
                 && collect.feed() == setting.id()) {
-            collect.confirmed().forEach(notice -> announced(notice.stream(), notice.toExclusive(), "a confirmation"));
+            collect.confirmed().stream()
+                    .map(Notice.Confirmation::notice)
+                    .forEach(notice -> announced(notice.stream(), notice.toExclusive(), "a confirmation"));
             collected
                     .offers()
                     .forEach(offer ->
