@@ -67,7 +67,7 @@ class SlowNodeTest {
     void busyNodesThatEachBecomeSlowAsTheyLeadSeldomTradeAStream() {
         keepAllBusy();
         var traffic = new Traffic(cluster, stream, ofMillis(20));
-        long elections = cluster.counters().get("elections_won_total");
+        long elections = cluster.counters().getOrDefault("elections_won_total", 0L);
 
         for (int second = 0; second < 180; second++) {
             for (SimNode node : cluster.nodes()) {
@@ -80,7 +80,8 @@ class SlowNodeTest {
             cluster.runFor(ofSeconds(1));
         }
 
-        assertThat(cluster.counters().get("elections_won_total") - elections).isBetween(2L, 15L);
+        assertThat(cluster.counters().getOrDefault("elections_won_total", 0L) - elections)
+                .isBetween(2L, 15L);
         traffic.finishWithNothingLost();
     }
 
