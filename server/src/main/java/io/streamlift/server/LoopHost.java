@@ -6,6 +6,7 @@ import io.streamlift.node.host.SavedCopies;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.link.RegistryLink;
 import io.streamlift.server.loop.Loop;
@@ -44,7 +45,7 @@ record LoopHost(
     }
 
     @Override
-    public void send(NodeInfo peer, byte[] frame) {
+    public void send(NodeInfo peer, ByteView frame) {
         peers.send(peer, frame);
     }
 
@@ -54,7 +55,7 @@ record LoopHost(
     }
 
     @Override
-    public void sendHistory(NodeInfo peer, int bytes, Function<WireWriter, byte[]> frame) {
+    public void sendHistory(NodeInfo peer, int bytes, Function<WireWriter, ByteView> frame) {
         history.send(peer, bytes, frame);
     }
 

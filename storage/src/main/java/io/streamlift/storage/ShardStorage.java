@@ -1,6 +1,7 @@
 package io.streamlift.storage;
 
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.ByteView;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -15,8 +16,13 @@ public interface ShardStorage {
     /**
      * Adds a batch to the journal, whole or not at all. Callbacks come in order, once the batch is flushed, with a
      * journal position at or after its end. A shard's batches are numbered from 0 in the order of these calls.
+     * The batch must not change until its callback.
      */
-    void journal(byte[] batch, LongConsumer durable);
+    void journal(ByteView batch, LongConsumer durable);
+
+    default void journal(byte[] batch, LongConsumer durable) {
+        journal(ByteView.of(batch), durable);
+    }
 
     /**
      * False once the disk is so full that the rest is needed to spill, to free deleted history, and to restart.

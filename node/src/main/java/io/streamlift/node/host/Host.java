@@ -4,6 +4,7 @@ import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -27,7 +28,7 @@ public interface Host extends Executor {
     long wallMillis();
 
     /** Sends a frame, connecting if need be. It may be lost, but never reaches a node with another id. */
-    void send(NodeInfo peer, byte[] frame);
+    void send(NodeInfo peer, ByteView frame);
 
     /** Bytes given to {@link #send} for that peer that have not left this machine. */
     long backlogBytes(int peer);
@@ -38,7 +39,7 @@ public interface Host extends Executor {
      *
      * @param frame runs later, on any thread, and is given an empty buffer to work in
      */
-    void sendHistory(NodeInfo peer, int bytes, Function<WireWriter, byte[]> frame);
+    void sendHistory(NodeInfo peer, int bytes, Function<WireWriter, ByteView> frame);
 
     /** Bytes that any shard has given to {@link #sendHistory} for that peer, and that have not left this machine. */
     long historyBacklogBytes(int peer);

@@ -11,6 +11,7 @@ import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.storage.ShardStorage;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -27,10 +28,15 @@ public final class JournalWriter {
 
     private static final int MAX_BATCH_BYTES = 4 << 20;
 
+    /** Enough for the batches that a full loop has in flight. */
+    private static final int MAX_SPARE_BYTES = 2 << 20;
+
+    private static final int MAX_SPARE_BATCHES = 32;
+
     private static final class Batch {
+        final WireWriter bytes = new WireWriter();
         final List<Runnable> waiters = new ArrayList<>();
         long submittedNanos;
-        int sizeBytes;
     }
 
     private final Host host;
@@ -38,8 +44,12 @@ public final class JournalWriter {
     private final LocalWatermark localWatermark;
     private final Turn turn;
     private final Stats stats;
-    private final WireWriter buffer = new WireWriter(1 << 12);
     private final List<Batch> flushing = new ArrayList<>();
+
+    /** Storage reads a batch where it lies until it is durable. It is then used again, the latest first. */
+    private final ArrayDeque<Batch> spare = new ArrayDeque<>();
+
+    private int spareBytes;
     private Batch open = new Batch();
     private boolean endsWithMark;
     private long durableBatches;
@@ -71,14 +81,14 @@ public final class JournalWriter {
     /** The same for a change that its caller applies, and that gives the replica that version. */
     public int record(StreamName stream, long version, Change change) {
         // A crash must not part a write from the mark before it, nor from the creation after it.
-        if (buffer.size() > MAX_BATCH_BYTES && !endsWithMark && !(change instanceof Change.Create)) {
+        if (open.bytes.size() > MAX_BATCH_BYTES && !endsWithMark && !(change instanceof Change.Create)) {
             submit();
         }
         endsWithMark = change instanceof Change.Date;
-        int before = buffer.size();
-        change.record(stream, version, buffer);
+        int before = open.bytes.size();
+        change.record(stream, version, open.bytes);
         turn.open();
-        return buffer.size() - before;
+        return open.bytes.size() - before;
     }
 
     /** The number of the batch that is being gathered. */
@@ -101,22 +111,36 @@ public final class JournalWriter {
 
     /** Runs the task once everything recorded so far is durable. */
     public void afterAllDurable(Runnable task) {
-        afterDurable(buffer.size() > 0 ? openBatch() : openBatch() - 1, task);
+        afterDurable(open.bytes.size() > 0 ? openBatch() : openBatch() - 1, task);
     }
 
     public void submit() {
-        if (buffer.size() == 0) {
+        if (open.bytes.size() == 0) {
             return;
         }
-        open.submittedNanos = host.nanoTime();
-        open.sizeBytes = buffer.size();
-        flushingBytes += buffer.size();
-        flushing.add(open);
-        open = new Batch();
+        Batch batch = open;
+        batch.submittedNanos = host.nanoTime();
+        flushingBytes += batch.bytes.size();
+        flushing.add(batch);
+        open = takeSpare();
         stats.count(Stat.JOURNAL_BATCHES);
-        stats.add(Stat.JOURNAL_BYTES, buffer.size());
-        storage.journal(buffer.toByteArray(), this::flushed);
-        buffer.clear();
+        stats.add(Stat.JOURNAL_BYTES, batch.bytes.size());
+        storage.journal(batch.bytes.view(), this::flushed);
+    }
+
+    private Batch takeSpare() {
+        Batch batch = spare.poll();
+        spareBytes -= batch == null ? 0 : batch.bytes.array().length;
+        return batch == null ? new Batch() : batch;
+    }
+
+    private void keepIfItFits(Batch batch) {
+        if (spareBytes + batch.bytes.array().length <= MAX_SPARE_BYTES && spare.size() < MAX_SPARE_BATCHES) {
+            spareBytes += batch.bytes.array().length;
+            batch.bytes.clear();
+            batch.waiters.clear();
+            spare.push(batch);
+        }
     }
 
     private void flushed(long position) {
@@ -124,13 +148,14 @@ public final class JournalWriter {
         Batch batch = flushing.removeFirst();
         durableBatches++;
         durablePosition = position;
-        flushingBytes -= batch.sizeBytes;
+        flushingBytes -= batch.bytes.size();
         long waitNanos = host.nanoTime() - batch.submittedNanos;
         notePace(batch.submittedNanos + waitNanos, waitNanos);
         worstWaitNanos = Math.max(worstWaitNanos, waitNanos);
         lastWaitNanos = waitNanos;
         stats.flushed(batch.submittedNanos, batch.submittedNanos + waitNanos);
         batch.waiters.forEach(Runnable::run);
+        keepIfItFits(batch);
     }
 
     /** Batches that end together have shared one flush. It takes two slow flushes in a row to raise the limit, so one stall does not. */
@@ -149,7 +174,7 @@ public final class JournalWriter {
     }
 
     public long backlogBytes() {
-        return flushingBytes + buffer.size();
+        return flushingBytes + open.bytes.size();
     }
 
     /** A batch also waits for the flushes ahead of it, and a disk that goes on completing those is only slow. */

@@ -12,6 +12,7 @@ import io.streamlift.node.peer.Sender;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -144,11 +145,11 @@ final class PeerOutbox {
     private void flush(Pending pending) {
         NodeInfo peer = reachable(pending.peer);
         if (pending.frame.size() > 0 && peer != null) {
-            byte[] frame = PeerFrame.finish(self.apply(pending.peer), pending.frame);
+            ByteView frame = PeerFrame.finish(self.apply(pending.peer), pending.frame);
             if (pending.relay == NodeList.NOBODY) {
                 host.send(peer, frame);
             } else {
-                sendAlone(pending.relay, new PeerMessage.Relayed(pending.peer, frame));
+                sendAlone(pending.relay, new PeerMessage.Relayed(pending.peer, frame.copy()));
             }
         }
         pending.frame.clear();

@@ -1,5 +1,6 @@
 package io.streamlift.protocol.client;
 
+import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.protocol.wire.Frames;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
@@ -57,8 +58,8 @@ public final class ClientCodec {
      *
      * @param rejected given the answer to each well-formed request that breaks those rules, which is left out
      */
-    public static List<Request> decodeRequests(byte[] payload, Consumer<Response.Failure> rejected) {
-        WireReader in = new WireReader(payload);
+    public static List<Request> decodeRequests(ByteView payload, Consumer<Response.Failure> rejected) {
+        WireReader in = payload.reader();
         in.limitItems(FULL_FRAME_BYTES);
         List<Request> requests = new ArrayList<>();
         for (int count = 0; in.hasMore(); count++) {
@@ -72,6 +73,10 @@ public final class ClientCodec {
             }
         }
         return requests;
+    }
+
+    public static List<Request> decodeRequests(byte[] payload, Consumer<Response.Failure> rejected) {
+        return decodeRequests(ByteView.of(payload), rejected);
     }
 
     /** Decodes a payload, and keeps no reference to it. */

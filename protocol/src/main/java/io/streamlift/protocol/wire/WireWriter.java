@@ -95,6 +95,11 @@ public final class WireWriter {
         return Arrays.copyOf(bytes, size);
     }
 
+    /** What has been written, valid until the next write. */
+    public ByteView view() {
+        return new ByteView(bytes, size);
+    }
+
     public void clear() {
         size = 0;
     }

@@ -5,6 +5,7 @@ import io.streamlift.node.host.SavedCopies;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -15,14 +16,14 @@ record FaultyHost(Host host, FaultSwitch faults) implements Host {
     private static final long TIMEOUT_MILLIS = 3000;
 
     @Override
-    public void send(NodeInfo peer, byte[] frame) {
+    public void send(NodeInfo peer, ByteView frame) {
         if (reaches(peer)) {
             host.send(peer, frame);
         }
     }
 
     @Override
-    public void sendHistory(NodeInfo peer, int bytes, Function<WireWriter, byte[]> frame) {
+    public void sendHistory(NodeInfo peer, int bytes, Function<WireWriter, ByteView> frame) {
         if (reaches(peer)) {
             host.sendHistory(peer, bytes, frame);
         }

@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
+import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.server.loop.Halt;
 import io.streamlift.server.loop.Loop;
@@ -23,7 +24,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     }
 
     /** Takes the next frame; throws {@link MalformedException} to end the connection. */
-    abstract void onFrame(byte[] payload);
+    abstract void onFrame(ByteView payload);
 
     /** Precedes each piece of input, which is thrown away if this is false. */
     boolean beforeRead() {
@@ -52,7 +53,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
             if (in.readableBytes() >= FULL_READ_BYTES) {
                 Loop.noteInputLeft(channel);
             }
-            for (byte[] payload = frames.next(in); payload != null; payload = frames.next(in)) {
+            for (ByteView payload = frames.next(in); payload != null; payload = frames.next(in)) {
                 onFrame(payload);
             }
             afterRead();

@@ -6,6 +6,7 @@ import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.FastThreadLocal;
+import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.protocol.wire.Frames;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -43,11 +44,13 @@ final class DirectWriter {
     }
 
     /** The same for a frame in two parts. The count includes the header. */
-    int offer(long header, byte[] payload) {
-        int length = Frames.HEADER_BYTES + payload.length;
+    int offer(long header, ByteView payload) {
+        int length = Frames.HEADER_BYTES + payload.length();
         return length > MAX_BYTES
                 ? 0
-                : send(STAGING.get().putLong(0, header).put(Frames.HEADER_BYTES, payload), length);
+                : send(
+                        STAGING.get().putLong(0, header).put(Frames.HEADER_BYTES, payload.array(), 0, payload.length()),
+                        length);
     }
 
     private int send(ByteBuffer staged, int length) {

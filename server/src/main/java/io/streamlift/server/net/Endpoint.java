@@ -2,6 +2,7 @@ package io.streamlift.server.net;
 
 import io.streamlift.node.host.ClientLink;
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.wire.ByteView;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.ObjLongConsumer;
@@ -16,7 +17,7 @@ public interface Endpoint {
     UUID cluster();
 
     /** Returns the size to which compressed events in the frame have been expanded, or 0. */
-    long receive(byte[] peerFrame);
+    long receive(ByteView peerFrame);
 
     void linkBroke(int peer);
 

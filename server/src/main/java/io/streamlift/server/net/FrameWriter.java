@@ -3,6 +3,7 @@ package io.streamlift.server.net;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.WriteBufferWaterMark;
+import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.protocol.wire.Frames;
 import io.streamlift.server.loop.Loop;
 import io.streamlift.server.loop.Sockets;
@@ -26,12 +27,16 @@ final class FrameWriter {
     }
 
     void write(byte[] frame) {
-        long header = Frames.header(frame, 0, frame.length);
-        int bytes = Frames.HEADER_BYTES + frame.length;
+        write(ByteView.of(frame));
+    }
+
+    void write(ByteView frame) {
+        long header = Frames.header(frame.array(), 0, frame.length());
+        int bytes = Frames.HEADER_BYTES + frame.length();
         int sent = direct.offer(header, frame);
         if (sent < bytes) {
             ByteBuf whole =
-                    channel.alloc().directBuffer(bytes).writeLong(header).writeBytes(frame);
+                    channel.alloc().directBuffer(bytes).writeLong(header).writeBytes(frame.array(), 0, frame.length());
             var _ = channel.write(whole.skipBytes(sent), channel.voidPromise());
             loop.flushSoon(channel);
         }

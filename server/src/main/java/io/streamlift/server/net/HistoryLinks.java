@@ -3,6 +3,7 @@ package io.streamlift.server.net;
 import io.netty.handler.ssl.SslContext;
 import io.streamlift.node.host.ClientLink;
 import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.server.loop.Loop;
 import java.util.Map;
@@ -42,7 +43,7 @@ public final class HistoryLinks {
         }
 
         @Override
-        public long receive(byte[] peerFrame) {
+        public long receive(ByteView peerFrame) {
             return node.receive(peerFrame);
         }
 
@@ -67,7 +68,7 @@ public final class HistoryLinks {
     }
 
     /** As {@link io.streamlift.node.host.Host#sendHistory}. Callers bound the queue, by {@link #backlogBytes}. */
-    public void send(NodeInfo peer, int bytes, Function<WireWriter, byte[]> frame) {
+    public void send(NodeInfo peer, int bytes, Function<WireWriter, ByteView> frame) {
         Backlog backlog = backlogs.computeIfAbsent(peer.id(), _ -> new Backlog());
         backlog.queuedBytes.addAndGet(bytes);
         loop.execute(() -> {

@@ -1,5 +1,6 @@
 package io.streamlift.server.net;
 
+import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +27,11 @@ record LinkSignal(Kind kind, long number) {
     }
 
     /** Null if the frame is for the core. */
-    static @Nullable LinkSignal decode(byte[] payload) {
-        if (payload.length != BYTES || payload[0] != 0) {
+    static @Nullable LinkSignal decode(ByteView payload) {
+        if (payload.length() != BYTES || payload.array()[0] != 0) {
             return null;
         }
-        WireReader in = new WireReader(payload, 1, BYTES - 1);
+        WireReader in = new WireReader(payload.array(), 1, BYTES - 1);
         return new LinkSignal(in.oneOf(Kind.values()), in.fixed64());
     }
 

@@ -3,6 +3,7 @@ package io.streamlift.server.net;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.server.loop.Loop;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -47,7 +48,7 @@ public final class PeerLinks {
     }
 
     /** Over the limits, the link is broken rather than the frame quietly lost, so that both ends hear of it. */
-    public void send(NodeInfo peer, byte[] frame) {
+    public void send(NodeInfo peer, ByteView frame) {
         PeerLink link = links.get(peer.id());
         if (link == null) {
             link = new PeerLink(loop, loopIndex, node, tls, peer.id());

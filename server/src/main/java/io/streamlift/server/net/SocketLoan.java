@@ -1,6 +1,7 @@
 package io.streamlift.server.net;
 
 import io.netty.channel.ChannelFutureListener;
+import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.server.net.LinkSignal.Kind;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +63,7 @@ final class SocketLoan {
         askedNanos = nowNanos - ASK_AGAIN_NANOS;
     }
 
-    void write(byte[] frame, long nowNanos) {
+    void write(ByteView frame, long nowNanos) {
         isBorrowing &= nowNanos - sentNanos <= QUIET_NANOS;
         sentNanos = nowNanos;
         if (nowNanos - periodBeganNanos >= PERIOD_NANOS) {

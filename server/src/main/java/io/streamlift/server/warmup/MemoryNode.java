@@ -8,6 +8,7 @@ import io.streamlift.node.host.SavedCopies;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.protocol.wire.Hello;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.storage.NodeStorage;
@@ -118,7 +119,8 @@ final class MemoryNode implements Host, Node.Listener {
     }
 
     @Override
-    public void send(NodeInfo peer, byte[] frame) {
+    public void send(NodeInfo peer, ByteView lent) {
+        ByteView frame = ByteView.of(lent.copy());
         after(Timeline.HOP_MICROS, () -> {
             MemoryNode receiver = network.get(peer.address());
             if (receiver != null && receiver.isServing()) {
@@ -130,7 +132,7 @@ final class MemoryNode implements Host, Node.Listener {
     }
 
     @Override
-    public void sendHistory(NodeInfo peer, int bytes, Function<WireWriter, byte[]> frame) {
+    public void sendHistory(NodeInfo peer, int bytes, Function<WireWriter, ByteView> frame) {
         execute(() -> send(peer, frame.apply(new WireWriter())));
     }
 

@@ -6,6 +6,7 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.protocol.wire.FrameReader;
 import io.streamlift.protocol.wire.Frames;
 import io.streamlift.protocol.wire.MalformedException;
@@ -40,6 +41,7 @@ class FrameAssemblerFuzzTest {
             for (ByteBuf all = Unpooled.wrappedBuffer(bytes); all.isReadable(); ) {
                 for (ByteBuf part = all.readSlice(Math.min(step, all.readableBytes())); part.isReadable(); ) {
                     Optional.ofNullable(assembler.next(part))
+                            .map(ByteView::copy)
                             .map(HexFormat.of()::formatHex)
                             .ifPresent(frames::add);
                 }

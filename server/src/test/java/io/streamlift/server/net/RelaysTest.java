@@ -9,6 +9,7 @@ import io.streamlift.node.host.ClientLink;
 import io.streamlift.protocol.budget.HeapPlan;
 import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.tls.Tls;
+import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.protocol.wire.Frames;
 import io.streamlift.protocol.wire.Hello;
 import io.streamlift.server.loop.Loop;
@@ -160,7 +161,7 @@ class RelaysTest {
     /** Nothing that is relayed may reach the relay's own node. */
     private record BareNode(int id, UUID cluster) implements Endpoint {
         @Override
-        public long receive(byte[] peerFrame) {
+        public long receive(ByteView peerFrame) {
             throw new AssertionError("a frame reached the relay's node");
         }
 

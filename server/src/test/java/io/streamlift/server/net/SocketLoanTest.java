@@ -10,6 +10,7 @@ import io.streamlift.protocol.budget.HeapPlan;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.tls.Tls;
+import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.server.loop.Loop;
 import java.io.IOException;
@@ -225,7 +226,7 @@ class SocketLoanTest {
             byte[] frame = new byte[FRAME_BYTES];
             Bytes.putInt(frame, 0, sent++);
             var peer = new NodeInfo(to.id, "peer", "zone", "localhost:" + to.proxy.port(), "", NodeInfo.State.UP);
-            loop.execute(() -> links.send(peer, frame));
+            loop.execute(() -> links.send(peer, ByteView.of(frame)));
         }
 
         void startCounting() {
@@ -245,8 +246,8 @@ class SocketLoanTest {
         }
 
         @Override
-        public long receive(byte[] peerFrame) {
-            received.add(Bytes.getInt(peerFrame, 0));
+        public long receive(ByteView peerFrame) {
+            received.add(Bytes.getInt(peerFrame.array(), 0));
             return 0;
         }
 

@@ -22,6 +22,7 @@ import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.tls.Tls;
+import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.protocol.wire.Frames;
 import io.streamlift.protocol.wire.Hello;
 import io.streamlift.server.loop.Loop;
@@ -95,7 +96,7 @@ class TransportTest {
         List<byte[]> frames = IntStream.of(0, 1, 70_000, 5, Limits.MAX_FRAME_BYTES, 400_000)
                 .mapToObj(TransportTest::noise)
                 .toList();
-        senderLoop.execute(() -> frames.forEach(frame -> links.send(peer(2), frame)));
+        senderLoop.execute(() -> frames.forEach(frame -> links.send(peer(2), ByteView.of(frame))));
         for (byte[] frame : frames) {
             assertThat(Arrays.equals(receiver.frames.take(), frame)).isTrue();
         }
@@ -107,7 +108,7 @@ class TransportTest {
         port.serve(receiver);
         for (int size = 10; size < 13; size++) {
             byte[] frame = noise(size);
-            senderLoop.execute(() -> links.send(peer(2), frame));
+            senderLoop.execute(() -> links.send(peer(2), ByteView.of(frame)));
             assertThat(receiver.frames.take()).hasSize(size);
             assertThat(channelsAfter(() -> links.closeIdle(0))).as("just used").isOne();
             assertThat(channelsAfter(() -> links.closeIdle(1)))
@@ -119,7 +120,7 @@ class TransportTest {
             }
         }
 
-        senderLoop.execute(() -> links.send(peer(2), noise(20)));
+        senderLoop.execute(() -> links.send(peer(2), ByteView.of(noise(20))));
         assertThat(receiver.frames.take()).hasSize(20);
         assertThat(sender.broken).isEmpty();
         assertThat(receiver.broken).isEmpty();
@@ -136,9 +137,9 @@ class TransportTest {
         Loop reader = new Loop("history");
         port.readHistoryOn(reader);
         port.serve(receiver);
-        history.send(peer(7), 10, _ -> noise(10));
+        history.send(peer(7), 10, _ -> ByteView.of(noise(10)));
         for (int size : new int[] {300_000, 20}) {
-            history.send(peer(2), size, _ -> noise(size));
+            history.send(peer(2), size, _ -> ByteView.of(noise(size)));
         }
 
         assertThat(receiver.frames.take()).hasSize(300_000);
@@ -149,7 +150,7 @@ class TransportTest {
         }
 
         reader.close();
-        senderLoop.execute(() -> links.send(peer(8), noise(10)));
+        senderLoop.execute(() -> links.send(peer(8), ByteView.of(noise(10))));
         assertThat(sender.broken.take()).isEqualTo(8);
         assertThat(sender.broken).isEmpty();
         assertThat(receiver.broken).isEmpty();
@@ -164,7 +165,7 @@ class TransportTest {
         CountDownLatch release = new CountDownLatch(1);
         loops.get(1).execute(() -> awaitQuietly(release));
         try {
-            IntStream.range(10, 110).forEach(size -> history.send(peer(2), size, _ -> noise(size)));
+            IntStream.range(10, 110).forEach(size -> history.send(peer(2), size, _ -> ByteView.of(noise(size))));
             assertThat(receiver.frames.take()).hasSize(10);
             Thread.sleep(500);
             assertThat(receiver.frames)
@@ -189,7 +190,7 @@ class TransportTest {
         receiver.expandedBytes = 1 << 20;
         PeerConnection connection = new PeerConnection(channel, receiver, 1, intake, null);
         channel.pipeline().addLast(connection);
-        IntStream.range(10, 20).forEach(size -> connection.onFrame(noise(size)));
+        IntStream.range(10, 20).forEach(size -> connection.onFrame(ByteView.of(noise(size))));
         connection.afterRead();
 
         channel.finishAndReleaseAll();
@@ -204,13 +205,13 @@ class TransportTest {
     @Test
     void smallFramesThatOverfillAPeersSocketArriveWholeAndInOrder() throws Exception {
         port.serve(receiver);
-        senderLoop.execute(() -> links.send(peer(2), noise(1)));
+        senderLoop.execute(() -> links.send(peer(2), ByteView.of(noise(1))));
         assertThat(receiver.frames.take()).hasSize(1);
         CountDownLatch release = new CountDownLatch(1);
         loops.get(1).execute(() -> awaitQuietly(release));
         List<byte[]> frames =
                 IntStream.range(8_000, 10_000).mapToObj(TransportTest::noise).toList();
-        CompletableFuture.runAsync(() -> frames.forEach(frame -> links.send(peer(2), frame)), senderLoop)
+        CompletableFuture.runAsync(() -> frames.forEach(frame -> links.send(peer(2), ByteView.of(frame))), senderLoop)
                 .join();
         release.countDown();
         for (byte[] frame : frames) {
@@ -241,18 +242,18 @@ class TransportTest {
     @Test
     void aFrameNeverReachesAnotherNodeAtTheSameAddress() throws Exception {
         port.serve(receiver);
-        senderLoop.execute(() -> links.send(peer(7), noise(10)));
+        senderLoop.execute(() -> links.send(peer(7), ByteView.of(noise(10))));
         assertThat(sender.broken.take()).isEqualTo(7);
-        senderLoop.execute(() -> links.send(peer(2), noise(20)));
+        senderLoop.execute(() -> links.send(peer(2), ByteView.of(noise(20))));
         assertThat(receiver.frames.take()).hasSize(20);
     }
 
     @Test
     void aLinkThatWasRefusedWorksOnceThePeerServesAndReportsItsEnd() throws Exception {
-        senderLoop.execute(() -> links.send(peer(2), noise(10)));
+        senderLoop.execute(() -> links.send(peer(2), ByteView.of(noise(10))));
         assertThat(sender.broken.take()).isEqualTo(2);
         port.serve(receiver);
-        senderLoop.execute(() -> links.send(peer(2), noise(20)));
+        senderLoop.execute(() -> links.send(peer(2), ByteView.of(noise(20))));
         assertThat(receiver.frames.take()).hasSize(20);
         loops.get(1).close();
         assertThat(sender.broken.take()).isEqualTo(2);
@@ -266,7 +267,7 @@ class TransportTest {
         byte[] frame = noise(1 << 20);
         for (int sent = 0; sender.broken.isEmpty(); sent++) {
             assertThat(sent).as("MiB sent without the link breaking").isLessThan(200);
-            CompletableFuture.runAsync(() -> links.send(peer(2), frame), senderLoop)
+            CompletableFuture.runAsync(() -> links.send(peer(2), ByteView.of(frame)), senderLoop)
                     .join();
         }
         assertThat(receiver.frames.size()).isLessThan(16);
@@ -560,9 +561,9 @@ class TransportTest {
         }
 
         @Override
-        public long receive(byte[] peerFrame) {
+        public long receive(ByteView peerFrame) {
             lastThread = Thread.currentThread().getName();
-            frames.add(peerFrame);
+            frames.add(peerFrame.copy());
             return expandedBytes;
         }
 

@@ -3,6 +3,7 @@ package io.streamlift.storage.engine;
 import static io.streamlift.protocol.Invariants.check;
 
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.DamagedRange;
 import io.streamlift.storage.Seal;
@@ -69,7 +70,7 @@ final class Shard implements ShardStorage {
     }
 
     @Override
-    public void journal(byte[] batch, LongConsumer durable) {
+    public void journal(ByteView batch, LongConsumer durable) {
         journalledBatches++;
         holds.add(journal.durablePosition());
         journal.append(

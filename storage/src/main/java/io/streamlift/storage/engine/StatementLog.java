@@ -1,5 +1,6 @@
 package io.streamlift.storage.engine;
 
+import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.storage.journal.Journal;
 import io.streamlift.storage.task.Scheduler;
 import java.util.List;
@@ -35,7 +36,7 @@ final class StatementLog implements WitnessStore.Log {
     /** The batch waits for the journal's next write, which {@link Journal#wake} begins if nothing else does. */
     @Override
     public void append(Supplier<byte[]> batch, Runnable durable) {
-        journal.enqueue(batch, _ -> {
+        journal.enqueue(() -> ByteView.of(batch.get()), _ -> {
             durable.run();
             if (releaseIsDue.compareAndSet(false, true)) {
                 scheduler.schedule(RELEASE_MILLIS, this::release);

@@ -1,5 +1,6 @@
 package io.streamlift.storage.journal;
 
+import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.file.Checksums;
@@ -45,9 +46,10 @@ final class Frames {
     private Frames() {}
 
     /** Copies part of a batch into a frame, and returns the offset after it. */
-    static int putPiece(byte[] frame, int offset, byte[] batch, int from, int length) {
-        Bytes.putInt(frame, offset, length << 2 | (from == 0 ? FIRST : 0) | (from + length == batch.length ? LAST : 0));
-        System.arraycopy(batch, from, frame, offset + PIECE_HEADER_BYTES, length);
+    static int putPiece(byte[] frame, int offset, ByteView batch, int from, int length) {
+        Bytes.putInt(
+                frame, offset, length << 2 | (from == 0 ? FIRST : 0) | (from + length == batch.length() ? LAST : 0));
+        System.arraycopy(batch.array(), from, frame, offset + PIECE_HEADER_BYTES, length);
         return offset + PIECE_HEADER_BYTES + length;
     }
 

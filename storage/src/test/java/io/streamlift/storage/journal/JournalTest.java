@@ -2,6 +2,7 @@ package io.streamlift.storage.journal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.storage.ShuffledTasks;
 import io.streamlift.storage.file.Folder;
 import io.streamlift.storage.file.OpenFile;
@@ -154,7 +155,8 @@ class JournalTest {
     @Test
     void anEventThatImitatesAFrameIsNotReplayedFromATornTail() {
         byte[] forged = new byte[64];
-        Frames.putHeader(forged, Frames.putPiece(forged, Frames.HEADER_BYTES, new byte[] {66}, 0, 1), SALT + 1, 64);
+        Frames.putHeader(
+                forged, Frames.putPiece(forged, Frames.HEADER_BYTES, ByteView.of(new byte[] {66}), 0, 1), SALT + 1, 64);
         byte[] batch = new byte[96];
         System.arraycopy(forged, 0, batch, 32, 64);
         resume().append(batch, _ -> {});

@@ -3,6 +3,7 @@ package io.streamlift.storage.journal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.Samples;
 import io.streamlift.storage.memory.MemoryFolder;
@@ -25,9 +26,9 @@ class RecoveryFuzzTest {
     @Test
     void mutatedFramesReplayOrAreDamage() {
         byte[] frame = new byte[256];
-        int size = Frames.putPiece(frame, Frames.HEADER_BYTES, new byte[9], 4, 5);
-        size = Frames.putPiece(frame, size, new byte[3], 0, 3);
-        size = Frames.putPiece(frame, size, new byte[9], 0, 2);
+        int size = Frames.putPiece(frame, Frames.HEADER_BYTES, ByteView.of(new byte[9]), 4, 5);
+        size = Frames.putPiece(frame, size, ByteView.of(new byte[3]), 0, 3);
+        size = Frames.putPiece(frame, size, ByteView.of(new byte[9]), 0, 2);
         Frames.putHeader(frame, size, 1, 0);
         Random random = new Random(1);
         for (int i = 0; i < 3000; i++) {

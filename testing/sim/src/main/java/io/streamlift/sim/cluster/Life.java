@@ -3,6 +3,7 @@ package io.streamlift.sim.cluster;
 import io.streamlift.node.Node;
 import io.streamlift.node.host.Host;
 import io.streamlift.node.host.NodeSettings;
+import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.protocol.wire.Hello;
 import io.streamlift.sim.world.SimProcess;
 import io.streamlift.sim.world.Trace;
@@ -12,6 +13,7 @@ import io.streamlift.storage.NodeStorage;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -163,7 +165,10 @@ final class Life implements Node.Listener {
         callers.add(from);
         input.execute(() -> {
             Narrator.peerFrame(world, machine, "<- ", from, frame);
-            node.receive(frame.clone());
+            // A server reads its next frame into the same array.
+            byte[] lent = Arrays.copyOf(frame, frame.length + 1);
+            node.receive(new ByteView(lent, frame.length));
+            Arrays.fill(lent, (byte) -1);
         });
     }
 

@@ -10,6 +10,7 @@ import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.sim.world.SimProcess;
 import io.streamlift.sim.world.World;
@@ -61,7 +62,8 @@ final class SimHost implements Host {
     }
 
     @Override
-    public void send(NodeInfo peer, byte[] frame) {
+    public void send(NodeInfo peer, ByteView lent) {
+        byte[] frame = lent.copy();
         check(frame.length <= Limits.MAX_FRAME_BYTES, "a frame must fit the limit", frame.length, peer);
         SimNode target = cluster.node(peer.address());
         world.mix(Arrays.hashCode(frame));
@@ -80,7 +82,7 @@ final class SimHost implements Host {
 
     /** The wait for the other thread keeps the frames' order, and lets those of the first connection overtake them. */
     @Override
-    public void sendHistory(NodeInfo peer, int bytes, Function<WireWriter, byte[]> frame) {
+    public void sendHistory(NodeInfo peer, int bytes, Function<WireWriter, ByteView> frame) {
         cluster.count("history_frames");
         historyFrames.add(() -> send(peer, frame.apply(new WireWriter())));
         loop.schedule(

@@ -343,7 +343,8 @@ public final class SimNode implements CopyHolder {
             if (atFactorOne) {
                 PeerFrame.add(new PeerMessage.Attest(last.panelVersion(), 0, WitnessStatement.of(disk, 0, 0)), frame);
             }
-            Objects.requireNonNull(peer.life).receive(this, PeerFrame.finish(sender, frame));
+            Objects.requireNonNull(peer.life)
+                    .receive(this, PeerFrame.finish(sender, frame).copy());
         }
         cluster.excuses().diskRestored(id);
         cluster.excuses().diskLost(id);
@@ -356,7 +357,10 @@ public final class SimNode implements CopyHolder {
         var statement = new WitnessStatement(last.disk(), 0, Integer.MAX_VALUE, events);
         PeerFrame.add(new PeerMessage.Attest(last.panelVersion(), 0, statement), frame);
         Objects.requireNonNull(witness.life)
-                .receive(this, PeerFrame.finish(senderAt(last.disk(), last.sequence(), 0), frame));
+                .receive(
+                        this,
+                        PeerFrame.finish(senderAt(last.disk(), last.sequence(), 0), frame)
+                                .copy());
     }
 
     private Sender senderAt(DiskWatermark disk, long beat, long round) {
