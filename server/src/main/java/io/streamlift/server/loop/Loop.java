@@ -26,6 +26,18 @@ public final class Loop implements Executor {
     /** About what parking oversleeps by. */
     private static final long SLACK_NANOS = 60_000;
 
+    /** Spare work gets this long after each turn: a few packets. That is also how long input may have to wait for it. */
+    private static final long LEAST_SPARE_NANOS = 80_000;
+
+    /** After a long turn it gets that turn's length divided by this, so that a full loop does not starve it. */
+    private static final int TURN_PER_SPARE_TIME = 4;
+
+    /** Work that no request waits for. It is done in slices between turns. */
+    public interface SpareWork {
+        /** Does one step, and more until that time. Says whether more is due at once. Otherwise it is asked again after the next turn. */
+        boolean runUntil(long endNanos);
+    }
+
     public final LoopCounters counters = new LoopCounters();
 
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -34,6 +46,8 @@ public final class Loop implements Executor {
     private final LongSupplier spacingNanos;
     private final Turns thread;
     private long turnBeganNanos = System.nanoTime();
+    private SpareWork spareWork = _ -> false;
+    private boolean isSpareWorkDue;
 
     public Loop(String name) {
         this(name, () -> 0);
@@ -63,6 +77,11 @@ public final class Loop implements Executor {
             task.run();
             repeat(periodMillis, task);
         });
+    }
+
+    /** Names the loop's one kind of spare work. Any thread. */
+    public void doInSpareTime(SpareWork work) {
+        execute(() -> spareWork = work);
     }
 
     /** Flushes one of this loop's channels at the end of the turn. Only on the loop. */
@@ -97,6 +116,7 @@ public final class Loop implements Executor {
     }
 
     private void finishTurn() {
+        long beganNanos = System.nanoTime();
         runWaiting();
         // Among those that they gave is the one that hands over the turn's output.
         runWaiting();
@@ -108,11 +128,18 @@ public final class Loop implements Executor {
                 channel.flush();
             }
         }
+        long nowNanos = System.nanoTime();
+        long shareNanos = Math.max(LEAST_SPARE_NANOS, (nowNanos - beganNanos) / TURN_PER_SPARE_TIME);
+        isSpareWorkDue = spareWork.runUntil(nowNanos + Math.max(shareNanos, restNanos(nowNanos)));
+    }
+
+    private long restNanos(long nowNanos) {
+        return turnBeganNanos + spacingNanos.getAsLong() - SLACK_NANOS - nowNanos;
     }
 
     /** The loop does not poll meanwhile, so nobody pays for waking it. */
     private void awaitNextTurn(boolean inputLeft) {
-        long restNanos = turnBeganNanos + spacingNanos.getAsLong() - SLACK_NANOS - System.nanoTime();
+        long restNanos = restNanos(System.nanoTime());
         if (restNanos > 0 && !inputLeft) {
             LockSupport.parkNanos(restNanos);
         }
@@ -142,7 +169,7 @@ public final class Loop implements Executor {
 
         @Override
         protected boolean hasTasks() {
-            return super.hasTasks() || !tasks.isEmpty() || !unflushed.isEmpty();
+            return super.hasTasks() || !tasks.isEmpty() || !unflushed.isEmpty() || isSpareWorkDue;
         }
 
         @Override

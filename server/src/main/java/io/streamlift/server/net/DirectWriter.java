@@ -10,6 +10,7 @@ import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.protocol.wire.Frames;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +40,20 @@ final class DirectWriter {
     }
 
     /** Returns how many of the bytes the socket took. */
-    int offer(byte[] frame, int length) {
-        return length > MAX_BYTES ? 0 : send(STAGING.get().put(0, frame, 0, length), length);
+    int offer(ByteView frame) {
+        int length = frame.length();
+        return length > MAX_BYTES ? 0 : send(STAGING.get().put(0, frame.array(), 0, length), length);
+    }
+
+    /** The same for several frames, which are at most {@link #MAX_BYTES} together. */
+    int offer(List<byte[]> frames) {
+        ByteBuffer staged = STAGING.get();
+        int length = 0;
+        for (byte[] frame : frames) {
+            staged.put(length, frame);
+            length += frame.length;
+        }
+        return send(staged, length);
     }
 
     /** The same for a frame in two parts. The count includes the header. */

@@ -45,7 +45,7 @@ public final class NativePort {
     private int nextClientLane;
 
     /** One loop's share of the port. Clients have an intake of their own, so that they cannot crowd out replication. */
-    record Lane(Loop loop, Intake fromClients, Intake fromPeers) {}
+    record Lane(Loop loop, Intake fromClients, Intake fromPeers, DeliveryQueue deliveries) {}
 
     /** Binds at once. */
     public NativePort(InetSocketAddress address, Authenticator gate, Loop acceptor, List<Loop> loops, HeapPlan heap) {
@@ -146,10 +146,13 @@ public final class NativePort {
     }
 
     private Lane laneOn(Loop loop) {
+        DeliveryQueue deliveries = new DeliveryQueue(loop, System::nanoTime);
+        loop.doInSpareTime(deliveries);
         return new Lane(
                 loop,
                 Intake.fromClients(loop, loops, System::nanoTime),
-                new Intake(loop, loops, System::nanoTime, FROM_PEERS_BYTES, FROM_PEERS_BYTES));
+                new Intake(loop, loops, System::nanoTime, FROM_PEERS_BYTES, FROM_PEERS_BYTES),
+                deliveries);
     }
 
     Lane laneForClient() {
