@@ -1,5 +1,6 @@
 package io.streamlift.node;
 
+import io.streamlift.node.replica.Prefetcher;
 import io.streamlift.node.call.Caller;
 import io.streamlift.node.host.ClientLink;
 import io.streamlift.node.replica.ShardContext;
@@ -63,7 +64,7 @@ public final class ClientSession {
         long readNanos = shards.home().host.nanoTime();
         List<List<Received>> byShard = new ArrayList<>(callers.length);
         for (int i = 0; i < callers.length; i++) {
-            byShard.add(new ArrayList<>());
+            byShard.add(new ArrayList<>(Math.ceilDiv(requests.size(), callers.length)));
         }
         for (Request request : requests) {
             if (request instanceof Request.Deadline deadline) {
@@ -80,7 +81,8 @@ public final class ClientSession {
             Shard shard = shards.get(i);
             List<Received> share = byShard.get(i);
             if (!share.isEmpty()) {
-                shard.context().host.execute(() -> serve(shard, share, arrivedNanos, readNanos));
+                var batch = shard.context().cache.prefetcher().expect(share, Received::stream);
+                shard.context().host.execute(() -> serve(shard, batch, arrivedNanos, readNanos));
             }
         }
     }
@@ -93,12 +95,9 @@ public final class ClientSession {
         }
     }
 
-    private void serve(Shard shard, List<Received> requests, long arrivedNanos, long readNanos) {
-        ShardContext context = shard.context();
+    private void serve(Shard shard, Prefetcher.Batch<Received> requests, long arrivedNanos, long readNanos) {
         Caller caller = callerOn(shard);
-        context.cache
-                .prefetcher()
-                .forEach(requests, Received::stream, each -> serve(shard, caller, each, arrivedNanos, readNanos));
+        requests.forEach(each -> serve(shard, caller, each, arrivedNanos, readNanos));
     }
 
     private void serve(Shard shard, Caller caller, Received received, long arrivedNanos, long readNanos) {

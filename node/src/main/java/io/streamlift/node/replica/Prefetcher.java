@@ -1,5 +1,7 @@
 package io.streamlift.node.replica;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import io.streamlift.node.row.RowRole;
 import io.streamlift.node.row.RowTable;
 import io.streamlift.protocol.stream.StreamName;
@@ -19,12 +21,56 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Prefetcher {
     /** A smaller batch has too few misses to overlap. */
-    private static final int MIN_BATCH = 4;
+    private static final int MIN_BATCH = 2;
 
     /** What is fetched for more would leave the nearest caches before it was used. */
     private static final int MAX_BATCH = 64;
 
     private static final int CHAIN_STEPS = 16;
+
+    /** Requests or messages that are on their way to the loop. */
+    public final class Batch<T> {
+        private final List<T> items;
+        private final Function<T, @Nullable StreamName> streamOf;
+        private boolean isBegun;
+
+        private Batch(List<T> items, Function<T, @Nullable StreamName> streamOf) {
+            this.items = items;
+            this.streamOf = streamOf;
+        }
+
+        public T first() {
+            return items.getFirst();
+        }
+
+        /** Does the work for each item in order, and fetches the streams of the next few beforehand. Only the loop may call, and once. */
+        public void forEach(Consumer<T> work) {
+            for (int from = 0; from < items.size(); from += MAX_BATCH) {
+                int to = Math.min(items.size(), from + MAX_BATCH);
+                if (from > 0 || !isBegun) {
+                    want(from, to);
+                    wantExpected();
+                    fetchWanted();
+                }
+                for (int i = from; i < to; i++) {
+                    work.accept(items.get(i));
+                }
+            }
+        }
+
+        private void want(int from, int toExclusive) {
+            isBegun = true;
+            for (int i = from; i < toExclusive; i++) {
+                StreamName stream = streamOf.apply(items.get(i));
+                if (stream != null) {
+                    wanted.add(stream);
+                }
+            }
+        }
+    }
+
+    /** The short batches among the loop's tasks. One connection's frame has too few streams to be worth fetching, but a turn has many. */
+    private final Queue<Batch<?>> expected = new ConcurrentLinkedQueue<>();
 
     private final ReplicaTable table;
     private final RowTable rows;
@@ -41,20 +87,24 @@ public final class Prefetcher {
         this.rows = rows;
     }
 
-    /** Does the work for each item in order, and fetches the streams of the next few beforehand. */
-    public <T> void forEach(List<T> items, Function<T, @Nullable StreamName> streamOf, Consumer<T> work) {
-        for (int from = 0; from < items.size(); from += MAX_BATCH) {
-            int to = Math.min(items.size(), from + MAX_BATCH);
-            for (int i = from; i < to; i++) {
-                StreamName stream = streamOf.apply(items.get(i));
-                if (stream != null) {
-                    wanted.add(stream);
+    /** For items, of which there must be some, that the caller is about to give to the loop as a task. Any thread. */
+    public <T> Batch<T> expect(List<T> items, Function<T, @Nullable StreamName> streamOf) {
+        Batch<T> batch = new Batch<>(items, streamOf);
+        if (items.size() < MAX_BATCH) {
+            expected.add(batch);
+        }
+        return batch;
+    }
+
+    private void wantExpected() {
+        for (Batch<?> next = expected.peek(); next != null; next = expected.peek()) {
+            if (!next.isBegun) {
+                if (wanted.size() + next.items.size() > MAX_BATCH) {
+                    return;
                 }
+                next.want(0, next.items.size());
             }
-            fetchWanted();
-            for (int i = from; i < to; i++) {
-                work.accept(items.get(i));
-            }
+            expected.remove();
         }
     }
 
@@ -101,7 +151,7 @@ public final class Prefetcher {
             read += rows.touchCells(foundRows[i]);
         }
         for (int i = 0; i < rowCount; i++) {
-            read += rows.touchName(foundRows[i]);
+            read += rows.touchName(foundRows[i]) + (toSeal ? 0 : rows.touchRoom(foundRows[i]));
         }
         if (toSeal) {
             fetchAdditions();

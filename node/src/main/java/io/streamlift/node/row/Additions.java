@@ -115,6 +115,17 @@ final class Additions {
         return Bytes.getLong(arena.bytesOf(address), Arena.offsetOf(address));
     }
 
+    /** For prefetching: reads what adding events to the row's latest record would write, if that has room. */
+    int touchRoom(int row) {
+        long fill = cells.get(row, FILL);
+        if ((int) fill == 0) {
+            return 0;
+        }
+        byte[] bytes = arena.bytesOf(latest(row));
+        int at = Arena.offsetOf(latest(row));
+        return bytes[at + SIZE] + bytes[at + HEADER_BYTES + (int) (fill >>> Integer.SIZE)];
+    }
+
     private void link(int row, int capacity) {
         long address = arena.allocate(HEADER_BYTES + capacity);
         byte[] bytes = arena.bytesOf(address);

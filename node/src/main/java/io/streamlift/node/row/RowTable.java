@@ -252,6 +252,11 @@ public final class RowTable {
         return states.bytesOf(address)[Arena.offsetOf(address) + NAME];
     }
 
+    /** For prefetching: reads where the row's next events would go, if it has room set aside for them. */
+    public int touchRoom(int row) {
+        return additions.touchRoom(row);
+    }
+
     /** For prefetching: reads the row's state, and gives the address of its latest addition or a negative number. */
     public long touchState(int row) {
         long address = cells.get(row, STATE);
