@@ -17,12 +17,19 @@ final class EventBuffer {
     /** Up to this size it has no spare room. Most replicas in memory hold a few events, and get another only rarely. */
     private static final int SNUG_BYTES = 1536;
 
+    /** A stream that has had this much sealed at once will soon have as much again, and is spared doubling its way there. */
+    private static final int BUSY_BYTES = 96 << 10;
+
+    /** A little more than makes a seal due, and less than ZGC takes from a page of another size. */
+    private static final int BUSY_CAPACITY_BYTES = 160 << 10;
+
     /** The events from the front, and from the back the offset at which each starts. */
     private byte[] bytes = NONE;
 
     private long firstPosition;
     private int count;
     private int sizeBytes;
+    private boolean isBusy;
 
     EventBuffer(long firstPosition) {
         this.firstPosition = firstPosition;
@@ -44,7 +51,8 @@ final class EventBuffer {
     void add(EventBlock events) {
         int needed = sizeBytes + events.sizeBytes() + Integer.BYTES * (count + events.count());
         if (needed > bytes.length) {
-            moveTo(new byte[needed <= SNUG_BYTES ? needed : Math.max(needed, 2 * bytes.length)], 0);
+            int roomy = Math.max(2 * bytes.length, isBusy ? BUSY_CAPACITY_BYTES : 0);
+            moveTo(new byte[needed <= SNUG_BYTES ? needed : Math.max(needed, roomy)], 0);
         }
         System.arraycopy(events.bytes(), 0, bytes, sizeBytes, events.sizeBytes());
         for (int offset = 0; offset < events.sizeBytes(); offset = events.after(offset)) {
@@ -61,6 +69,7 @@ final class EventBuffer {
 
     /** Forgets the events before the position, and gives their memory back. */
     void releaseBefore(long position) {
+        isBusy = offsetOf(position) >= BUSY_BYTES;
         int kept = (int) (endPosition() - position);
         int size = bytesBetween(position, endPosition()) + Integer.BYTES * kept;
         moveTo(size == 0 ? NONE : new byte[size], count - kept);

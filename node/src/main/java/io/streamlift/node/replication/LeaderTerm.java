@@ -34,6 +34,21 @@ public final class LeaderTerm implements Commits.Log {
         void progressed();
     }
 
+    /** How far the log goes in one batch of the journal. It is run when that is durable. */
+    private final class Flush implements Runnable {
+        final long batch;
+        long end;
+
+        Flush(long batch) {
+            this.batch = batch;
+        }
+
+        @Override
+        public void run() {
+            holds(end);
+        }
+    }
+
     private final ReplicationContext shard;
     private final Replica replica;
     private final Ballot ballot;
@@ -64,6 +79,8 @@ public final class LeaderTerm implements Commits.Log {
 
     /** The last batch of the journal with an entry that witnesses are not given, and so can vouch for only by its position. */
     private long uncarriedBatch;
+
+    private @Nullable Flush lastFlush;
 
     private LeaderTerm(ReplicationContext shard, Replica replica, Ballot ballot, Listener listener) {
         this.shard = shard;
@@ -175,7 +192,6 @@ public final class LeaderTerm implements Commits.Log {
         appendedBytes += events.sizeBytes();
         shard.replicas.append(replica, run, ages);
         pumpSoon();
-        Runnable held = () -> holds(end);
         boolean mayCarry = standsAlone
                 && !ballot.joint()
                 && events.count() > 0
@@ -184,10 +200,19 @@ public final class LeaderTerm implements Commits.Log {
             uncarriedBatch = shard.journal.openBatch();
         }
         if (needsWitness) {
-            shard.witnessClient.afterWitnessed(uncarriedBatch, shard.journal.openBatch(), held);
+            shard.witnessClient.afterWitnessed(uncarriedBatch, shard.journal.openBatch(), () -> holds(end));
         } else {
-            shard.replicas.afterDurable(replica, held);
+            holdOnceFlushed(end);
         }
+    }
+
+    /** A turn's appends lie in one batch of the journal, and are taken note of together. */
+    private void holdOnceFlushed(long end) {
+        if (lastFlush == null || lastFlush.batch != shard.journal.openBatch()) {
+            lastFlush = new Flush(shard.journal.openBatch());
+            shard.replicas.afterDurable(replica, lastFlush);
+        }
+        lastFlush.end = end;
     }
 
     /** Whether the mark, and the events before this position, are committed. */
@@ -427,9 +452,11 @@ public final class LeaderTerm implements Commits.Log {
         pumpDeferred = false;
         if (!over) {
 
+            pieces.beginPass();
             for (LogSender logSender : members.logSenders) {
                 logSender.pump(wantedRound);
             }
+            pieces.endPass();
             confirmOwnRound();
             if (confirmedRound < wantedRound || ballot.joint()) {
                 advance();

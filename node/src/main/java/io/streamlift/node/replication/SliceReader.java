@@ -1,5 +1,6 @@
 package io.streamlift.node.replication;
 
+import io.streamlift.node.replica.LogReader;
 import io.streamlift.node.log.LogSlice;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.replica.Replica;
@@ -19,6 +20,11 @@ final class SliceReader {
     /** The latest read that the disk has begun and not finished. */
     private @Nullable Reading open;
 
+    /** Whether the members are being served one after another, and the piece from memory that the last was given. */
+    private boolean isInPass;
+
+    private @Nullable LogSlice lastOfPass;
+
     private record Reading(Point after, List<Consumer<@Nullable LogSlice>> waiting) {}
 
     SliceReader(ReplicationContext shard, Replica replica) {
@@ -26,11 +32,11 @@ final class SliceReader {
         this.replica = replica;
     }
 
-    /** As {@link io.streamlift.node.replica.LogReader#slice}. */
+    /** As {@link LogReader#slice}. */
     void read(Point after, boolean background, BooleanSupplier stillWanted, Consumer<@Nullable LogSlice> done) {
         if (after.position() >= replica.log().memoryStart()) {
             release();
-            shard.history.slice(replica, after, background, stillWanted, done);
+            readFromMemory(after, stillWanted, done);
             return;
         }
         if (!stillWanted.getAsBoolean() || share(after, done)) {
@@ -50,6 +56,26 @@ final class SliceReader {
             }
             reading.waiting().forEach(each -> each.accept(slice));
         });
+    }
+
+    /** Until {@link #endPass} the log must not change, so members that are equally far get one copy of their piece. */
+    void beginPass() {
+        isInPass = true;
+    }
+
+    void endPass() {
+        isInPass = false;
+        lastOfPass = null;
+    }
+
+    private void readFromMemory(Point after, BooleanSupplier stillWanted, Consumer<@Nullable LogSlice> done) {
+        if (stillWanted.getAsBoolean()) {
+            LogSlice piece = lastOfPass != null && lastOfPass.after().equals(after)
+                    ? lastOfPass
+                    : replica.log().pieceAfter(after, LogReader.PIECE_BYTES);
+            lastOfPass = isInPass ? piece : null;
+            done.accept(piece);
+        }
     }
 
     /** Lets go of the last piece. */
