@@ -39,7 +39,8 @@ public record LogSlice(Point after, List<Run> runs, Point committed) {
             out.varint(gap());
         }
         Ballot ballot = after.ballot();
-        for (Run run : runs) {
+        for (int i = 0; i < runs.size(); i++) {
+            Run run = runs.get(i);
             run.ballot().write(out, ballot);
             run.events().write(out);
             ballot = run.ballot();

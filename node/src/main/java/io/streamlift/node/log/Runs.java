@@ -9,25 +9,6 @@ import java.util.List;
 public final class Runs {
     private Runs() {}
 
-    /**
-     * Joins events of consecutive runs that lie in a range, up to about {@code maxBytes}.
-     *
-     * @param backward whether size cuts off the start of the range rather than its end
-     */
-    public static EventBlock events(List<Run> runs, long from, long toExclusive, boolean backward, int maxBytes) {
-        List<EventBlock> blocks = new ArrayList<>(runs.size());
-        int size = 0;
-        for (Run run : backward ? runs.reversed() : runs) {
-            if (size >= maxBytes) {
-                break;
-            }
-            EventBlock block = run.between(from, toExclusive);
-            blocks.add(block);
-            size += block.sizeBytes();
-        }
-        return EventBlock.concat(backward ? blocks.reversed() : blocks);
-    }
-
     /** Those of these committed runs that have events, as storage takes them. */
     public static List<Chunk> toChunks(List<Run> runs) {
         List<Chunk> chunks = new ArrayList<>(runs.size());

@@ -10,10 +10,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Gathers a turn's answers into one list for each client, and adds the node's window when that has changed. */
 public final class Replies {
+    /** Most turns have one answer for a client, if any. */
+    private static final int FIRST_ROOM = 2;
+
     /** One client connection, as one shard sees it. */
     public final class Client {
         private final ClientLink link;
-        private List<Response> responses = new ArrayList<>();
+        private List<Response> responses = new ArrayList<>(FIRST_ROOM);
         private Response.@Nullable Window granted;
 
         private Client(ClientLink link) {
@@ -61,7 +64,7 @@ public final class Replies {
             if (!closed) {
                 client.link.send(client.responses);
             }
-            client.responses = new ArrayList<>();
+            client.responses = new ArrayList<>(FIRST_ROOM);
         }
         unflushed.clear();
     }

@@ -195,9 +195,16 @@ public final class LogReader {
             return;
         }
         sealedRuns(replica, from, split, backward, maxBytes, false, runs -> {
-            EventBlock old = Runs.events(runs, from, split, backward, Integer.MAX_VALUE);
-            boolean adjacent = backward || from + old.count() == split;
-            done.accept(adjacent && recent.count() > 0 ? EventBlock.concat(List.of(old, recent)) : old);
+            List<EventBlock> blocks = new ArrayList<>(runs.size() + 1);
+            long end = from;
+            for (Run run : runs) {
+                blocks.add(run.between(from, split));
+                end += blocks.getLast().count();
+            }
+            if ((backward || end == split) && recent.count() > 0) {
+                blocks.add(recent);
+            }
+            done.accept(EventBlock.concat(blocks));
         });
     }
 

@@ -1,5 +1,7 @@
 package io.streamlift.protocol.stream;
 
+import io.streamlift.protocol.wire.Bytes;
+
 /** SipHash-2-4, a hash whose collisions cannot be found without its key. One instance hashes one input. */
 final class SipHash {
     private long v0;
@@ -16,13 +18,13 @@ final class SipHash {
 
     static long of(long key0, long key1, byte[] bytes) {
         SipHash state = new SipHash(key0, key1);
+        int whole = bytes.length & -Long.BYTES;
+        for (int i = 0; i < whole; i += Long.BYTES) {
+            state.absorb(Long.reverseBytes(Bytes.getLong(bytes, i)));
+        }
         long word = 0;
-        for (int i = 0; i < bytes.length; i++) {
-            word |= (bytes[i] & 0xffL) << (Byte.SIZE * (i % Long.BYTES));
-            if (i % Long.BYTES == Long.BYTES - 1) {
-                state.absorb(word);
-                word = 0;
-            }
+        for (int i = whole; i < bytes.length; i++) {
+            word |= (bytes[i] & 0xffL) << (Byte.SIZE * (i - whole));
         }
         state.absorb(word | (long) bytes.length << (Long.SIZE - Byte.SIZE));
         state.v2 ^= 0xff;

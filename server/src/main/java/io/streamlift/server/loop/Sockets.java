@@ -44,7 +44,7 @@ public final class Sockets {
 
     /**
      * On a connection that carries data only one way, Linux answers every read with a packet of its own. This makes it every
-     * second one. It forgets that after a pause, so it is to be told after each read.
+     * second one. It forgets that after a pause, so it is to be told again and again.
      */
     public static void delayAcknowledgements(Channel channel) {
         if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
