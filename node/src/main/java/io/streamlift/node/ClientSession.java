@@ -1,8 +1,8 @@
 package io.streamlift.node;
 
-import io.streamlift.node.replica.Prefetcher;
 import io.streamlift.node.call.Caller;
 import io.streamlift.node.host.ClientLink;
+import io.streamlift.node.replica.Prefetcher;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.shard.FeedCollection;
 import io.streamlift.node.shard.Shard;

@@ -7,7 +7,6 @@ import io.streamlift.node.log.LogSlice;
 import io.streamlift.node.log.LoggedErasures;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.log.Run;
-import io.streamlift.node.log.Runs;
 import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.outbox.Membership;
 import io.streamlift.node.outbox.Peers;

@@ -1,13 +1,13 @@
 package io.streamlift.node.replica;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import io.streamlift.node.row.RowRole;
 import io.streamlift.node.row.RowTable;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

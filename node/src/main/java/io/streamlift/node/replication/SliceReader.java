@@ -1,8 +1,8 @@
 package io.streamlift.node.replication;
 
-import io.streamlift.node.replica.LogReader;
 import io.streamlift.node.log.LogSlice;
 import io.streamlift.node.log.Point;
+import io.streamlift.node.replica.LogReader;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.SharedPieces;
 import java.util.ArrayList;

@@ -56,6 +56,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @ParameterizedClass(name = "with TLS: {0}")
@@ -216,6 +217,75 @@ class TransportTest {
         release.countDown();
         for (byte[] frame : frames) {
             assertThat(Arrays.equals(receiver.frames.take(), frame)).isTrue();
+        }
+    }
+
+    @Test
+    void framesArriveAsTheyWereLentThoughTheirArrayIsUsedAgain() throws Exception {
+        port.serve(receiver);
+        List<Integer> sizes = List.of(20, 3_000, 20_000, 300_000);
+        // First they wait for the connection, and then it is open.
+        for (int round = 0; round < 2; round++) {
+            senderLoop.execute(() -> sizes.forEach(size -> {
+                byte[] lent = Arrays.copyOf(noise(size), size + 1);
+                links.send(peer(2), new ByteView(lent, size));
+                Arrays.fill(lent, (byte) 0);
+            }));
+            for (int size : sizes) {
+                assertThat(Arrays.equals(receiver.frames.take(), noise(size))).isTrue();
+            }
+        }
+    }
+
+    /** Deliveries wait for spare time, and other answers do not. The client often stalls, so its socket takes frames in part. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void eachLoopsDeliveriesAndAnswersArriveWholeAndInOrder(long seed) throws Exception {
+        port.serve(receiver);
+        int each = 3_000;
+        try (Socket client = greet()) {
+            ClientLink link = receiver.clients.take();
+            for (int index = 0; index < loops.size(); index++) {
+                sendAtRandom(loops.get(index), link, index + 1, 0, each, new SplittableRandom(2 * seed + index));
+            }
+            SplittableRandom stalls = new SplittableRandom(seed);
+            long[] next = new long[loops.size()];
+            for (int i = 0; i < loops.size() * each; i++) {
+                Thread.sleep(stalls.nextInt(500) == 0 ? 30 : 0);
+                byte[] frame = readFrame(client);
+                switch (ClientCodec.decodeResponses(frame).getFirst()) {
+                    case Response.Delivery(long id, long position, EventBlock events) -> {
+                        assertThat(position).isEqualTo(next[(int) id - 1]++);
+                        byte[] data = events.toEvents(0).getFirst().event().data();
+                        assertThat(Arrays.equals(data, noise(data.length))).isTrue();
+                    }
+                    case Response.Appended(long id, long position, long _) ->
+                        assertThat(position).isEqualTo(next[(int) id - 1]++);
+                    case Response other -> throw new AssertionError(other);
+                }
+            }
+        }
+    }
+
+    private static void sendAtRandom(
+            Loop loop, ClientLink link, long id, long position, long end, SplittableRandom random) {
+        Runnable send = () -> {
+            byte[] data = noise(random.nextInt(20) == 0 ? random.nextInt(40_000) : random.nextInt(4_000));
+            EventBlock events =
+                    EventBlock.of(List.of(new Event(new UUID(id, position), "e", new byte[0], data, false)));
+            boolean delivers = position == end - 1 || random.nextInt(8) > 0;
+            link.send(List.of(
+                    delivers
+                            ? new Response.Delivery(id, position, events)
+                            : new Response.Appended(id, position, position + 1)));
+            if (position + 1 < end) {
+                sendAtRandom(loop, link, id, position + 1, end, random);
+            }
+        };
+        if (random.nextInt(30) == 0) {
+            loop.schedule(1, send);
+        } else {
+            loop.execute(send);
         }
     }
 
