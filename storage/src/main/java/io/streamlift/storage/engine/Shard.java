@@ -72,6 +72,7 @@ final class Shard implements ShardStorage {
     @Override
     public void journal(ByteView batch, LongConsumer durable) {
         journalledBatches++;
+        running.peak.watch();
         holds.add(journal.durablePosition());
         journal.append(
                 batch,
