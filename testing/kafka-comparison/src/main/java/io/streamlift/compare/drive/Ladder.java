@@ -17,7 +17,7 @@ public final class Ladder {
         1_000_000, 1_400_000
     };
 
-    /** A nearer miss may be bad luck, so the climb goes on until a second. */
+    /** A store that flushes may miss the limit narrowly at several rates, and keep it at a higher one. So only this ends the climb. */
     private static final double HOPELESS_MILLIS = 10 * LIMIT_MILLIS;
 
     private final NavigableSet<Double> rates = new TreeSet<>();
@@ -35,14 +35,12 @@ public final class Ladder {
         double start = (double) first.offeredPerSecond();
         double best = first.isWithin(LIMIT_MILLIS) ? start : 0;
         Stretch last = first;
-        int misses = best == 0 ? 1 : 0;
         for (double rate : rates.tailSet(start, false)) {
-            if (misses == 2 || !last.isWithin(HOPELESS_MILLIS)) {
+            if (!last.isWithin(HOPELESS_MILLIS)) {
                 break;
             }
             last = step.apply(rate);
-            misses = last.isWithin(LIMIT_MILLIS) ? 0 : misses + 1;
-            best = misses == 0 ? rate : best;
+            best = last.isWithin(LIMIT_MILLIS) ? rate : best;
         }
         for (double rate : rates.headSet(start, false).descendingSet()) {
             if (best == 0 && step.apply(rate).isWithin(LIMIT_MILLIS)) {

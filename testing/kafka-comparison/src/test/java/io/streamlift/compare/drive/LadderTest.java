@@ -15,6 +15,13 @@ class LadderTest {
     }
 
     @Test
+    void norDoSeveralNarrowMisses() {
+        DoubleUnaryOperator p99 = rate -> rate == 350_000 ? 48 : 53;
+
+        assertThat(best(p99, p99)).contains(350_000L);
+    }
+
+    @Test
     void aRateCountsOnlyIfItCanBeHeld() {
         assertThat(best(rate -> rate > 350_000 ? 900 : 10, rate -> rate > 150_000 ? 60 : 10))
                 .contains(150_000L);
