@@ -1,5 +1,13 @@
 package io.streamlift.node.log;
 
+import io.streamlift.storage.ShardStorage;
+import io.streamlift.protocol.stream.EventBlock;
+import java.util.ArrayList;
+import java.util.List;
+import java.io.UncheckedIOException;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.streamlift.protocol.stream.StreamName;
@@ -39,6 +47,64 @@ class JournalReplayTest {
         assertThatThrownBy(() -> JournalReplay.run(open(), 1 << 20))
                 .isInstanceOf(UnsupportedFormatException.class)
                 .hasMessageContainingAll("kind 200", "Run the version that wrote it");
+    }
+
+    /** The first stream is sealed by itself several times, and the others whenever memory runs out. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 20_000, 3 << 20, Long.MAX_VALUE})
+    void everyEventIsFoundHoweverLittleMemoryThereIsAndWhereverAReplayBreaksOff(long memoryBytes) {
+        Random random = new Random(memoryBytes);
+        int[] ends = journalEvents(random);
+        for (int changes = 1; changes < 2_000; changes *= 3) {
+            disk.crash(random);
+            disk.folder().failAfter(changes);
+            try {
+                JournalReplay.run(open(), memoryBytes);
+            } catch (UncheckedIOException e) {
+                assertThat(disk.folder().isFailing()).isTrue();
+            }
+        }
+        disk.crash(random);
+        disk.folder().stopFailing();
+
+        NodeStorage storage = open();
+        JournalReplay.run(storage, memoryBytes);
+
+        for (int i = 0; i < ends.length; i++) {
+            StreamName stream = StreamName.of("s" + i);
+            StreamLog log = ReplicaState.of(stream, storage.loadNow(stream)).log();
+            List<EventBlock> found = new ArrayList<>();
+            for (long at = 0; at < log.memoryStart(); at += found.getLast().count()) {
+                found.add(disk.readHistory(stream, at, log.memoryStart()).getFirst().events());
+            }
+            found.add(log.events(log.memoryStart(), log.last().position(), false, Integer.MAX_VALUE));
+            assertThat(EventBlock.concat(found).bytes()).isEqualTo(Logs.events(1, 0, ends[i], bytesEachOf(i)).bytes());
+        }
+    }
+
+    private int[] journalEvents(Random random) {
+        NodeStorage storage = open();
+        storage.save(new Identity(new UUID(1, 1), null, 0, 0, false));
+        storage.finishReplay();
+        ShardStorage shard = storage.openShard(tasks::add);
+        Ballot ballot = Logs.term(1);
+        int[] ends = new int[30];
+        for (int round = 0; round < 600; round++) {
+            int i = round < ends.length ? round : random.nextBoolean() ? 0 : random.nextInt(ends.length);
+            Point after = ends[i] == 0 ? Point.START : new Point(ballot, ends[i]);
+            var run = new Run(ballot, ends[i], Logs.events(1, ends[i], 1, bytesEachOf(i)));
+            WireWriter batch = new WireWriter();
+            new Change.Write(new LogSlice(after, List.of(run), after)).record(StreamName.of("s" + i), ++ends[i], batch);
+            shard.journal(batch.toByteArray(), _ -> {});
+        }
+        while (!tasks.isEmpty()) {
+            tasks.remove().run();
+        }
+        return ends;
+    }
+
+    private static int bytesEachOf(int stream) {
+        return stream == 0 ? 12_000 : 200;
     }
 
     private NodeStorage open() {

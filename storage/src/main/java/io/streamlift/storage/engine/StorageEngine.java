@@ -114,6 +114,8 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         }
         Recovery recovery = withRoom(this::recoverJournal);
         replayed = recovery;
+        // A peak leaves a long journal and many runs, to which small buffers would add too many.
+        store().setPeak(true);
         recovery.replay(batch -> {
             if (WitnessStore.isStatement(batch)) {
                 witnesses().replay(batch);
@@ -347,6 +349,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
 
     private Running start(Recovery recovery) {
         check(store().progress().replayFrom() == recovery.end(), "the replay is finished before shards open");
+        store().setPeak(false);
         reserve.take();
         Journal journal = new Journal(
                 volume.folder(), recovery, workers.gatherer(), workers.journal(), workers.preparer(), workers.pacer());

@@ -155,7 +155,7 @@ public final class SealedStore implements AutoCloseable {
         return (double) capacityBytes / sizes.bufferBytes();
     }
 
-    /** A peak enlarges the buffer at once. Afterwards each is half of the last, since seals would wait while a large one is spilled. */
+    /** A peak enlarges the buffer at once. Afterwards each is up to half of the last, since seals would wait while a large one is spilled. */
     public synchronized void setPeak(boolean peak) {
         this.peak = peak;
         capacityBytes = peak ? sizes.peakBufferBytes() : capacityBytes;
@@ -166,7 +166,7 @@ public final class SealedStore implements AutoCloseable {
         check(spill == null, "one buffer is spilled at a time");
         Memtable closed = layers.buffers().getFirst();
         layers = new Layers(List.of(new Memtable(closed.streamCount()), closed), layers.states(), layers.history());
-        capacityBytes = peak ? capacityBytes : Math.max(sizes.bufferBytes(), capacityBytes / 2);
+        capacityBytes = peak ? capacityBytes : Math.max(sizes.bufferBytes(), Math.min(capacityBytes / 2, closed.sizeBytes()));
         spill = new MemtableFlush(this, closed, progress, nowMillis);
         return spill;
     }
