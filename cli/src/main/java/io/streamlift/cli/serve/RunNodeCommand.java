@@ -73,7 +73,7 @@ public final class RunNodeCommand implements Callable<Integer> {
     @Option(
             names = "--cache-mib",
             paramLabel = "MIB",
-            description = "How much of the heap storage may take. Default: an eighth, and at most 1536.")
+            description = "How much of the heap storage may take. Default: an eighth, and at most 384.")
     long cacheMib = HeapPlan.ofThisProcess().storageBytes() >> 20;
 
     @Option(

@@ -1,29 +1,29 @@
 package io.streamlift.node.log;
 
-import io.streamlift.storage.ShardStorage;
-import io.streamlift.protocol.stream.EventBlock;
-import java.util.ArrayList;
-import java.util.List;
-import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.UnsupportedFormatException;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.storage.Identity;
 import io.streamlift.storage.NodeStorage;
+import io.streamlift.storage.ShardStorage;
 import io.streamlift.storage.engine.EngineSettings;
 import io.streamlift.storage.engine.Workers;
 import io.streamlift.storage.memory.MemoryDisk;
+import java.io.UncheckedIOException;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JournalReplayTest {
     private final MemoryDisk disk = new MemoryDisk();
@@ -75,10 +75,13 @@ class JournalReplayTest {
             StreamLog log = ReplicaState.of(stream, storage.loadNow(stream)).log();
             List<EventBlock> found = new ArrayList<>();
             for (long at = 0; at < log.memoryStart(); at += found.getLast().count()) {
-                found.add(disk.readHistory(stream, at, log.memoryStart()).getFirst().events());
+                found.add(disk.readHistory(stream, at, log.memoryStart())
+                        .getFirst()
+                        .events());
             }
             found.add(log.events(log.memoryStart(), log.last().position(), false, Integer.MAX_VALUE));
-            assertThat(EventBlock.concat(found).bytes()).isEqualTo(Logs.events(1, 0, ends[i], bytesEachOf(i)).bytes());
+            assertThat(EventBlock.concat(found).bytes())
+                    .isEqualTo(Logs.events(1, 0, ends[i], bytesEachOf(i)).bytes());
         }
     }
 

@@ -16,7 +16,8 @@ public final class HeapPlan {
     public HeapPlan(long heapBytes) {
         this.heapBytes = heapBytes;
         // Below a heap of about 160 MiB the parts cannot all hold their largest message and still fit.
-        ports = new BudgetPool(Math.max(48 * MIB, heapBytes - coreBytes() - storageBytes() - tailEventBytes()));
+        ports = new BudgetPool(
+                Math.max(48 * MIB, heapBytes - coreBytes() - storageBytes() - storagePeakBytes() - tailEventBytes()));
     }
 
     public static HeapPlan ofThisProcess() {
@@ -39,7 +40,12 @@ public final class HeapPlan {
 
     /** Unless the operator gives it another size. */
     public long storageBytes() {
-        return part(8, 16 * MIB, 1536 * MIB);
+        return part(8, 16 * MIB, 384 * MIB);
+    }
+
+    /** What storage's buffers may take beyond that during a peak of writes: the rest of the eighth, in a large heap. */
+    public long storagePeakBytes() {
+        return part(8, 16 * MIB, 1280 * MIB) - storageBytes();
     }
 
     /** For events that wait for HTTP and gRPC readers. */

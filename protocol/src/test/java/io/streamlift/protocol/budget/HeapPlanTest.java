@@ -22,7 +22,11 @@ class HeapPlanTest {
                         plan.bodyBytes())
                 .forEach(HeapPlanTest::fill);
 
-        assertThat(plan.ports.usedBytes() + plan.coreBytes() + plan.storageBytes() + plan.tailEventBytes())
+        assertThat(plan.ports.usedBytes()
+                        + plan.coreBytes()
+                        + plan.storageBytes()
+                        + plan.storagePeakBytes()
+                        + plan.tailEventBytes())
                 .isBetween(0.9 * (heapMib << 20), 1.0 * (heapMib << 20));
     }
 

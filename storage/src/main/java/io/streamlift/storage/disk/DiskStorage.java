@@ -102,19 +102,18 @@ public final class DiskStorage implements AutoCloseable {
      *     cannot be written
      */
     public static DiskStorage open(Path directory, long memoryBytes, int readerThreads, Consumer<Throwable> fatal) {
-        return open(directory, memoryBytes, readerThreads, UnaryOperator.identity(), fatal);
+        return open(directory, EngineSettings.standard(memoryBytes), readerThreads, UnaryOperator.identity(), fatal);
     }
 
-    /** The same, with every access to the disk going through a wrapper that may slow it. */
+    /** The same, with any settings, and with every access to the disk going through a wrapper that may slow it. */
     public static DiskStorage open(
             Path directory,
-            long memoryBytes,
+            EngineSettings settings,
             int readerThreads,
             UnaryOperator<Volume> wrapper,
             Consumer<Throwable> fatal) {
         try {
-            return new DiskStorage(
-                    new DiskVolume(directory), wrapper, EngineSettings.standard(memoryBytes), readerThreads, fatal);
+            return new DiskStorage(new DiskVolume(directory), wrapper, settings, readerThreads, fatal);
         } catch (FileSystemException e) {
             throw new UncheckedIOException("cannot use the data directory " + directory + ": " + e, e);
         } catch (IOException e) {

@@ -41,9 +41,14 @@ public record EngineSettings(
 
     /** For a real disk, with this much of the heap for the store. */
     public static EngineSettings standard(long memoryBytes) {
+        return standard(memoryBytes, 0);
+    }
+
+    /** The same, with {@code peakBytes} more for its buffers during a peak. */
+    public static EngineSettings standard(long memoryBytes, long peakBytes) {
         return new EngineSettings(
                 Geometry.STANDARD,
-                StoreSizes.within(memoryBytes),
+                StoreSizes.within(memoryBytes, peakBytes),
                 UpkeepTimes.STANDARD,
                 96 << 20,
                 15_000,

@@ -166,7 +166,8 @@ public final class SealedStore implements AutoCloseable {
         check(spill == null, "one buffer is spilled at a time");
         Memtable closed = layers.buffers().getFirst();
         layers = new Layers(List.of(new Memtable(closed.streamCount()), closed), layers.states(), layers.history());
-        capacityBytes = peak ? capacityBytes : Math.max(sizes.bufferBytes(), Math.min(capacityBytes / 2, closed.sizeBytes()));
+        capacityBytes =
+                peak ? capacityBytes : Math.max(sizes.bufferBytes(), Math.min(capacityBytes / 2, closed.sizeBytes()));
         spill = new MemtableFlush(this, closed, progress, nowMillis);
         return spill;
     }

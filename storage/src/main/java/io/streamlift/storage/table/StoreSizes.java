@@ -53,11 +53,23 @@ public record StoreSizes(
                 blockBytes);
     }
 
-    /** For a real disk, in this much heap. A peak's buffers get only what the indexes can spare. */
+    /** For a real disk, in this much heap. */
     public static StoreSizes within(long memoryBytes) {
+        return within(memoryBytes, 0);
+    }
+
+    /** The same, with {@code peakBytes} more for the two buffers during a peak. */
+    public static StoreSizes within(long memoryBytes, long peakBytes) {
         long buffer = Math.min(memoryBytes / 4, 64 << 20);
-        long peakBuffer = Math.clamp((memoryBytes - (256 << 20)) / 2, buffer, 512 << 20);
         return new StoreSizes(
-                buffer, peakBuffer, memoryBytes - 2 * peakBuffer, 32 << 20, 4 << 10, 128 << 10, 10, 1 << 20, 16 << 10);
+                buffer,
+                buffer + peakBytes / 2,
+                memoryBytes - 2 * buffer,
+                32 << 20,
+                4 << 10,
+                128 << 10,
+                10,
+                1 << 20,
+                16 << 10);
     }
 }

@@ -7,6 +7,7 @@ import io.streamlift.storage.NodeStorage;
 import io.streamlift.storage.Samples;
 import io.streamlift.storage.ShardStorage;
 import io.streamlift.storage.disk.DiskStorage;
+import io.streamlift.storage.engine.EngineSettings;
 import io.streamlift.storage.engine.Volume;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -35,7 +36,7 @@ final class Bench implements AutoCloseable {
     }
 
     Bench(Path directory, UnaryOperator<Volume> wrapper) {
-        disk = DiskStorage.open(directory, MEMORY_BYTES, 2, wrapper, error -> {
+        disk = DiskStorage.open(directory, EngineSettings.standard(MEMORY_BYTES), 2, wrapper, error -> {
             System.err.println(error);
             Runtime.getRuntime().halt(1);
         });
