@@ -34,7 +34,7 @@ final class IdSearch {
     /** Whether the suspects that no filter points to are too long to be searched. */
     private final boolean refusesUnfiltered;
 
-    private @Nullable SealedIds lastRead;
+    private final IdPages pages;
 
     /** The first suspect has been searched from here on. */
     private long reached = Long.MAX_VALUE;
@@ -48,14 +48,14 @@ final class IdSearch {
     private boolean reading;
     private boolean cancelled;
 
-    /** {@code ended} is called only if the search has had to wait for the disk. {@code lastRead} may save it that. */
+    /** {@code ended} is called only if the search has had to wait for the disk. {@code pages} may save it that. */
     IdSearch(
             DedupContext shard,
             Replica replica,
             Call call,
             EventBlock append,
             List<Suspect> suspects,
-            @Nullable SealedIds lastRead,
+            IdPages pages,
             Runnable ended) {
         this.shard = shard;
         this.replica = replica;
@@ -63,7 +63,7 @@ final class IdSearch {
         this.append = append;
         this.suspects = new ArrayDeque<>(suspects);
         this.ended = ended;
-        this.lastRead = lastRead;
+        this.pages = pages;
         wanted = new WantedIds(append, shard.turn.nowNanos());
         logEnd = replica.log().last().position();
         long unfiltered = suspects.stream()
@@ -97,12 +97,6 @@ final class IdSearch {
         return !found ? RecentIds.ABSENT : first >= 0 && first < replica.log().floor() ? RecentIds.PARTLY_FREED : first;
     }
 
-    /** The last sealed ids that it has looked at, or those that it was given. */
-    @Nullable
-    SealedIds lastRead() {
-        return lastRead;
-    }
-
     boolean isAbandoned() {
         return cancelled || call.isAnswered();
     }
@@ -126,14 +120,14 @@ final class IdSearch {
             } else if (reached > log.memoryStart()) {
                 EventBlock events = log.events(Math.max(from, log.memoryStart()), reached, true, MEMORY_PAGE_BYTES);
                 search(SealedIds.of(reached - events.count(), events));
-            } else if (lastRead != null
-                    && reached > lastRead.firstPosition()
-                    && reached <= lastRead.firstPosition() + lastRead.count()) {
-                search(lastRead);
             } else {
-                reading = true;
-                shard.history.ids(replica, from, reached, Long.MIN_VALUE, () -> !isAbandoned(), this::take);
-                return;
+                SealedIds kept = pages.holding(reached - 1);
+                if (kept == null) {
+                    reading = true;
+                    shard.history.ids(replica, from, reached, Long.MIN_VALUE, () -> !isAbandoned(), this::take);
+                    return;
+                }
+                search(kept);
             }
         }
     }
@@ -145,8 +139,10 @@ final class IdSearch {
         reading = false;
         boolean foundBefore = found;
         for (int i = 0; i < newestFirst.size() && found == foundBefore && !suspects.isEmpty(); i++) {
-            lastRead = newestFirst.get(i);
-            search(lastRead);
+            search(newestFirst.get(i));
+            if (found) {
+                pages.keep(newestFirst.get(i));
+            }
         }
         if (newestFirst.isEmpty() && reached > replica.log().floor()) {
             shard.history.mendAt(replica, reached - 1);

@@ -126,6 +126,17 @@ public final class RecentIds implements RowRole {
                         .toList();
     }
 
+    /** The likeliest place of the append's first id, or null if no fingerprint points to one. */
+    @Nullable
+    Suspect suspectOfFirst(EventBlock append) {
+        long print = printOf(append.idHigh(0), append.idLow(0));
+        Suspect suspect = null;
+        for (IdGeneration each = current; each != null && suspect == null; each = each.previous) {
+            suspect = each.find(print);
+        }
+        return suspect;
+    }
+
     @Override
     public void forgetExpired(long nowMillis) {
         if (bulk != null) {

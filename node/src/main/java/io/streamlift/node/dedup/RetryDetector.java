@@ -10,7 +10,7 @@ import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.GoneIds;
-import io.streamlift.storage.SealedIds;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +23,8 @@ public final class RetryDetector {
     /** The search has failed, and the call has been refused. */
     public static final long REFUSED = Long.MIN_VALUE + 1;
 
-    /** A chunk that a busy stream seals has fewer ids than this. */
-    private static final int MAX_KEPT_IDS = 1 << 13;
+    /** So many waiting appends are looked at for retries to read ahead for, each time that the stream is served. */
+    private static final int MAX_APPENDS_AHEAD = 256;
 
     private final DedupContext shard;
     private final Replica replica;
@@ -33,9 +33,7 @@ public final class RetryDetector {
     private @Nullable EarlyIds early;
     private @Nullable IdLoader loader;
     private @Nullable IdSearch search;
-
-    /** The sealed ids that the last search read. Retries come in runs, and each would otherwise wait for the same read. */
-    private @Nullable SealedIds lastRead;
+    private @Nullable IdPages pages;
 
     /** {@code progressed} runs when a load or a search has ended. */
     public RetryDetector(DedupContext shard, Replica replica, @Nullable RecentIds ids, Runnable progressed) {
@@ -118,7 +116,8 @@ public final class RetryDetector {
             if (suspects.isEmpty()) {
                 return RecentIds.ABSENT;
             }
-            current = new IdSearch(shard, replica, call, events, suspects, lastRead, progressed);
+            pages = pages == null ? new IdPages(shard, replica) : pages;
+            current = new IdSearch(shard, replica, call, events, suspects, pages, progressed);
             search = current;
             current.start();
         }
@@ -126,8 +125,6 @@ public final class RetryDetector {
             return PENDING;
         }
         endSearch();
-        SealedIds read = current.lastRead();
-        lastRead = read != null && read.count() <= MAX_KEPT_IDS ? read : null;
         String refusal = current.refusal();
         if (refusal != null) {
             call.fail(ErrorCode.REFUSED, refusal);
@@ -135,6 +132,20 @@ public final class RetryDetector {
         }
         shard.stats.add(Stat.ID_SEARCHES_IN_VAIN, current.result() == RecentIds.ABSENT ? 1 : 0);
         return current.result();
+    }
+
+    /** Takes the appends that wait behind a {@link #PENDING} one, and begins the reads that they will need. */
+    public void readAhead(Iterator<EventBlock> appends) {
+        for (int seen = 0, retries = 0;
+                seen < MAX_APPENDS_AHEAD && retries < IdPages.AHEAD && appends.hasNext();
+                seen++) {
+            // A retry is found by its first id.
+            Suspect suspect = requireNonNull(ids).suspectOfFirst(appends.next());
+            if (suspect != null) {
+                requireNonNull(pages).readAhead(suspect.toExclusive() - 1);
+                retries++;
+            }
+        }
     }
 
     /** Ends a search whose call has timed out. The appends behind it waited only for that. */
@@ -147,7 +158,7 @@ public final class RetryDetector {
 
     /** Forgets the ids that were too old at that moment. */
     public void forgetExpired(long asOfMillis) {
-        lastRead = null;
+        pages = search == null ? null : pages;
         if (ids != null) {
             ids.forgetExpired(shard.clock.judgedAt(asOfMillis));
         }
@@ -156,7 +167,7 @@ public final class RetryDetector {
     public void forget() {
         ids = null;
         endSearch();
-        lastRead = null;
+        pages = null;
         if (loader != null) {
             loader.cancel();
             loader = null;
@@ -172,7 +183,9 @@ public final class RetryDetector {
 
     public long sizeBytes() {
         RecentIds held = loader == null ? ids : loader.ids();
-        return (held == null ? 0 : held.sizeBytes()) + (early == null ? 0 : early.idBytes());
+        return (held == null ? 0 : held.sizeBytes())
+                + (early == null ? 0 : early.idBytes())
+                + (pages == null ? 0 : pages.sizeBytes());
     }
 
     private void endSearch() {

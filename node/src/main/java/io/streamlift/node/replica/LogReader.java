@@ -158,11 +158,13 @@ public final class LogReader {
             long sinceMillis,
             BooleanSupplier stillWanted,
             Consumer<List<SealedIds>> done) {
+        // One position takes one chunk, which is about a piece at most.
+        int bytes = end - from == 1 ? PIECE_BYTES : ID_PAGE_BYTES;
         Runnable read = () -> {
-            forIds.reserve(ID_PAGE_BYTES);
+            forIds.reserve(bytes);
             storage.readIds(
                     replica.stream(), Math.max(from, replica.log().floor()), end, sinceMillis, IDS_PER_PAGE, page -> {
-                        forIds.settle(ID_PAGE_BYTES, 0);
+                        forIds.settle(bytes, 0);
                         done.accept(page);
                     });
         };

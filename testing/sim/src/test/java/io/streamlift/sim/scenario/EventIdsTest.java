@@ -244,6 +244,35 @@ class EventIdsTest {
         assertThat(stream.inspectOn("a").committedEnd()).as("events").isEqualTo(40_001);
     }
 
+    /** Each read takes 10 ms, so one after another they would take a second. */
+    @Test
+    void scatteredRetriesWaitForTheDiskTogetherAndKeepTheirPlacesInLine() {
+        List<Append> old = new ArrayList<>();
+        while (old.size() < 100) {
+            old.add(stream.prepare(Request.ANY_POSITION, "x".repeat(40_000)));
+            ask(a, old.getLast());
+        }
+        cluster.runFor(ofSeconds(30));
+        ask(a, emptyEvents(1));
+        a.disk().slowTo(ofMillis(10), ofMillis(11));
+
+        long began = cluster.world().nowNanos();
+        List<Request> requests = new ArrayList<>();
+        List<Response> expected = new ArrayList<>();
+        for (int i = 0; i < old.size(); i++) {
+            requests.add(request(2 * i, old.get(i).events()));
+            expected.add(new Response.Appended(2L * i, i, i + 1));
+            requests.add(request(2 * i + 1, emptyEvents(1).events()));
+            expected.add(new Response.Appended(2L * i + 1, 101L + i, 102L + i));
+        }
+        List<Response> answers = new ArrayList<>();
+        a.door().connect(answers::add).accept(requests);
+        cluster.runUntil(() -> answers.size() == requests.size());
+
+        assertThat(answers).containsExactlyInAnyOrderElementsOf(expected);
+        assertThat(cluster.world().nowNanos() - began).isLessThan(ofMillis(400).toNanos());
+    }
+
     /** Appends are new, repeated or mixed at random, while events are sealed and nodes restart. A plain map says what each answer must be. */
     @ParameterizedTest
     @ValueSource(ints = {1, 5, 8, 12, 40})
@@ -292,11 +321,14 @@ class EventIdsTest {
     /** Not through the stream's history, which knows only of retries of whole appends. */
     private Response askDirectly(SimNode leader, List<Event> events) {
         List<Response> answers = new ArrayList<>();
-        var request = new Request.Append(1, stream.name(), 0, true, Request.ANY_POSITION, EventBlock.of(events));
-        leader.door().connect(answers::add).accept(List.of(request));
+        leader.door().connect(answers::add).accept(List.of(request(1, events)));
         cluster.runUntil(() -> !answers.isEmpty());
         assertThat(answers).hasSize(1);
         return answers.getFirst();
+    }
+
+    private Request request(int id, List<Event> events) {
+        return new Request.Append(id, stream.name(), 0, true, Request.ANY_POSITION, EventBlock.of(events));
     }
 
     private List<Append> importBatches(int count) {
