@@ -68,6 +68,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [The journal's format](journal-format.md)
 - [Why a node wrote fifteen bytes for each of its own](bytes-of-a-flush.md)
 - [Long copies go one after another](long-copies.md)
+- [Writing less during a peak](writing-less.md)
 - [The sealed store](sealed-store.md)
 - [A store that holds a year of history](compressed-blocks.md)
 - [Loading a cold replica](cold-loads.md), and [the journal at saturation](journal-at-saturation.md)

@@ -18,6 +18,18 @@ But the pacer served all long copies in turn, so a spill held a little of each.
 
 The wave took 22 s in both. The merges include those of the 860 MB that the nodes held before it.
 
-**Not shown.** The aim was 35 MB/s within 2 ms of the usual p99 on a disk of 125 MiB/s, and 100 MB/s unpaced. We measured no latency. A wave with pacing turned off gains nothing, since no copy then waits in the line.
+**Not shown then.** The aim was 35 MB/s within 2 ms of the usual p99 on a disk of 125 MiB/s, and 100 MB/s unpaced. We measured no latency. A wave with pacing turned off gains nothing, since no copy then waits in the line.
+
+## The latency, measured later
+
+Three nodes with one loop each served 4,700 appends a second at factor 1, on 16 cores of their own, and took streams of 46 MB to factor 3. [The rig](variants/storage-rig.py) ran once in each form, so the first two rows do not show a difference.
+
+| | MB/s in, and as much out | append p99 meanwhile; afterwards, ms | written for a copied byte |
+|---|--:|--:|--:|
+| Capped at 35 MiB/s, on a disk in memory that is held to 125 MiB/s | 34 to 44 | 2.6 to 3.7; 1.8 | 1.0 |
+| The same with [the changes for peaks](writing-less.md) | 34 to 37 | 3.5; 2.0 | 1.0 |
+| Unpaced, on a real disk | 151 over the wave, and 222 to 271 at its height | 18.7; 2.9 to 3.8 | 1.0 |
+
+So both aims are met at a fixed pace, and needed no further change. The writes were counted until about 10 s after the wave, when merges had hardly begun. At 37 MB/s each way, a byte cost the loop 1.6 ns at each end, and the reader, the channel and the spill about 2.5 each. A profile has next to nothing in Java, so that is the waking of threads for each piece of 128 KiB. Larger pieces would be cheaper, but 512 KiB are 4 ms of a link of 1 Gbit/s, ahead of the appends.
 
 **What went wrong.** The first run asked for 120 long streams. The runner raises the number of streams to 10,000, so it loaded 100 GB into memory. Long streams belong in `giants`.

@@ -65,3 +65,33 @@ Three nodes shared five cores of a busy machine. A stream was given 950,000 ids,
 | p99 over the nine seconds around the kill | 778; 586; 1,036 | 18; 53; 38 |
 
 A generation's entries are now in pages of 48 KiB, and a hot stream's next generation starts with an index of full size. Before, each doubling copied up to 3 MB and hashed up to 65,000 ids on the loop. That was not timed by itself.
+
+## Fingerprints
+
+**Problem.** An id took 32 bytes by the books, and more in tables that had just doubled. Three nodes that take 500,000 appends a second hold 40 to 60 million ids each, which is more than a heap of 10 GiB allows them. No short run meets that bound. A hot stream also had a generation for every 131,072 ids, and each new id was looked for in all of them.
+
+| option | why |
+|---|---|
+| A Bloom filter of 4 bytes an id, as for bulk appends | A hit names no position, so each retry would read up to a million ids. |
+| 6 bytes, with a fingerprint of 34 bits and a position to within 64 events | A stream of 35,000 appends a second would stop for a read 17 times a second. |
+| One table for a stream, with no generations | A lookup would be one miss of the cache and not three. But forgetting would no longer be free, and positions would need 28 bits. |
+| **One long, with 40 bits of fingerprint and 23 of position** | Chosen. A stream with a million ids reads in vain for one append in a million. |
+
+Open addressing would have left a fifth to a half of the slots empty, and a large table would be hashed anew on the loop. So the entries lie sorted in pages of up to 1 KiB, which grow by an eighth and split in two. Two ids with one fingerprint share an entry that names the whole generation.
+
+The log now decides every answer, so the digest and the last id of a bulk append were no longer needed. Whatever a table says wrongly costs a read, unless it says "new".
+
+**The price** is a read for each retry whose event has been sealed, and the stream's later appends wait behind it, to keep their order. At first only the last chunk's ids were kept, which serves a run of retries. Scattered ones then took turns at the disk. The reads for up to 16 waiting retries now begin together (`IdPages`). With 5% scattered retries among 5,000 appends a second and the history in the page cache, even the first form served as many appends as exact ids did.
+
+The table alone was given a node's share of `saturate.json` for 240 s: 40 million ids in 333,000 streams. Each form ran once, side by side, with no prefetching.
+
+| | exact ids | fingerprints |
+|---|--:|--:|
+| Bytes of heap for an id, with each stream's own objects | 44.2 | 12.1 |
+| Bytes that the budget counts | 40.7 | 10.5 |
+| ns to look an id up and add it, in the first minute; the fourth | 830; 1,426 | 1,310; 2,207 |
+| Hits in vain | 0 | 7 |
+
+So it takes 27% of the memory, and a busy stream's id takes about 9 bytes. **We had expected it to be quicker too, and it is half as slow again**, since a directory, a page's count and its entries are misses that follow one another. The loop now fetches an id's place ahead, together with its stream's row.
+
+**Checked by** `RecentIdsTest` and `EventIdsTest`, with fingerprints of 1 to 20 bits, and by the simulator, in which one cluster in five has fingerprints of 4 to 10 bits.

@@ -28,12 +28,18 @@ final class Flusher {
     private static final int MANY_RUNS = 16;
     private static final int MANY_WAITERS = 128;
 
-    // How full the next buffer may be as a spill begins, for no hurry and for the most. Both rise as the spill goes on.
-    private static final double CALM_FULLNESS = 0.05;
-    private static final double URGENT_FULLNESS = 0.2;
+    /** How full the next buffer may be as a spill begins, for no hurry and for the most, and by how much both rise until it ends. */
+    private record Pace(double calmFullness, double urgentFullness, double rise) {
+        double urgency(double fullness, double done) {
+            return WritePacer.urgency(fullness - rise * Math.min(1, done), calmFullness, urgentFullness);
+        }
+    }
 
-    /** By this much, so that it keeps in step with the seals, and ends before they have to wait. */
-    private static final double FULLNESS_RISE = 0.65;
+    /** It keeps a spill in step with the seals, at an even rate, and ends it before they have to wait. */
+    private static final Pace IN_STEP = new Pace(0.05, 0.2, 0.65);
+
+    /** One stall can fill a fifth of a buffer that is not enlarged. That spill hurries no more than this, or the journal would notice. */
+    private static final Pace PATIENT = new Pace(0.25, 0.6, 0.25);
 
     interface Listener {
         void bufferEmptied();
@@ -182,8 +188,9 @@ final class Flusher {
     }
 
     private double measureUrgency(MemtableFlush spill) {
-        double allowance = FULLNESS_RISE * Math.min(1, spill.done());
-        urgency = WritePacer.urgency(store.fullness() - allowance, CALM_FULLNESS, URGENT_FULLNESS);
+        double fullness = store.fullness();
+        double most = store.enlargement() > 1 ? 1 : PATIENT.urgency(fullness, spill.done());
+        urgency = Math.min(most, IN_STEP.urgency(fullness, spill.done()));
         return urgency;
     }
 

@@ -11,7 +11,7 @@ import java.util.zip.CRC32C;
 final class TableWriter {
     private static final byte[] GAP = new byte[TableInfo.GAP_BYTES];
 
-    /** A writer whose urgency has multiplied its pace hands over as many pieces at a time, up to this. */
+    /** A writer that must hurry hands over this many pieces at a time. */
     private static final int HURRIED_PIECES = 4;
 
     private final TableFiles files;
@@ -115,7 +115,7 @@ final class TableWriter {
         file.write(writtenBytes, piece, inPiece);
         writtenBytes += inPiece;
         inPiece = 0;
-        if (++heldPieces >= Math.min(HURRIED_PIECES, Math.floor(1 / (1 - now)))) {
+        if (++heldPieces >= (now >= 1 ? HURRIED_PIECES : 1)) {
             file.writeBack();
             heldPieces = 0;
         }
