@@ -429,9 +429,21 @@ class Stream:
             if tail["got"]:
                 self.not_deleted(tail["got"][0][1][0][0], tail)
             self.silence(tail, position, tail["t1"])
+            if "told" in tail:
+                self.check_told(tail)
             for began, ended in [*tail.get("idle", []), *([(tail["heard"], tail["t1"])] if "heard" in tail else [])]:
                 if ended - began > 14 and not verdict.absent(tail["via"], began, ended):
                     self.hold(22, verdict.took(began, ended) < 15 + PROMPT, "an idle SSE tail got no comment", tail, {"seconds": round(ended - began, 1)}, at=ended)
+
+    def check_told(self, tail):
+        """A tail that asked for truncations. One that has been given an event from after a truncation was in touch, and so must hear of that."""
+        for time, first in tail["told"]:
+            self.hold((51, 163), first <= self.reach(time), "a tail was told of a truncation that nobody asked for", tail, at=time)
+            self.hold((50, 163), all(events[0][0] >= first for at, events in tail["got"] if at > time), "a tail was given events after it was told that they had gone", tail, at=time)
+        settled = [events[-1][0] for at, events in tail["got"] if at < tail["t1"] - PROMPT]
+        if settled and not tail["slow"]:
+            cuts = [e["amount"] for e in self.changes if e["op"] == "truncate" and e["r"] == "ok" and self.longest(e["t1"]) <= settled[-1]]
+            self.hold(163, max(cuts, default=0) <= max((first for _, first in tail["told"]), default=0), "a tail was not told of a truncation", tail, {"truncated_before": max(cuts, default=0)})
 
     def silence(self, tail, position, until):
         if tail.get("slow") or until - max(tail["opened"], self.length.first_above(position)) < 0.5:

@@ -343,6 +343,7 @@ class Cluster:
         self.servers, self.java_host = self.members + self.nodes, Host("java", 2)
         self.named = {server.name: server for server in self.servers}
         self.release, self.java_options = launcher(), f"-XX:-UsePerfData -Djava.io.tmpdir={directory}/disks"
+        self.newest = True  # whether every server has always run this build, and so takes its newest requests
         self.beside, self.rebooting, self.certs, self.tls, self.token = beside, False, None, None, None
         self.record(t="begin", t0=self.began, wall=time.time() - now())
         if beside:

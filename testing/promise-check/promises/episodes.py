@@ -47,7 +47,8 @@ class Operator:
     async def wave(self, group, factor, onto=(), meddle=False):
         c, names, upsets = self.c, [node.name for node in onto], self.upsets
         self.goals[group], self.reached[group] = (factor, names), None
-        status, wave = await c.ask("POST", "/v1/waves", {"prefix": f"{group}/", "factor": factor} | ({"onto": names} if onto else {}), seconds=0)
+        order = {"prefix": f"{group}/", "factor": factor} | ({"onto": names} if onto else {}) | ({"existing_only": True} if c.newest else {})
+        status, wave = await c.ask("POST", "/v1/waves", order, seconds=0)
         if status != 200:
             await sleep(1)
             return False
@@ -200,7 +201,7 @@ class Operator:
         os.makedirs(directory := f"{self.c.dir}/{self.name}-{self.serial}")
         c = Cluster(directory, self.c.port, nodes, members, beside=self.c)
         c.java_options += f" {java_options}"
-        c.release = release or c.release
+        c.release, c.newest = release or c.release, not release
         for node in c.nodes:
             node.heap_mib = heap_mib
         async with self.quietly():

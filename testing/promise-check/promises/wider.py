@@ -94,16 +94,21 @@ class WiderLoad(Load):
 
     async def heads(self, streams):
         via, began = self.anyone(), now()
+        with_last = via != "java" and self.cluster.newest and len(set(streams)) == len(streams) and self.random.random() < 0.5
         if via == "java":
             word, rest = await self.call("heads", ",".join(streams))
             result, heads = {"r": word}, json.loads(rest) if word == "ok" else []
         else:
-            status, reply = await self.cluster.named[via].http("POST", "/v1/heads", {"streams": streams})
+            status, reply = await self.cluster.named[via].http("POST", "/v1/heads", {"streams": streams} | ({"last": True} if with_last else {}))
             result, heads = outcome(status, reply), reply.get("heads", [])
         self.cluster.record(t="heads", via=via, t0=began, t1=now(), ordered=[head["stream"] for head in heads] == streams, **result)
         for head in heads:
             self.cluster.record(t="change", op="head", s=head["stream"], exp=None, via=via, t0=began, t1=now(), r=head.get("error", "ok"),
                                 **({} if "error" in head else {"first": head["first_position"], "next": head["next_position"]}))
+            if with_last and "error" not in head:
+                last = [seen(head["last"])] if "last" in head else []
+                self.cluster.finding(162, [event[0] for event in last] == list(range(head["first_position"], head["next_position"])[-1:]), f"a head has the wrong last event: {str(head)[:300]}")
+                self.cluster.record(t="read", s=head["stream"], limit=1, back=True, via=via, t0=began, t1=now(), r="ok", ev=last, **{"from": None})
 
     async def listing(self, prefix):
         entry, after, limit = {"t": "list", "prefix": prefix, "t0": now(), "names": []}, None, self.random.choice((7, 100, 1000)) if prefix != "cold/1" else 400
@@ -252,13 +257,13 @@ class WiderLoad(Load):
         def add(stream, resume=True):
             start = last[stream] + 1 if resume and stream in last else random.choice((None, max(0, self.end[stream] - random.randrange(300))))
             last.pop(stream, None) if not resume else None
-            queues[stream].append(members.setdefault(stream, {"t": "tail", "s": stream, "set": True, "slow": slow, "from": start, "via": node.name, "t0": now(), "opened": None, "got": [], "r": "closed"}))
+            queues[stream].append(members.setdefault(stream, {"t": "tail", "s": stream, "set": True, "slow": slow, "from": start, "via": node.name, "t0": now(), "opened": None, "got": [], "r": "closed"} | ({"told": []} if c.newest else {})))
             return {"stream": stream} | ({"after": str(start - 1)} if stream in last else {"from": "end" if start is None else start})
 
         async def listen():
             nonlocal writer
             reader, writer = await node.connect()
-            writer.write(node.request("POST", "/v1/tails", {"add": [add(stream) for stream in list(last)[:25]]}))
+            writer.write(node.request("POST", "/v1/tails" + "?truncations=true" * c.newest, {"add": [add(stream) for stream in list(last)[:25]]}))
             status, headers = await read_head(reader)
             text = b""
             async for part in read_body(reader, headers):
@@ -279,6 +284,8 @@ class WiderLoad(Load):
                     if kind == "open":
                         entry["opened"], entry["start"] = now(), int(position_of(fields["id"])) + 1
                         last[stream] = entry["start"] - 1
+                    elif kind == "truncated":
+                        entry["told"].append([now(), data["first_kept"]])
                     elif kind is None:
                         entry["got"].append([now(), [event := seen(data)]])
                         event[1], last[stream] = event[1] if position_of(fields["id"]) == str(event[0]) else -1, event[0]
@@ -304,9 +311,12 @@ class WiderLoad(Load):
                 present = [stream for stream in members if stream.startswith("steady")][:1]
                 repeated.update(present)
                 adding = [add(stream, stream not in drop and not queues[stream]) for stream in fresh if stream not in members and stream not in drop[1:]]
-                status, reply = await node.http("PATCH", f"/v1/tails/{name}", {"add": adding + [{"stream": stream, "from": 0} for stream in present], "drop": [*drop, "absent/2"]})
+                asked = self.any_node() if c.newest and random.random() < 0.5 else node
+                status, reply = await asked.http("PATCH", f"/v1/tails/{name}", {"add": adding + [{"stream": stream, "from": 0} for stream in present], "drop": [*drop, "absent/2"]})
+                if status == 404 and asked is not node:
+                    c.finding(105, (await node.http("PATCH", f"/v1/tails/{name}", {}))[0] != 200, f"{asked} said that a set which {node} serves does not exist")
                 if status != 200:
-                    return c.finding(105, isinstance(status, str) or status in (404, 503), f"a PATCH of a set got {status} {reply}")
+                    return c.finding(105, isinstance(status, str) or status in (404, 503) or (status == 504 and asked is not node), f"a PATCH of a set got {status} {reply}")
                 await asyncio.sleep(random.uniform(0.1, 2))
 
         tasks, deadline = [asyncio.ensure_future(listen()), asyncio.ensure_future(change())], now() + random.uniform(10, 60)
