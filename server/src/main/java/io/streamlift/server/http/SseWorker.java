@@ -4,11 +4,12 @@ import io.netty.channel.Channel;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.feed.FeedWorker;
+import io.streamlift.feed.core.GroupWorker;
+import io.streamlift.feed.core.Room;
 import io.streamlift.feed.item.FeedItem;
 import io.streamlift.gateway.access.Caller;
 import io.streamlift.protocol.budget.Budget;
 import java.util.ArrayDeque;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -20,16 +21,13 @@ import org.jspecify.annotations.Nullable;
  * an item is handled once the caller has acknowledged its number. Its state belongs to the connection's thread.
  */
 final class SseWorker {
-    /** What a worker counts as, for the notices that it has taken in and the streams that it has yet to finish. */
-    private static final long WORKER_BYTES = 32 << 20;
-
     /** So that the texts of one worker's items take about a third of the port's memory at most. */
     private static final long MEMORY_BYTES_PER_ITEM = 256 << 10;
 
     /** A caller that has stopped would otherwise keep its partitions from the group's other workers. */
     private static final int ACKNOWLEDGE_WITHIN_SECONDS = 60;
 
-    private final String id = UUID.randomUUID().toString();
+    private final String id;
     private final Channel channel;
     private final Traffic traffic;
     private final Reply.Worker asked;
@@ -50,6 +48,7 @@ final class SseWorker {
         this.asked = asked;
         channel = connection.channel();
         traffic = connection.traffic();
+        id = traffic.forwarding.newId();
         response = new SseResponse(connection, asked.client(), asked.caller(), 0);
         // It is only ever pinned, so it is never evicted.
         place = traffic.tailsInSets.open(() -> {}).identifyAs(connection.slot());
@@ -60,11 +59,13 @@ final class SseWorker {
         response.watch(asked.caller(), this::end);
         var _ = CompletableFuture.completedFuture(asked.group())
                 .thenCompose(group -> {
-                    if (ended || !place.pin(WORKER_BYTES)) {
+                    if (ended
+                            || !place.pin(
+                                    charge(GroupWorker.leastBytes(asked.feed().setting())))) {
                         throw ApiException.refused("this node runs as many workers as it has room for; try another");
                     }
                     return group.window((int) (traffic.memory.capacity() / MEMORY_BYTES_PER_ITEM))
-                            .join(asked.feed(), this::hand);
+                            .join(asked.feed(), new PinnedRoom(), this::hand);
                 })
                 .whenCompleteAsync(
                         (started, failure) -> {
@@ -104,7 +105,7 @@ final class SseWorker {
     }
 
     static ApiException notFound() {
-        return ApiException.notFound("this node has no such worker; start a new one, and its items come again");
+        return ApiException.notFound("there is no such worker; start a new one, and its items come again");
     }
 
     private void open(FeedWorker started) {
@@ -172,6 +173,23 @@ final class SseWorker {
         }
         if (worker != null) {
             worker.stop();
+        }
+    }
+
+    /** The budget counts half as much again as the heap that is taken. */
+    private static long charge(long heapBytes) {
+        return heapBytes + heapBytes / 2;
+    }
+
+    private final class PinnedRoom implements Room {
+        @Override
+        public boolean take(long bytes) {
+            return place.pin(charge(bytes));
+        }
+
+        @Override
+        public void giveBack(long bytes) {
+            place.release(charge(bytes));
         }
     }
 }
