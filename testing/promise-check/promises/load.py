@@ -4,6 +4,8 @@ from cluster import HERE, find_java, launcher, now, read_body, read_head, sh
 
 ERRORS = {(400, "malformed"): "invalid", (404, "no_such_stream"): "no_such_stream", (409, "wrong_position"): "conflict", (409, "wrong_epoch"): "wrong_epoch", (409, "wrong_version"): "wrong_version", (410, "lost"): "lost",
           (410, "deleted"): "deleted", (503, "refused"): "refused", (504, "unknown"): "unknown"}
+STATUSES = {error: status for status, error in ERRORS}
+BATCHED_BYTES, MOST_IN_A_BATCH = 8000, 30
 GRPC = "grpc:"  # before a node's name, where a way to ask is wanted
 
 
@@ -55,7 +57,7 @@ class Load:
         self.numbers, self.calls, self.listeners, self.tasks = itertools.count(1), itertools.count(1), {}, set()
         self.recent, self.conditional = collections.deque(maxlen=20000), []
         self.sending = self.tailing = self.creating = True
-        self.busy = collections.Counter()
+        self.busy, self.batches = collections.Counter(), {}
 
     def spawn(self, work, kind="other"):
         def ended(task):
@@ -140,7 +142,12 @@ class Load:
             elif rest != "done":
                 entry |= zip(("first", "next", "epoch", "age", "count"), map(int, rest.split()))
         else:
-            status, reply = await self.cluster.named[entry["via"]].http(method, url, body, timeout, on_resend=lambda: entry.setdefault("resent", []).append(now()))
+            node = self.cluster.named[entry["via"]]
+            if entry["t"] == "append" and self.cluster.newest and len(json.dumps(body)) < BATCHED_BYTES and self.random.random() < 0.4:
+                entry["batch"] = True
+                status, reply = await self.in_a_batch(node, body | {"stream": entry["s"]})
+            else:
+                status, reply = await node.http(method, url, body, timeout, on_resend=lambda: entry.setdefault("resent", []).append(now()))
             entry |= outcome(status, reply) | {name: reply[f"{name}_position"] for name in ("first", "next") if f"{name}_position" in reply}
             if "epoch" in reply:
                 entry |= {"epoch": reply["epoch"], "age": reply.get("max_age_seconds", 0), "count": reply.get("max_count", 0)}
@@ -155,6 +162,28 @@ class Load:
         if entry["r"] == "deleted":
             self.gone.add(stream)
         return entry
+
+    async def in_a_batch(self, node, append):
+        """Sends it with those that come for that node within 50 ms, and gives what it would have been answered alone."""
+        batch, answer = self.batches.get(node), asyncio.get_running_loop().create_future()
+        if batch is None or len(batch) == MOST_IN_A_BATCH:
+            self.spawn(self.send_batch(node, batch := []))
+            self.batches[node] = batch
+        batch.append((append, answer))
+        return await answer
+
+    async def send_batch(self, node, batch):
+        await asyncio.sleep(0.05)
+        if self.batches.get(node) is batch:
+            del self.batches[node]
+        status, text = await node.http("POST", "/v1/batch", {"appends": [append for append, _ in batch]}, as_text=True)
+        lines = [json.loads(line) for line in text.splitlines()] if isinstance(status, int) else []
+        if status == 200:
+            self.cluster.finding(164, sorted(line["index"] for line in lines) == list(range(len(batch))), f"a batch of {len(batch)} appends got {text[:300]}")
+        for index, (_, answer) in enumerate(batch):
+            line = next((line for line in lines if line.get("index", index) == index), {})
+            if not answer.done():
+                answer.set_result((STATUSES.get(line["error"], 500) if status == 200 and "error" in line else status, line) if line else ("broken" if status == 200 else status, {}))
 
     def new(self, stream, expected=None, count=None):
         count = count or self.random.choice((1, 1, 1, 1, 2, 3, 5, self.random.choice((2, 12, 40))))
