@@ -57,3 +57,19 @@ The last would not demote three slow neighbours. The chosen rule needs no count 
 ## On and off, on separate machines
 
 **The question.** Does demotion lower the p99 at factor 3 on machines whose hosts steal their time, and does the new rule stay calm there? One machine has no such hosts. Twenty nodes are the fewest among which a node has its usual dozen peers and others besides.
+
+Twenty four-core nodes had Hearthline's rates at factor 3, with short histories and no hot stream. Demotion was switched every 50 s, and the last 25 s of each turn count. In every turn some node lost over a third of its time. Every check held. Times are in ms.
+
+| turn | 1, off | 2, on | off | 3, on | off | 4, on | off | 5, on | off |
+|---|---|---|---|---|---|---|---|---|---|
+| append p50 | 18 | 18 | 19 | 18 | 17 | 18 | 13 | 14 | 15 |
+| **append p99** | 132 | **98** | 116 | **110** | 179 | **109** | 193 | **144** | 264 |
+| that of the runners that kept up | 99 | 77 | 80 | 70 | 139 | 99 | 190 | 146 | 253 |
+| a bare round trip's p99 | 61 | 44 | 58 | 62 | 60 | 36 | 48 | 47 | 54 |
+| % stolen from the median node; the worst | 9; 47 | 10; 37 | 15; 54 | 13; 60 | 15; 57 | 16; 48 | 11; 61 | 6; 67 | 8; 63 |
+| the latest runner's lag p99 | 40 | 26 | 32 | 33 | 40 | 14 | 21 | 19 | 20 |
+| nodes demoted | | 3 | | 2 | | 1 | | 2 | |
+
+**It lowers the p99 by about a third, and not by the half that we aimed at.** Each turn with it was better than the turns on either side, by 5 to 45%. Two bare round trips are most of what is left. With so much stolen, no target counts as met. The new rule kept to three nodes in twenty.
+
+**The first turn with demotion is left out, because it failed, with no node demoted.** One node became slow in second 24 and stayed so until 110. Its clients insisted on its members, whose pre-votes were denied 12,000 times a second. Answering those kept it slow, and made them too busy to relieve it. 48,700 operations failed in that turn. It is the same storm as at full size.
